@@ -1,6 +1,6 @@
 # After an upgrade, `--since now` skips records in a partition that was added meanwhile
 
-Status: open.
+Status: fixed.
 
 Found by a tester of the fixes to the clients.
 
@@ -12,17 +12,18 @@ In both runs those ten were neither saved nor counted (P81). If this build had b
 ## Cause
 
 [The group's beginning](bug-bridge-added-partition-old-timestamps.md) is kept in its marks, and those of earlier builds lack it. `Membership.beginning` then takes the new bridge's own time, and the number of partitions that the topic has by then.
-So this is what remains of [an older bug](bug-bridge-since-now-skips-records.md). By reading, the same happens after all of a group's offsets were set from outside.
+So this is what remains of [an older bug](bug-bridge-since-now-skips-records.md).
 
 ## Fix
 
-None has been tried. Beside a mark of an earlier build, a partition without an offset could begin at its start. That would bring in the history of a partition for which the earlier build had never committed.
-Until then, leave `--since` out when upgrading a group that has begun.
+Beside a mark of an earlier build, a partition without an offset begins at its start. That build committed each partition as soon as it could, so such a partition is almost always a new one.
+
+A group whose offsets were all set from outside has no mark, and counts as new. `--since` then applies to a partition without an offset, as it does for any new group.
 
 ## Cost
 
-None.
+If the earlier build never got to commit one of the topic's first partitions, that one's history is now read, although `--since` would have passed over it. No record counts twice by that.
 
 ## Test
 
-`BeginningTest.aPartitionThatWasAddedToTheGroupOfAnEarlierBuildBeginsAtItsStart` is expected to fail.
+`BeginningTest.aPartitionThatWasAddedToTheGroupOfAnEarlierBuildBeginsAtItsStart`.

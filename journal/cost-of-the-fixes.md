@@ -57,3 +57,20 @@ A steady cluster costs what it did. Through a kill, the slowest result comes abo
 
 These runs have no node that is silent or stutters. Windows now [wait for such a node's senders](bug-stranded-senders-redated.md), and [the sixth check](../audit/checks/2027-01-05-sixth.md) saw results 6 to 10 s late beside one,
 where the check before it had seen 2 to 7 s. Those were single runs on a busy machine.
+
+## After the fixes of format 7
+
+The same commands ran in the same way for d1b29dd and 447f22e. Again only these two columns can be compared. Every result was complete and true.
+
+| | d1b29dd | 447f22e |
+|---|---|---|
+| Steady: the servers' CPU-seconds for a million events | 1.26 (1.23 to 1.32) | 1.48 (1.46 to 1.48) |
+| Steady: the senders' CPU-seconds for a million events | 0.53 (0.53 to 0.65) | 0.55 (0.55 to 0.59) |
+| Steady: receipts, p99, in ms | 65 (65 to 70) | 65 (65 to 66) |
+| Steady: the slower of two results, in ms after its window's end | 124 (124 to 128) | 121 (119 to 144) |
+| With kills: the servers' CPU-seconds for a million events | 12.1 (12.0 to 12.1) | 14.3 (14.2 to 14.7) |
+| With kills: the slowest result, in ms | 608 (598 to 673) | 726 (662 to 783) |
+| With kills: receipts, p99, in ms | 455 (432 to 465) | 479 (462 to 532) |
+
+**The servers now take 17% more CPU**, which lies outside the earlier range, and 19% more through kills. The runs for format 6 showed no such difference, but were on another day, on which d1b29dd itself took 1.46.
+So a later fix may be the cause, and that was not traced. Through a kill, the slowest result still comes about 120 ms later than before the fixes.

@@ -71,6 +71,16 @@ record Mark(
         "the group's offsets were committed by another program; give the bridge its own --group");
   }
 
+  /**
+   * An earlier build did not note where its group began. But it committed each partition that it
+   * opened, so any other is read whole. An offset that was set from outside says nothing.
+   */
+  static Beginning beginningIn(OffsetAndMetadata committed, Beginning otherwise) {
+    boolean fromOutside = committed.metadata().isEmpty();
+    return requireNonNullElse(
+        of(committed).beginning, fromOutside ? otherwise : Beginning.TOPIC_START);
+  }
+
   OffsetAndMetadata toCommit() {
     return new OffsetAndMetadata(offset, PREFIX + new String(Json.toBytes(this), UTF_8));
   }

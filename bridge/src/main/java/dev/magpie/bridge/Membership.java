@@ -1,7 +1,6 @@
 package dev.magpie.bridge;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
@@ -111,10 +110,14 @@ final class Membership implements AutoCloseable {
 
   /** The consumer need not be a member. */
   static Counts countsOf(Consumer<?, ?> consumer, String topic, Duration patience) {
-    return marksOf(consumer, topic, patience).map(Mark::counts).reduce(Counts.NONE, Counts::plus);
+    return offsetsOf(consumer, topic, patience)
+        .map(Mark::of)
+        .map(Mark::counts)
+        .reduce(Counts.NONE, Counts::plus);
   }
 
-  private static Stream<Mark> marksOf(Consumer<?, ?> consumer, String topic, Duration patience) {
+  private static Stream<OffsetAndMetadata> offsetsOf(
+      Consumer<?, ?> consumer, String topic, Duration patience) {
     Set<TopicPartition> partitions =
         consumer.partitionsFor(topic, patience).stream()
             .map(info -> new TopicPartition(topic, info.partition()))
@@ -122,9 +125,7 @@ final class Membership implements AutoCloseable {
     if (partitions.isEmpty()) {
       throw new IllegalArgumentException("Kafka has no topic named " + topic);
     }
-    return consumer.committed(partitions, patience).values().stream()
-        .filter(Objects::nonNull)
-        .map(Mark::of);
+    return consumer.committed(partitions, patience).values().stream().filter(Objects::nonNull);
   }
 
   private void openLanes() {
@@ -153,8 +154,8 @@ final class Membership implements AutoCloseable {
     }
     Beginning told =
         new Beginning(toldMs, consumer.partitionsFor(settings.topic(), PATIENCE).size());
-    return marksOf(consumer, settings.topic(), PATIENCE)
-        .map(mark -> requireNonNullElse(mark.beginning(), told))
+    return offsetsOf(consumer, settings.topic(), PATIENCE)
+        .map(committed -> Mark.beginningIn(committed, told))
         .reduce(told, Beginning::earliest);
   }
 

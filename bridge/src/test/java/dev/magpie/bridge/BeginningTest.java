@@ -21,7 +21,6 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where one bridge after another begins to read. The cluster is out of reach throughout. */
 class BeginningTest {
@@ -102,9 +101,6 @@ class BeginningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A mark of an earlier build does not say where its group began",
-      withExceptions = AssertionError.class)
   void aPartitionThatWasAddedToTheGroupOfAnEarlierBuildBeginsAtItsStart() throws Exception {
     offsets.put(FIRST, Mark.startingAt(7).toCommit());
     assertThat(beginningOf(SECOND, 500L)).isZero();
