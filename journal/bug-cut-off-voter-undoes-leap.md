@@ -9,7 +9,7 @@ Both had the new time on their disks, yet the cluster's time went back by ten mi
 
 The groups had sealed ahead, so events were redated to a window ten minutes away, and results were complete but empty (P21). If the clocks were right again, `status` reported nothing. Otherwise it announced another leap in five minutes.
 
-It showed in all three runs with a cut, and in one with the code before that fix. The leap was kept when the third voter was killed instead of cut off.
+It showed in all three runs with a cut, in one with a pause, and in one with the code before that fix. The leap was kept when the third voter was killed instead of cut off.
 
 ## Cause
 

@@ -24,5 +24,5 @@ The drill itself, with the seed 9113.
 
 ## Review
 
-A tester who did not write the change read it, and did not run the drill. The limit and the check are the same. A node is started again only once, only in the live case, and only if its log asks for that, so one that stops for another reason or twice stays down.
+A tester who did not write the change read it, and ran the drill with the seed 4471, which passed. The limit and the check are the same. A node is started again only once, only in the live case, and only if its log asks for that, so one that stops for another reason or twice stays down.
 Such a node does not fail this check by itself, but it did not before either.

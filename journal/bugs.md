@@ -6,11 +6,13 @@ The README lists what is still broken, worst first, among its [known issues](../
 
 ## Open
 
+- [A voter that was down does not learn that another has moved](bug-absent-voter-misses-move.md)
 - [A node stays connected to the wrong member after an address has changed hands](bug-address-passes-to-another-member.md)
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
 - [One bad link stops the exports that would have to cross it](bug-bad-link-stops-forwarding.md)
 - [After an upgrade, `--since now` skips records in a partition that was added meanwhile](bug-bridge-upgrade-skips-added-partition.md)
+- [A voter that has missed a leap takes the time back](bug-cut-off-voter-undoes-leap.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
 - [Reads of results that a node cannot reach hold up those that it can](bug-hopeless-reads-hold-others-up.md)
