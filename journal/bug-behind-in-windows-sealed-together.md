@@ -23,3 +23,8 @@ The head of a group's entry changes, within format 6. An ordinary seal grows by 
 
 `FollowerTest.windowsThatAreSealedTogetherEachCountTheSourcesBehindThem`, for the owner that seals and for a later one. Without the fix it counts 2 sources where 1 is behind.
 `GroupEntryTest` pins the new bytes, and the simulation's model reads them.
+
+## Review
+
+A tester who did not write the fix gave eight sources watermarks in eight successive windows on three real nodes, and then killed all nodes, and in a second try paused all. Each window of the outage had the exact count, which rose from 0 to 8.
+The changed tests are as strict as before: `GroupEntryTest` still pins every byte, and the model skips the field, as it did. The pinned entry has only one step.

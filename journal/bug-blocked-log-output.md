@@ -25,3 +25,7 @@ Each line is handed to another thread. While the output is blocked, lines can be
 ## Test
 
 `LoggingTest.anOutputThatBlocksHoldsNobodyUpAndWhatIsLeftOutIsCounted`. Without the fix, its logging never ends.
+
+## Review
+
+A tester who did not write the fix started three real nodes whose standard output and error were full pipes. They became ready, and results stayed complete through a kill and a clean stop, which took 1.3 s. An output that is only slow was not tried.

@@ -64,3 +64,4 @@ A token could also shut out another's source by flooding under its name (P68). S
 A tester who did not write the reserve filled one group of real nodes, on heaps of 200 MB, from 60 sources in turn. Ten light sources then had their spans saved, five of them after a crash of all nodes, where the build before refused all ten. Every retry was recognised, and each span counted once.
 
 With the reserve, heavy sources were refused while `magpie_sessions_fullness` was only 0.87, and `SessionMemoryTest.exportsOfManyTokens` failed. The gauge now also holds a token's largest source against its present share.
+A tester who did not write that change only read it, and found that the rule for refusals is the same as before.

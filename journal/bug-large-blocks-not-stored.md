@@ -25,3 +25,7 @@ Such blocks take room on the disks.
 ## Test
 
 `RangeMergerTest.aBlockThatCanBeFoldedFurtherIsAlsoStored`.
+
+## Review
+
+A tester who did not write the fix sent real nodes the test's latencies for 3,400 regions, and in a second run for 4,090. The rollup of 64 windows had every event and was the same from every node, also after one disk was wiped and repaired. The sizes of the stored blocks were not measured, and a whole day was not tried.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `GivenUpScenariosTest.theReplayOfLostEventsIsRefusedForGood` got 503 without the fix.
+
+## Review
+
+A tester who did not write the fix wiped the only two disks that held some entries on real nodes. The replay got 503 until they were given up, and then 410 at once. The windows before and after the loss were replayed whole. `magpie replay` and `magpie verify` named the loss, and exited with 1.

@@ -21,3 +21,7 @@ A result that is not in the node's cache takes a read of its own.
 ## Test
 
 `AnswerMetricsTest.aResultThatCannotBeReadHoldsUpNoLaterOneAndIsCountedOnceItCan` and `theResultsOnBothSidesOfALostOneAreCounted`.
+
+## Review
+
+A tester who did not write the fix scraped three real nodes before and after a pause of all, twice. The counters rose by exactly the windows and events in between. The handling of an unreadable result was only read, and no fault was found in it.

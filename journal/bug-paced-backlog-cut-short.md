@@ -31,3 +31,8 @@ After a long outage a window can be sealed up to 2.5 s later, if a sender has di
 It was also suspected that a sender whose events always come a second late can count as punctual. It can: punctual means only that none of its events was redated between two seals that were on time, and it may have become late since.
 After an outage its events then pass for a backlog, and no group can tell the difference. That breaks no promise. It ends after four times the outage or `max_wait`, as P36 says, and so within the 90 s of P59.
 `LateSenderScenariosTest` shows both the wait and its end. We did not trace the seed in which this was first seen.
+
+## Review
+
+A tester who did not write the fix paused three real nodes for 10 s, and then sent a backlog with 2 s between its batches. None of it was redated, with watermarks or without.
+Sixteen senders that stayed behind, and sent every 2.4 s after one node was paused or killed, held a result for at most 8 s, and none was seen to be partial.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `FollowerTest.aScanThatFailsToUnpackAnEntrySkipsNothingAtTheNextTry`. Without the fix, its second try gives no entry.
+
+## Review
+
+A tester who did not write the fix only read it, and found no way to skip an entry. No failure to unpack was caused on real nodes. Replays agreed with all receipts in two runs with 133 steps of faults and healing, and 141,222 events.

@@ -28,3 +28,9 @@ While retries come, a table of over about 1 MB is written every five minutes, wh
 
 `RetryScenariosTest.aSessionThatKeepsRetryingIsNotSilent` and `CheckpointTest.retriesReachTheNextOwnerHoweverLargeTheTableIs` failed before the fix. `CheckpointTest.aRetryJustBeforeATakeoverCountsToo` shows what is left, and is expected to fail.
 `RetryScenariosTest.aReceiptRepeatsForFifteenMinutesAndThenTheRetryIsRefused` expected a refusal half a minute after a retry, which was this bug. It now checks the same two moments with two sessions.
+
+## Review
+
+A tester who did not write the fix ran three real nodes for 16 minutes, and killed each once. Sessions that sent only retries or withdrawals of a saved batch kept their receipt, and so did one with a single retry after two minutes.
+A silent session and one that sent other events got 409, and each event counted once. The table was small, so the checkpoint after five minutes was only read.
+The changed `aReceiptRepeatsForFifteenMinutesAndThenTheRetryIsRefused` is as strict as before. It checks the same two moments, and the refusal still comes from the next owner.
