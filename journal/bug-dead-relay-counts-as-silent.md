@@ -31,3 +31,5 @@ A node whose answer takes over 100 ms gets up to 18 more small questions in each
 ## Review
 
 A tester who did not write the fix killed three of nine real nodes in turn, each with two punctual senders, 0.6 s before a window's end. Each result was complete after 3.6 s. With a paused node it took 8.0 s, as documented. Whether a killed node was a relay was not checked.
+
+Another tester who did not write the fix repeated that with the more frequent questions. The three kills gave 3.6 to 3.7 s, and the pause 8.1 s. No questions were dropped on purpose. By reading, the first test has kept its seed and limit.

@@ -23,3 +23,8 @@ The older bug is open again: after a long outage, a partial result can come late
 ## Test
 
 `ResultsLogOutageScenariosTest.groupsThatReturnLaterFromTheSameOutageAreNotGivenUp`, for the groups of one node and of all.
+
+## Review
+
+A tester who did not write the fix cut all links of three real nodes for 24 and 24.5 s, cut their peer and storage ports for 12 s, and paused them all for 12 s. All 95 results were complete. The voters now also return sooner, so these runs do not single this fix out.
+By reading, the two tests that are now expected to fail have kept their bodies and limits, and no other test was weakened. They guard nothing until the older bug is fixed again.

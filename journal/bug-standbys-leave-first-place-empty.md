@@ -23,3 +23,8 @@ If a new owner fails within its first timeout, two standbys may both replay its 
 ## Test
 
 `StandbyTest.theFirstPlaceIsNotGivenUpJustAfterAClaim`.
+
+## Review
+
+A tester who did not write the fix killed or paused one of four real owners, and paused another 0.1 to 0.8 s later, nine times. Every result was complete within 1.9 s, and the results counted exactly the 76,350 events that had receipts.
+That shows no harm, but would not have shown one lost timeout, and whether two standbys were ever first was not checked. By reading, the older test in `StandbyTest` is as strict as before.
