@@ -11,21 +11,27 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
 - [One bad link stops the exports that would have to cross it](bug-bad-link-stops-forwarding.md)
-- [After an upgrade, `--since now` skips records in a partition that was added meanwhile](bug-bridge-upgrade-skips-added-partition.md)
 - [A voter that has missed a leap takes the time back](bug-cut-off-voter-undoes-leap.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
+- [A drill cannot give up a voter that has ever moved](bug-drill-cannot-give-up-moved-voter.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
+- [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
+- [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
 - [Reads of results that a node cannot reach hold up those that it can](bug-hopeless-reads-hold-others-up.md)
 - [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
+- [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
+- [After an outage of days, results take minutes to catch up](bug-long-outage-slow-catch-up.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
+- [A rollup calls a lost window `not_stored`](bug-lost-window-called-not-stored.md)
+- [A new publisher begins the wait for silent groups again](bug-new-publisher-waits-again.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
 - [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
 - [New ports for all voters cannot be rolled out](bug-port-change-strands-voter.md)
-- [A session that only retries counts as silent](bug-retrying-session-counts-as-silent.md)
+- [A retry just before a takeover does not end a session's silence](bug-retrying-session-counts-as-silent.md)
 - [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
-- [Without a quorum of voters, most nodes refuse results that they could reach](bug-stream-stops-without-quorum.md)
+- [After a short outage, a gap ends the wait for a backlog without watermarks](bug-young-backlog-cut-short.md)
 
 ## Partly fixed
 
@@ -33,6 +39,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
+- [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
 - [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
 - [A writer that was resumed from a snapshot wrote over its own entries](bug-resumed-writer.md)
@@ -54,12 +61,16 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [The backlog of a window that was published as partial was redated](bug-backlog-of-partial-window-redated.md)
 - [One bad link stopped all of a node's exports](bug-bad-link-stops-all-exports.md)
 - [A large disk that another program had filled was rationed at once](bug-ballast-counts-as-spent.md)
+- [Windows that were sealed together miscounted the sources behind them](bug-behind-in-windows-sealed-together.md)
+- [A node whose log output blocked could not take over](bug-blocked-log-output.md)
+- [With `--since`, the bridge skipped old timestamps in an added partition](bug-bridge-added-partition-old-timestamps.md)
 - [After a gap of 15 minutes the Kafka bridge stopped, and the way on lost or doubled records](bug-bridge-doubt.md)
 - [A 502 or 504 from a proxy ended the Kafka bridge](bug-bridge-ends-on-502.md)
 - [Records with odd region names stopped the Kafka bridge at every start](bug-bridge-poison-regions.md)
 - [With `--since now`, a bridge that took over could skip records](bug-bridge-since-now-skips-records.md)
 - [With a wrong clock, --in-doubt skip discarded the whole topic](bug-bridge-skip-discards-all.md)
 - [The Kafka bridge took any 200 for a receipt](bug-bridge-takes-any-200-as-receipt.md)
+- [After an upgrade, `--since now` skips records in a partition that was added meanwhile](bug-bridge-upgrade-skips-added-partition.md)
 - [In an outage the client's buffer took four times its size](bug-buffer-heap.md)
 - [A sender could hold a window for long by keeping its group's thread busy](bug-busy-thread-earns-long-wait.md)
 - [A voter that stopped as it caught up counted as damaged](bug-catch-up-counts-as-damage.md)
@@ -71,6 +82,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Repeated jumps of a clock source added up](bug-clock-jumps-add-up.md)
 - [One valid batch of colliding merchant names stopped a group's thread](bug-colliding-merchants-stall.md)
 - [A limited token could freeze a group's thread with colliding names](bug-colliding-names-stall-groups.md)
+- [Commands exited with 0 although their output could not be written](bug-commands-hide-unwritten-output.md)
 - [After a stall of all nodes, a window that waited for a sender cost healthy owners their logs](bug-common-stall-moves-logs.md)
 - [--json printed control characters as they were](bug-control-characters-in-json.md)
 - [A disk from a restore drill overwrote the good voters](bug-copied-cluster-disk-wins.md)
@@ -90,11 +102,14 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A drill's metadata was believed once it was 64 runs ahead](bug-drill-ahead-by-many-runs.md)
 - [One disk from a drill won, if the cluster had stood still meanwhile](bug-drill-beside-stopped-cluster.md)
 - [A drill's disk served its own entries under the cluster's ledger id](bug-drill-ledger-has-same-id.md)
+- [The drill of a live ZooKeeper restore did not restart nodes](bug-drill-misses-restart.md)
 - [Any node could pass the seats of a restore drill to the real voters](bug-drill-seats-from-another-node.md)
 - [A drill at other addresses took the seats of the running cluster](bug-drill-takes-running-seats.md)
 - [A handover in a drill could unseat a real voter](bug-drill-unseats-real-voter.md)
 - [A drill wrote into the real cluster's ledgers](bug-drill-writes-to-real-bookie.md)
 - [A jump of one clock source sealed the future](bug-elapsed-time-jump.md)
+- [After a long split, the election slept for up to two minutes](bug-election-sleeps-after-split.md)
+- [Voters whose folders were emptied as they ran could found a new cluster](bug-emptied-folder-loses-list-of-voters.md)
 - [Empty batches got 409 once a group had forgotten old sessions](bug-empty-batch-refused-for-good.md)
 - [A publisher that could store nothing gave up on every shard](bug-empty-results-after-outage.md)
 - [A segment that stayed empty could be reported as lost](bug-empty-segment-reported-lost.md)
@@ -108,7 +123,9 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [An old disk in an external BookKeeper lost acknowledged entries](bug-external-old-disk.md)
 - [A silent bookie turned entries that could be found into a gap](bug-external-search-gives-up.md)
 - [A new owner whose takeover kept failing held its log for 12 s](bug-failing-takeover-keeps-log.md)
+- [Without a name server, the cluster could not fail over](bug-failover-needs-name-server.md)
 - [A fast clock source expired data early](bug-fast-clock-expires-early.md)
+- [`top` waited for ever for results that had expired](bug-feed-waits-for-expired-results.md)
 - [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
 - [A node on a flapping link was given logs back](bug-flapping-link.md)
 - [One source's large bodies starved light senders and results](bug-flood-of-large-bodies.md)
@@ -116,6 +133,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [After one failed allocation, flush() said that all was saved](bug-flush-says-saved.md)
 - [A voter with another cluster's disk replaced the metadata](bug-foreign-disk-replaces-metadata.md)
 - [A node served the result of another cluster as its own](bug-foreign-node-answers.md)
+- [A change to appends left the format as it was](bug-format-not-raised.md)
 - [A full manifest ended its log for good](bug-full-manifest.md)
 - [On full processors live owners lost their logs](bug-full-processors.md)
 - [`give-up` made the damaged voter trust its own disk](bug-give-up-trusts-bad-disk.md)
@@ -131,6 +149,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [An idle bookie refused appends while the voters had no quorum](bug-idle-bookie-needs-voters.md)
 - [The simulation's judge let only a new owner wait after a takeover](bug-judge-forgets-other-groups.md)
 - [A lagging voter passed on the seats of a drill](bug-lagging-voter-passes-drill-seats.md)
+- [Blocks of over 3 MiB were not stored, although readers needed them](bug-large-blocks-not-stored.md)
 - [A large trace export got 429 at every try](bug-large-export-never-saved.md)
 - [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
 - [A large result could not be read from a node with a small heap](bug-large-result-unreadable.md)
@@ -140,15 +159,18 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [`latest` could take over three seconds behind a relay that was cut off](bug-latest-behind-a-cut-relay.md)
 - [The launcher trusted a cache that other users could fill](bug-launcher-cache.md)
 - [The time leapt against a live voter whose clock was right](bug-leap-despite-live-voter.md)
+- [A crash of all nodes just after a leap took the time back](bug-leap-forgotten-after-crash.md)
 - [A light sender got 429 while another source flooded its group](bug-light-sender-refused-under-flood.md)
 - [`magpie load` sent most events to another cluster, and counted them as saved](bug-load-sends-to-other-cluster.md)
 - [A node that had just restarted took its logs back while results were late](bug-log-moves-back-too-soon.md)
 - [One lost entry stopped its group for good](bug-lost-entry-no-way-out.md)
 - [After the loss of a node's folder, cluster start turned TLS off and reset the retention](bug-lost-folder-resets-config.md)
+- [A replay of lost events asked to be tried again](bug-lost-replay-retryable.md)
 - [A segment that the metadata has lost was deleted without a sign](bug-lost-segment-deleted-silently.md)
 - [Many tokens, or one source, could use up the room for what is dated far ahead](bug-many-tokens-fill-room-ahead.md)
 - [A member at a voter's address counted as that voter's clock](bug-member-counts-as-a-voters-clock.md)
 - [With a long grace, `/metrics` never showed the answer](bug-metrics-hide-answer-with-long-grace.md)
+- [One unreadable result froze the answer in the metrics](bug-metrics-stop-at-unreadable-result.md)
 - [A session with a missing batch counted as done](bug-missing-batch-counts-as-done.md)
 - [A merchant's name in a URL could be taken for another](bug-name-of-another-merchant.md)
 - [Without a UTF-8 locale, commands took a name for another](bug-names-garbled-by-locale.md)
@@ -166,7 +188,6 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A configuration could change the number of voters](bug-one-voter-forks-cluster.md)
 - [A rollup of one window differed from its result](bug-one-window-rollup-differs.md)
 - [Receipts came from a node of another cluster](bug-other-cluster-at-address.md)
-- [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [A backlog that came in paced steps was taken to have ended](bug-paced-backlog-cut-short.md)
 - [Pacing held up a light sender with several bodies](bug-pacing-refuses-light-sender.md)
 - [One machine could hold most of the failure detector's panel](bug-panel-on-one-machine.md)
@@ -185,6 +206,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [One event with a refused region could cost its whole batch](bug-refused-region-costs-batch.md)
 - [Each batch with a refused region cost the voters a vote](bug-refused-region-floods-voters.md)
 - [A retry could save events in any region](bug-region-limit-bypass.md)
+- [Replacing the list of regions froze their limit](bug-regions-pin-limit.md)
 - [A voter whose host got another name was taken for a copy](bug-renamed-voter-taken-for-copy.md)
 - [An owner that had to open its log again escaped the deadline of a result](bug-reopened-log-escapes-deadline.md)
 - [The status called a disk repaired while its voter was still empty](bug-repaired-before-voter.md)
@@ -192,6 +214,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A voter's replacement could stay unreachable for good](bug-replacement-loses-its-address.md)
 - [A node that woke from a pause answered 404 to the replay of a published window](bug-replay-404-after-pause.md)
 - [A replay that was cut short looked whole over HTTP/1.0](bug-replay-cut-silently.md)
+- [A replay skipped entries after a failure to unpack one](bug-replay-skips-after-failure.md)
 - [A restore of the metadata can lack the newest segment](bug-restore-lacks-last-segment.md)
 - [The documented restore could replace the true manifests](bug-restore-replaces-true-manifests.md)
 - [A restored founder that started last never found the cluster](bug-restored-founder-left-behind.md)
@@ -211,6 +234,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A second pause of all nodes used up the wait for the senders](bug-second-pause-ends-wait.md)
 - [A sender could put off a change of the span attributes for ever](bug-sender-freezes-span-attributes.md)
 - [A removed host was installed again, with its old tokens](bug-setup-keeps-removed-host.md)
+- [After a long outage of the network, results were empty that could have been complete](bug-short-allowance-empties-results.md)
 - [Short outages of the results log that keep coming put a partial result off for as long](bug-short-outages-put-partial-result-off.md)
 - [An entry with a damaged slot could pass its check](bug-short-read-passes.md)
 - [A short struggle of most machines moved all their logs](bug-short-struggle-moves-logs.md)
@@ -218,6 +242,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Results stayed late for a long time after full disks had been given room](bug-slow-catch-up-with-room.md)
 - [Folds that stayed slow sent the logs round every two minutes](bug-slow-folds-go-round-again.md)
 - [Logs that were slow to open on every node never came to rest](bug-slow-opening-starts-fight.md)
+- [A small node could be given a vote](bug-small-node-takes-seat.md)
 - [One window with many regions ended small publishers](bug-small-publisher-out-of-memory.md)
 - [One flipped bit in a voter's snapshot lost committed metadata](bug-snapshot-fallback-hole.md)
 - [Some checks had been loosened since 0.2.0](bug-softened-checks.md)
@@ -230,6 +255,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Bad links made standbys take logs from healthy owners](bug-split-fight.md)
 - [A stall of the machine failed the tests of voters](bug-stall-fails-voter-tests.md)
 - [After a publisher had hung, standbys slowed the new owners down](bug-standbys-compete-with-heirs.md)
+- [Just after many claims, the standbys of a log could all leave the first place to another](bug-standbys-leave-first-place-empty.md)
 - [magpie status always exited with 0](bug-status-exit-code.md)
 - [`status` showed no short segments while nodes gave up the role storage](bug-status-hides-dropped-storage.md)
 - [A store that stopped on a full disk never deleted what had expired](bug-stopped-store-keeps-garbage.md)
@@ -237,6 +263,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Senders that were slow to leave an isolated node missed their window](bug-stranded-senders-redated.md)
 - [Clients moved to another cluster, and counted their events as saved](bug-strays-to-other-cluster.md)
 - [A stream never got past a result that was given up](bug-stream-stops-at-lost-result.md)
+- [Without a quorum of voters, most nodes refused results that they could reach](bug-stream-stops-without-quorum.md)
 - [A replaced process marked its successor as leaving](bug-successor-marked-as-leaving.md)
 - [A live node lost logs in the first seconds of a load that filled all processors](bug-sudden-load-moves-logs.md)
 - [A summary was dropped because its result was large too](bug-summary-crowded-out.md)
