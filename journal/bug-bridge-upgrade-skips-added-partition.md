@@ -27,3 +27,15 @@ If the earlier build never got to commit one of the topic's first partitions, th
 ## Test
 
 `BeginningTest.aPartitionThatWasAddedToTheGroupOfAnEarlierBuildBeginsAtItsStart`.
+
+## Review
+
+A tester who did not write the fix ran it with a real broker and real nodes, always with `--since now`. The case that showed the bug now saves all 20 records.
+An earlier build's group with two idle partitions brought none of their history in, and two partitions that were added later were read whole, one with records an hour old.
+Under load, an earlier build's bridge and then two of this build's were killed, and a partition was added after each kill. All 1,891 records were saved exactly once. The case under "Cost" was only read.
+
+The test lost only its mark as expected to fail, so it is stricter than before. It fails without the fix and passes with it.
+
+**One case still loses records**, and the fix did not cause it. A bridge is stopped, all of its group's offsets are set from outside, a partition is added and gets ten records, and the bridge is started again.
+In both runs those ten were neither saved nor counted. Without the reset, or with a bridge run between the reset and the new partition, all were saved.
+"Fix" calls such a group new, but [the guide](../docs/kafka.md) says that only of a group without any offsets, and promises that an added partition is read from its start.
