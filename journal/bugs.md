@@ -11,6 +11,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
 - [One bad link stops the exports that would have to cross it](bug-bad-link-stops-forwarding.md)
+- [After a reset of the offsets, `--since now` skips records in an added partition](bug-bridge-reset-skips-added-partition.md)
 - [A voter that has missed a leap takes the time back](bug-cut-off-voter-undoes-leap.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [A drill cannot give up a voter that has ever moved](bug-drill-cannot-give-up-moved-voter.md)

@@ -21,6 +21,7 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where one bridge after another begins to read. The cluster is out of reach throughout. */
 class BeginningTest {
@@ -104,6 +105,22 @@ class BeginningTest {
   void aPartitionThatWasAddedToTheGroupOfAnEarlierBuildBeginsAtItsStart() throws Exception {
     offsets.put(FIRST, Mark.startingAt(7).toCommit());
     assertThat(beginningOf(SECOND, 500L)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A reset wipes out where the group began",
+      withExceptions = AssertionError.class)
+  void aPartitionThatWasAddedAfterAResetIsNotPassedOverInSilence() throws Exception {
+    partitions = 1;
+    beginningOf(FIRST, 100L);
+    offsets.put(FIRST, new OffsetAndMetadata(100));
+    partitions = 2;
+    try {
+      assertThat(beginningOf(SECOND, 500L)).isZero();
+    } catch (IllegalArgumentException refusal) {
+      assertThat(refusal).hasMessageContaining("--since");
+    }
   }
 
   /** Runs a bridge that has this partition for a moment. */
