@@ -9,6 +9,8 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 
 ## Seen, but not traced
 
+- After a crash of all five nodes, [a check](../audit/checks/2027-01-06-repeated.md) found the cluster well only after 90.1 s, where P59 allows 90 (seed 9204, not repeated). Results had caught up after 46 s, and then stayed 3 to 6 s late.
+  They were about as late before the first fault, so the five nodes' four cores may be the cause. But that run's median delay was 5.9 s, against 3.6 s in a like run before the last fixes, so one of those may have lengthened the waits.
 - `verify --follow` ran on for 12 s, until it was ended, although its output could not be written (P88).
 - With two of five nodes paused, a partial result took 11.2 s, where P62 allows 11.
 - On a link of 25 kbit/s, the Java client had receipts for 12,000 events in a run in which it had 16,550 before [its timeout was capped](bug-client-waits-ten-seconds.md). At 10, 50 and 100 kbit/s the two were about equal.
