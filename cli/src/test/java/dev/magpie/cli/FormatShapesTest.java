@@ -7,6 +7,7 @@ import com.google.common.reflect.TypeToken;
 import com.tngtech.archunit.core.domain.JavaClass;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.storage.fleet.Addressee;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -59,6 +61,7 @@ class FormatShapesTest {
         shapes.add(name + " asks " + shapeOf(each.reflect()) + " for " + shapeOf(reply));
       }
     }
+    shapes.add(layoutOfAnAppendsKey());
     shapes.sort(null);
     String file = "format-" + Version.FORMAT + ".txt";
     Path found = Files.write(Path.of("target", file), shapes);
@@ -66,6 +69,20 @@ class FormatShapesTest {
     assertThat(found)
         .as("Raise Version.FORMAT, unless released nodes can bear the change. Then keep %s", found)
         .hasSameTextualContentAs(Path.of("src/test/resources", file));
+  }
+
+  /** Storage nodes read the key by position, so each field is shown by the bytes that it takes. */
+  private static String layoutOfAnAppendsKey() {
+    byte[] key = new Addressee("cluster", "node").key(1);
+    byte[] positions = new byte[key.length];
+    for (int i = 0; i < positions.length; i++) {
+      positions[i] = (byte) i;
+    }
+    return "Addressee makes the key %s, with the roll-overs at %08x and the run at %016x"
+        .formatted(
+            HexFormat.of().formatHex(key),
+            Addressee.rollOversIn(positions),
+            Addressee.runIn(positions));
   }
 
   private static String shapeOf(Type type) {

@@ -119,12 +119,16 @@ class ClockRateScenariosTest {
   void norDoesAFourthMachineHoldTheTimeBackWithOneThatRunsSlow(int right) {
     loseAVoterAmongFourMachines(1);
     // To the nodes this is the same as a slow clock source on the remaining machine.
-    runAtExactlyDoubleSpeed(world.hosts.get(1));
-    runAtExactlyDoubleSpeed(world.hosts.get(right));
+    runAtExactlyDoubleSpeed(world.hosts.get(1), 10_000);
+    runAtExactlyDoubleSpeed(world.hosts.get(right), 10_000);
 
     world.scheduler.runFor(10_000);
 
     assertThat(world.clocks.leadsMs()).allMatch(ms -> ms > 9000);
+
+    // The slow machine lags by what the others gained since its last poll, but nothing is lost.
+    world.scheduler.runFor(1000);
+    assertThat(world.clocks.leadsMs()).allMatch(ms -> ms > 9900);
   }
 
   private void loseAVoterAmongFourMachines(long seed) {
@@ -135,10 +139,12 @@ class ClockRateScenariosTest {
   }
 
   /** Without random pauses, so that two such machines keep the same time. */
-  private void runAtExactlyDoubleSpeed(Host host) {
+  private void runAtExactlyDoubleSpeed(Host host, long forMs) {
     requireNonNull(host.life).jump(10);
     host.commonErrorMs += 10;
-    world.scheduler.after(10, () -> runAtExactlyDoubleSpeed(host));
+    if (forMs > 0) {
+      world.scheduler.after(10, () -> runAtExactlyDoubleSpeed(host, forMs - 10));
+    }
   }
 
   private void runAtDoubleSpeed(Host host) {
