@@ -1,6 +1,6 @@
 # After a reset of the offsets, `--since now` skips records in an added partition
 
-Status: open.
+Status: fixed.
 
 Found by a tester of [the fix for upgraded bridges](bug-bridge-upgrade-skips-added-partition.md).
 
@@ -15,13 +15,20 @@ The group's beginning is kept in its marks, and a reset replaces them with bare 
 
 ## Fix
 
-None has been tried yet. Kafka then holds the same as for a group whose operator has set only some partitions' offsets, and wants no history from the others. So the bridge cannot know which is meant, but it could refuse `--since now` in that state.
-Until then, give `--since` a time, or leave it out, at the first start after a reset.
+Kafka then holds the same as for a group whose operator has set only some partitions' offsets, and wants no history from the others. The bridge cannot know which is meant, so it no longer guesses.
+If a group has only offsets that were set from outside, and some partition has none, a bridge with `--since` commits nothing and exits with 2. It names those partitions and the two ways on: set their offsets too, or start once without `--since`.
+
+Every bridge refuses, also one that was given only partitions with offsets. Otherwise its marks would note a beginning, by which the next bridge would skip the records.
+A `--since` with a time is refused like `now`, because the records of an added partition [can have older timestamps](bug-bridge-added-partition-old-timestamps.md).
+
+To read such a partition whole would need no operator. But it could bring a whole history into the present window, and that cannot be undone.
 
 ## Cost
 
-None.
+An operator who sets only some partitions' offsets of a new group must now set the others too, where `--since` used to stand in for them. A reset of all partitions, or one that leaves any mark of a bridge, works as before.
 
 ## Test
 
-`BeginningTest.aPartitionThatWasAddedAfterAResetIsNotPassedOverInSilence` is expected to fail.
+`BeginningTest.aPartitionThatWasAddedAfterAResetIsNotPassedOverInSilence` failed before the fix.
+`anOffsetThatWasSetFromOutsideBringsNoHistoryIn` expected a bridge to begin at `--since` in this very state. It now expects a refusal that commits nothing, and that no history is read once the other offset is set.
+On a real broker, the case that showed the bug is refused with `now` and with a time, and all 20 records are saved after one start without `--since`.

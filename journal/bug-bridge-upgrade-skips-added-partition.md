@@ -18,7 +18,7 @@ So this is what remains of [an older bug](bug-bridge-since-now-skips-records.md)
 
 Beside a mark of an earlier build, a partition without an offset begins at its start. That build committed each partition as soon as it could, so such a partition is almost always a new one.
 
-A group whose offsets were all set from outside has no mark, and [can still skip an added partition](bug-bridge-reset-skips-added-partition.md).
+A group whose offsets were all set from outside has no mark, and [could still skip an added partition](bug-bridge-reset-skips-added-partition.md).
 
 ## Cost
 

@@ -40,6 +40,11 @@ there too, so they survive crashes exactly.
   a plan's sequence is its time, which the group checks. And a paused bridge can hear 409 about a batch that others finished long ago, so it
   commits once more, as proof that the partition is still its own, before it stops for an operator.
 
+### If one partition's offset is lost
+
+It was suspected that this breaks the promise of exactly once, since the partition then begins where it first did and its records count again. They do, but the promise has always held only while [Kafka keeps the group's offsets](../docs/kafka.md#why-it-is-exactly-once).
+The bridge sends nothing from a partition before Kafka has confirmed an offset for it, so no kill or pause of a bridge leads there. It takes an operator who deletes the offset, or a broker that loses what it confirmed. This is reasoned, not run.
+
 ## Saved or set aside
 
 A refusal speaks for one try. When the smaller batch kept the name of the refused one, a paused bridge could still send the

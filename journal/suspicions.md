@@ -2,8 +2,6 @@
 
 Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading, or saw them in single runs that nobody traced. None has a test. Each needs to be shown and fixed, or refuted.
 
-- The client's `ResultFeed` now lets a resumed stream begin later than it asked, since [results may have expired](bug-feed-waits-for-expired-results.md). Behind a proxy that drops `Last-Event-ID`, it would skip results that still exist.
-- If Kafka loses one partition's committed offset, the bridge reads that partition again, and its records would count twice (P81).
 - If a voter's host has two names, one voter's move might be taken for [the start of a copy](bug-drill-unseats-real-voter.md) (P59).
 - If only some of a running node's files are deleted, that shows at its next start, and `status` is clean until then (P65).
 
@@ -11,7 +9,6 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 
 - After a crash of all five nodes, [a check](../audit/checks/2027-01-06-repeated.md) found the cluster well only after 90.1 s, where P59 allows 90 (seed 9204, not repeated). Results had caught up after 46 s, and then stayed 3 to 6 s late.
   They were about as late before the first fault, so the five nodes' four cores may be the cause. But that run's median delay was 5.9 s, against 3.6 s in a like run before the last fixes, so one of those may have lengthened the waits.
-- `verify --follow` ran on for 12 s, until it was ended, although its output could not be written (P88).
 - With two of five nodes paused, a partial result took 11.2 s, where P62 allows 11.
 - On a link of 25 kbit/s, the Java client had receipts for 12,000 events in a run in which it had 16,550 before [its timeout was capped](bug-client-waits-ten-seconds.md). At 10, 50 and 100 kbit/s the two were about equal.
 - A drill that began from a snapshot of running nodes exited once, saying that another node with its id was running.

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -75,10 +76,11 @@ record Mark(
    * An earlier build did not note where its group began. But it committed each partition that it
    * opened, so any other is read whole. An offset that was set from outside says nothing.
    */
-  static Beginning beginningIn(OffsetAndMetadata committed, Beginning otherwise) {
+  static Optional<Beginning> beginningIn(OffsetAndMetadata committed) {
     boolean fromOutside = committed.metadata().isEmpty();
-    return requireNonNullElse(
-        of(committed).beginning, fromOutside ? otherwise : Beginning.TOPIC_START);
+    return fromOutside
+        ? Optional.empty()
+        : Optional.of(requireNonNullElse(of(committed).beginning, Beginning.TOPIC_START));
   }
 
   OffsetAndMetadata toCommit() {

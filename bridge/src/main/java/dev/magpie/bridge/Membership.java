@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -110,13 +109,14 @@ final class Membership implements AutoCloseable {
 
   /** The consumer need not be a member. */
   static Counts countsOf(Consumer<?, ?> consumer, String topic, Duration patience) {
-    return offsetsOf(consumer, topic, patience)
+    return consumer.committed(partitionsOf(consumer, topic, patience), patience).values().stream()
+        .filter(Objects::nonNull)
         .map(Mark::of)
         .map(Mark::counts)
         .reduce(Counts.NONE, Counts::plus);
   }
 
-  private static Stream<OffsetAndMetadata> offsetsOf(
+  private static Set<TopicPartition> partitionsOf(
       Consumer<?, ?> consumer, String topic, Duration patience) {
     Set<TopicPartition> partitions =
         consumer.partitionsFor(topic, patience).stream()
@@ -125,7 +125,7 @@ final class Membership implements AutoCloseable {
     if (partitions.isEmpty()) {
       throw new IllegalArgumentException("Kafka has no topic named " + topic);
     }
-    return consumer.committed(partitions, patience).values().stream().filter(Objects::nonNull);
+    return partitions;
   }
 
   private void openLanes() {
@@ -152,11 +152,38 @@ final class Membership implements AutoCloseable {
     if (toldMs == null) {
       return Beginning.TOPIC_START;
     }
-    Beginning told =
-        new Beginning(toldMs, consumer.partitionsFor(settings.topic(), PATIENCE).size());
-    return offsetsOf(consumer, settings.topic(), PATIENCE)
-        .map(committed -> Mark.beginningIn(committed, told))
-        .reduce(told, Beginning::earliest);
+    Set<TopicPartition> partitions = partitionsOf(consumer, settings.topic(), PATIENCE);
+    Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(partitions, PATIENCE);
+    List<Beginning> noted =
+        offsets.values().stream()
+            .filter(Objects::nonNull)
+            .flatMap(committed -> Mark.beginningIn(committed).stream())
+            .toList();
+    if (noted.isEmpty()) {
+      requireAllOffsetsOrNone(partitions, offsets);
+    }
+    return noted.stream().reduce(new Beginning(toldMs, partitions.size()), Beginning::earliest);
+  }
+
+  /**
+   * A reset wipes out where the group began. A partition without an offset may then have been added
+   * since, and must be read whole, or it may hold a history that the operator does not want.
+   */
+  private void requireAllOffsetsOrNone(
+      Set<TopicPartition> partitions, Map<TopicPartition, OffsetAndMetadata> offsets) {
+    List<Integer> unset =
+        partitions.stream()
+            .filter(partition -> offsets.get(partition) == null)
+            .map(TopicPartition::partition)
+            .sorted()
+            .toList();
+    if (!unset.isEmpty() && unset.size() < partitions.size()) {
+      throw new IllegalArgumentException(
+          ("the offsets of the group %s were set from outside, but not those of the partitions %s,"
+                  + " where --since could skip records. Set theirs too, or start once without"
+                  + " --since to read them from their start")
+              .formatted(settings.group(), unset));
+    }
   }
 
   private long firstOffsetOf(TopicPartition partition, Beginning beginning) {

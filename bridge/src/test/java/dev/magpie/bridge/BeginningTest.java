@@ -1,6 +1,7 @@
 package dev.magpie.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.magpie.bridge.BridgeSettings.InDoubt;
 import dev.magpie.client.http.ClusterApi;
@@ -21,7 +22,6 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where one bridge after another begins to read. The cluster is out of reach throughout. */
 class BeginningTest {
@@ -98,7 +98,31 @@ class BeginningTest {
   @Test
   void anOffsetThatWasSetFromOutsideBringsNoHistoryIn() throws Exception {
     offsets.put(FIRST, new OffsetAndMetadata(7));
-    assertThat(beginningOf(SECOND, 500L)).isEqualTo(500);
+    // Not even a bridge that has only the other partition may decide for this one.
+    for (TopicPartition partition : List.of(FIRST, SECOND)) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> beginningOf(partition, 500L))
+          .withMessageContainingAll("--since", "[1]");
+      assertThat(offsets).isEqualTo(Map.of(FIRST, new OffsetAndMetadata(7)));
+    }
+
+    offsets.put(SECOND, new OffsetAndMetadata(500));
+    assertThat(beginningOf(SECOND, 900L)).isEqualTo(500);
+  }
+
+  @Test
+  void oneMarkThatAResetHasLeftStillTellsWhereTheGroupBegan() throws Exception {
+    partitions = 3;
+    beginningOf(FIRST, 100L);
+    offsets.put(new TopicPartition("t", 2), new OffsetAndMetadata(7));
+    assertThat(beginningOf(SECOND, 500L)).isEqualTo(100);
+  }
+
+  @Test
+  void afterAResetOneRunWithoutSinceLetsTheGroupGoOnWithIt() throws Exception {
+    offsets.put(FIRST, new OffsetAndMetadata(7));
+    assertThat(beginningOf(FIRST, null)).isEqualTo(7);
+    assertThat(beginningOf(SECOND, 500L)).isZero();
   }
 
   @Test
@@ -108,9 +132,6 @@ class BeginningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A reset wipes out where the group began",
-      withExceptions = AssertionError.class)
   void aPartitionThatWasAddedAfterAResetIsNotPassedOverInSilence() throws Exception {
     partitions = 1;
     beginningOf(FIRST, 100L);

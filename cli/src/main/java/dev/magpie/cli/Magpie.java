@@ -23,6 +23,7 @@ import dev.magpie.cli.setup.ClusterCommand;
 import dev.magpie.cli.setup.SecretsCommand;
 import dev.magpie.cli.setup.SetupCommand;
 import dev.magpie.cli.setup.TokenCommand;
+import dev.magpie.cli.terminal.StandardOutput;
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.protocol.Version;
 import java.io.PrintWriter;

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -143,6 +144,27 @@ class VerifyCommandTest {
             .execute((command + url).split(" ", -1));
 
     assertThat(status).isEqualTo(1);
+  }
+
+  @Test
+  @Timeout(30)
+  void aFollowerEndsOnceItsOutputCannotBeWritten() throws IOException {
+    String result = Json.MAPPER.writeValueAsString(documents.get("/v1/windows/2"));
+    byte[] onlyEvent = "id: 2\ndata: %s\n\n".formatted(result).getBytes(UTF_8);
+    node.createContext("/v1/stream", request -> send(request, 200, onlyEvent));
+    PrintWriter broken = new PrintWriter(out);
+    broken.close();
+    StringWriter err = new StringWriter();
+    String url = "http://127.0.0.1:" + node.getAddress().getPort();
+
+    int status =
+        Magpie.commandLine()
+            .setOut(broken)
+            .setErr(new PrintWriter(err))
+            .execute("verify", "--follow", "--from", "2", "--url", url);
+
+    assertThat(status).isEqualTo(1);
+    assertThat(err.toString()).contains("the output could not be written");
   }
 
   /** Windows 2 to 7, of which 5 and 6 are lost. */

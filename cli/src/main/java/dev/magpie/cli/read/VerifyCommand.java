@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
+import dev.magpie.cli.terminal.StandardOutput;
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.client.http.ClusterApi;
@@ -27,7 +28,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "verify",
@@ -54,6 +57,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private static final long GIVE_UP_MS = 120_000;
 
+  @Spec private CommandSpec spec;
   @Mixin private JsonOption json;
   @Mixin private UrlOption url;
 
@@ -186,6 +190,7 @@ public final class VerifyCommand implements Callable<Integer> {
         if (window <= last) {
           check(verifier, result);
         }
+        StandardOutput.requireWritten(spec.commandLine().getOut());
       }
     }
   }

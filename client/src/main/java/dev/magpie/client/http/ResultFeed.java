@@ -99,8 +99,9 @@ public final class ResultFeed implements AutoCloseable {
   private void listen(NodeApi node) throws IOException, InterruptedException {
     Long last = lastWindow;
     Map<String, String> resume = last == null ? Map.of() : Map.of("Last-Event-ID", last.toString());
-    try (ResultStream stream =
-        new ResultStream(node.exchange(node.connect("/v1/stream", resume), null))) {
+    // A proxy may drop the header, and the stream would then begin with the latest result.
+    String path = last == null ? "/v1/stream" : "/v1/stream?from=" + (last + 1);
+    try (ResultStream stream = new ResultStream(node.exchange(node.connect(path, resume), null))) {
       // A stream that is resumed begins later than asked only if the results between have expired.
       boolean mayLeap = last != null;
       for (String json; (json = stream.next()) != null; mayLeap = false) {

@@ -205,6 +205,25 @@ class ClusterApiTest {
     }
   }
 
+  /** The node never sees that header, and its latest result is that of window 50. */
+  @Test
+  void aFeedSkipsNothingBehindAProxyThatDropsLastEventId() throws Exception {
+    URI node =
+        serve(
+            exchange -> {
+              String query = exchange.getRequestURI().getQuery();
+              long first = query == null ? 50 : Long.parseLong(query.replace("from=", ""));
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write(eventOf(first).getBytes(UTF_8));
+              exchange.close();
+            });
+
+    try (ResultFeed feed = ResultFeed.from(List.of(node), 7)) {
+      assertThat(feed.next(10_000).map(next -> next.result().window())).contains(7L);
+      assertThat(feed.next(10_000).map(next -> next.result().window())).contains(8L);
+    }
+  }
+
   private static String eventOf(long window) {
     String lists = "\"missing_shards\":[],\"top_merchants\":[],\"regions\":[]";
     return "id: %1$d\ndata: {\"window\":%1$d,%2$s}\n\n".formatted(window, lists);

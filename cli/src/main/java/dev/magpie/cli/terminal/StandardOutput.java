@@ -1,4 +1,4 @@
-package dev.magpie.cli;
+package dev.magpie.cli.terminal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,10 +9,10 @@ import java.io.PrintWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the reason why a write failed, which tells a full disk from a reader that has left. */
-final class StandardOutput extends PrintWriter {
+public final class StandardOutput extends PrintWriter {
   private final Sink sink;
 
-  StandardOutput() {
+  public StandardOutput() {
     this(new Sink());
   }
 
@@ -21,8 +21,15 @@ final class StandardOutput extends PrintWriter {
     this.sink = sink;
   }
 
+  /** For a command that would otherwise go on for ever, with nobody to hear it. */
+  public static void requireWritten(PrintWriter writer) throws IOException {
+    if (writer.checkError()) {
+      throw failureOf(writer);
+    }
+  }
+
   /** For a writer that has reported an error. */
-  static IOException failureOf(PrintWriter writer) {
+  public static IOException failureOf(PrintWriter writer) {
     IOException failure = writer instanceof StandardOutput standard ? standard.sink.failure : null;
     return failure != null ? failure : new IOException("the output could not be written");
   }

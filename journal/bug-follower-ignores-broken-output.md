@@ -1,0 +1,25 @@
+# `verify --follow` ran on although its output could not be written
+
+Status: fixed.
+
+Found by a tester of the commands.
+
+## How it showed
+
+`verify --follow` ran on for 12 s, until it was ended, although none of its verdicts could be written (P88). It would have replayed every event for ever, with nobody to hear of it.
+
+## Cause
+
+A command's output is checked for errors when the command ends, and this one does not end by itself.
+
+## Fix
+
+It checks its output after each verdict, and exits with 1 and the reason, as `top` does.
+
+## Cost
+
+None.
+
+## Test
+
+`VerifyCommandTest.aFollowerEndsOnceItsOutputCannotBeWritten` ran into its time limit before the fix.
