@@ -1,6 +1,6 @@
 # A voter that has missed a leap takes the time back
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -13,20 +13,27 @@ It showed in all three runs with a cut, in one with a pause, and in one with the
 
 ## Cause
 
-A voter that starts takes the time from any voter that has kept one, in `ClusterClock.start`. It compares that with the time which it remembers only if the keeper has no vote. Its `time` file then follows, and the leap is forgotten.
-A running node follows the voters to an older timeline as well, unless their clocks bear its own out on the same timeline.
+A voter that started took the time from any voter that had kept one, in `ClusterClock.start`. It compared that with the time which it remembered only if the keeper had no vote. Its `time` file then followed, and the leap was forgotten.
+A running node followed the voters to an older timeline as well.
 
 ## Fix
 
-None, and none was tried. Voters that start could refuse a kept time that lies well before the one which most voters remember, and begin a new timeline from that. The third would then follow them.
-One voter's memory must not be enough for this, since it may be that of a leap which failed.
+A voter that starts, and remembers a time over two seconds after the kept one, now counts the starting voters that remember so too.
 
-Until then, after a leap, restart the other voters only once every voter that runs shows the new time.
+- If most voters answer and do not, there was no leap, and it follows them.
+- Otherwise, if there are at least two, they ignore the kept time and start as after a crash of all. The voter that missed the leap follows their new timeline.
+- If it is the only one, it waits for the silent voters. Its memory may be that of a leap which failed, or of a clock source that ran fast while it was cut off.
+  If the cluster goes on without them, after `give-up` or after 30 s with an external ZooKeeper, it believes its memory only if most clocks have reached that time.
+
+Memory does not help if the voters stay down for longer than the leap, since the old time has then passed the remembered one. No seal is ahead of it, unless a node that had leapt ran on.
+So a running node no longer follows the voters back to an older timeline, and they take its newer one. They take it only from a member, since a restore drill has the cluster's id and a newer timeline too.
 
 ## Cost
 
-None.
+A voter whose memory is ahead waits for a silent voter before it knows the time. It needs that voter for the metadata anyway. With an external ZooKeeper the wait is new, and lasts up to 30 s.
+The leap is still lost if the clocks are put right and, of the two voters that knew of it, one is given up or erased. What is left then is just what a failed leap leaves.
 
 ## Test
 
-`MissedLeapScenariosTest.norDoesOneThatWasCutOff` is expected to fail. `aVoterThatWasDownDuringALeapDoesNotTakeTheTimeBack` is the same case without the trigger.
+`MissedLeapScenariosTest.norDoesOneThatWasCutOff` fails without the fix, and so do its variants with mended clocks, with voters that return one by one, with a fourth node and with `give-up`.
+`oneVotersMemoryIsNoLeap` and `andOtherClocksDoNot` check that one voter's memory moves nothing.

@@ -30,4 +30,4 @@ If such a leap fails halfway and the whole cluster restarts within a minute, it 
 A tester who did not write the fix read it, and ran the case that first showed the bug once on real nodes. All three `time` files had the leap before the crash, and the time did not go back. A leap with a failing disk was not tried.
 
 A tester who did not write the fix ran five real voters under load. While three could not write the file, `leap` got 503 and the time stayed. With two such voters it leapt, and a crash of all straight afterwards kept the new time and every event.
-The fix leaves a hole, which the code before it had too: [a voter that was cut off during the leap](bug-cut-off-voter-undoes-leap.md) takes the time back when the others restart. A leap that the cluster makes unasked was only read.
+The fix left a hole, which the code before it had too and which is now closed: [a voter that was cut off during the leap](bug-cut-off-voter-undoes-leap.md) took the time back when the others restarted. A leap that the cluster makes unasked was only read.

@@ -321,7 +321,9 @@ public final class ClusterClock implements TimeOfDay {
     Keeper asker = query.keeper();
     if (asker != null
         && peers.hasCluster()
-        && (kept == null || asker.timeMs() > timeMs() + TOLERANCE_MS)) {
+        && (kept == null
+            ? !remembersAfter(asker.timeMs())
+            : asker.timeMs() > timeMs() + TOLERANCE_MS)) {
       keeper.set(asker.address());
     }
     // A voter whose answers are lost or late is alive all the same. Each of two clocks that agree
@@ -429,8 +431,9 @@ public final class ClusterClock implements TimeOfDay {
 
   /**
    * A voter that starts takes a keeper's time, unless that is before the one that it remembers: the
-   * keeper must then have been suspended. A voter that was suspended itself takes a keeper's time
-   * if the voters' clocks bear it out.
+   * keeper must then have been suspended, or have missed a leap. A voter that was suspended itself
+   * takes a keeper's time if the voters' clocks bear it out. It takes a leap that all voters have
+   * missed or forgotten only from a member, since a copy of the cluster has a newer timeline too.
    */
   private void learnFromKeeper(Poll poll) {
     long nowMs = loop.nowMs();
@@ -439,10 +442,33 @@ public final class ClusterClock implements TimeOfDay {
           .filter(
               other ->
                   kept == null
-                      ? rememberedMs == null || other.latest().timeAt(nowMs) >= rememberedMs
-                      : hasRunOn(other.earliest(), timeline(), lastPoll))
+                      ? !remembersAfter(other.latest().timeAt(nowMs))
+                      : hasRunOn(other.earliest(), timeline(), lastPoll)
+                          || (hasLeapt(other.earliest(), timeline()) && isOfMembers(poll)))
           .ifPresent(other -> set(other.earliest()));
     }
+  }
+
+  private boolean remembersAfter(long timeMs) {
+    return rememberedMs != null && rememberedMs > timeMs;
+  }
+
+  private boolean isOfMembers(Poll poll) {
+    Directory joined = directory;
+    return joined != null
+        && poll.replies().stream()
+            .allMatch(
+                reply -> {
+                  Member member = joined.view().members().get(reply.times().node());
+                  return member != null && member.peerAddress().equals(reply.address());
+                });
+  }
+
+  /** Whether the one began after the other, and is ahead of it. */
+  private boolean hasLeapt(Timeline one, Timeline other) {
+    long nowMs = loop.nowMs();
+    return one.beganMs() > other.beganMs()
+        && one.timeAt(nowMs) > other.timeAt(nowMs) + TOLERANCE_MS;
   }
 
   /** Whether the one has run on with the voters' clocks, while the other stood still. */
@@ -519,10 +545,20 @@ public final class ClusterClock implements TimeOfDay {
    * One node that has kept the time is worth more than all clocks. If there is none, nothing can
    * tell a long outage from clocks that are fast, so the voters must take their clocks on trust:
    * but not behind the time that they remember, nor further ahead of it than a leap may go.
+   *
+   * <p>They do so too if those that have kept the time have missed a leap. One voter's memory does
+   * not show that, since its leap may have failed or its clock source may have run fast. So that
+   * voter waits for the silent ones, and if the cluster does without them, the clocks decide.
    */
   private void start(Poll poll) {
-    follow(poll);
     long waitedMs = loop.nowMs() - startMs;
+    long witnesses = witnessesOfAMissedLeap(poll);
+    if (witnesses == 1 && !doesWithoutTheSilent(waitedMs)) {
+      return;
+    }
+    if (witnesses == 0 || (witnesses == 1 && !clocksHaveReachedMemory(poll))) {
+      follow(poll);
+    }
     OptionalLong clock = clockToStartFrom(poll, waitedMs);
     if (kept == null
         && clock.isPresent()
@@ -530,6 +566,27 @@ public final class ClusterClock implements TimeOfDay {
         && (poll.rememberedMs().isEmpty() || waitedMs >= LEAST_PATIENCE_MS)) {
       beginByClock(poll, clock.getAsLong());
     }
+  }
+
+  /**
+   * How many voters that start remember a time well after the one that is kept. None, unless this
+   * node is among them and most voters may have it on their disks.
+   */
+  private long witnessesOfAMissedLeap(Poll poll) {
+    List<String> witnesses = poll.rememberingMoreThanIsKept(loop.nowMs());
+    int others = poll.replies().size() - witnesses.size();
+    return witnesses.contains(self.id()) && others <= poll.voters() / 2 ? witnesses.size() : 0;
+  }
+
+  private boolean doesWithoutTheSilent(long waitedMs) {
+    return settlesForQuorum
+        ? waitedMs >= PATIENCE_MS
+        : waitedMs >= DEPUTIES_PATIENCE_MS && !deputies.get().isEmpty();
+  }
+
+  private boolean clocksHaveReachedMemory(Poll poll) {
+    return poll.majorityClock().stream()
+        .anyMatch(clock -> !remembersAfter(loop.nowMs() + clock + TOLERANCE_MS));
   }
 
   /** A single node may be all the deputies, so the store's clock counts too. */
@@ -584,13 +641,19 @@ public final class ClusterClock implements TimeOfDay {
     return clockMs < lastMs || isTooFar(clockMs - lastMs) ? lastMs : clockMs;
   }
 
-  /** A node that has run on does not go back to voters that were suspended. They learn from it. */
+  /**
+   * A node that has run on does not go back to voters that were suspended, or that have missed a
+   * leap. They learn from it.
+   */
   private void follow(Poll poll) {
     Timeline own = kept == null ? null : timeline();
     poll.keptTime(loop.nowMs())
         .map(theirs -> theirs.correct(own))
-        .ifPresent(
-            next -> set(own != null && !mayBeBehind() && hasRunOn(own, next, poll) ? own : next));
+        .ifPresent(next -> set(own != null && knowsBetter(own, next, poll) ? own : next));
+  }
+
+  private boolean knowsBetter(Timeline own, Timeline theirs, Poll poll) {
+    return !mayBeBehind() && (hasRunOn(own, theirs, poll) || hasLeapt(own, theirs));
   }
 
   /** A millisecond for each poll is at most 0.4%, and never sets two nodes further apart. */

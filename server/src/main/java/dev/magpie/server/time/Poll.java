@@ -175,6 +175,20 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
         : OptionalLong.of(times.get(Math.min(voters / 2, times.size() - 1)));
   }
 
+  /** The voters that start, and remember a time well after the one that the others keep. */
+  List<String> rememberingMoreThanIsKept(long nowMs) {
+    long keptMs =
+        keptTime(nowMs)
+            .map(kept -> kept.latest().timeAt(nowMs) + MAX_DRIFT_MS)
+            .orElse(Long.MAX_VALUE);
+    return replies.stream()
+        .map(Reply::times)
+        .filter(its -> its.timeline() == null)
+        .filter(its -> its.rememberedMs() != null && its.rememberedMs() > keptMs)
+        .map(Times::node)
+        .toList();
+  }
+
   /**
    * The median of the times that the voters keep on the newest timeline.
    *

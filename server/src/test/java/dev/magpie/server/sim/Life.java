@@ -21,6 +21,8 @@ final class Life {
   boolean stopping;
   // Once it knows the time.
   @Nullable ClusterClock clock;
+  // The same, but also before it knows the time.
+  @Nullable ClusterClock startingClock;
 
   private final Scheduler scheduler;
   private final Consumer<Core> afterEachStep;

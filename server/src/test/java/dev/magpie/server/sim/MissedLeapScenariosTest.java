@@ -7,9 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Two voters leap without the third, and then both crash and start again. */
+/** Two voters leap without the third, and then crash and start again. */
 @Tag("slow")
 class MissedLeapScenariosTest {
   private static final long LEAP_MS = 60_000;
@@ -27,9 +26,6 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Voters that start take the time of one that has missed their leap",
-      withExceptions = AssertionError.class)
   void norDoesOneThatWasCutOff() {
     world.cutFromPeers(absent, 12_000);
     leapAndRestartTheOthers();
@@ -37,18 +33,97 @@ class MissedLeapScenariosTest {
     assertTheLeapIsKept();
   }
 
-  /** Takes 12 s. */
+  @Test
+  void norIfTheClocksAreRightAgain() {
+    world.cutFromPeers(absent, 12_000);
+    leapAndRestartTheOthers();
+    world.clocks.setError(0);
+
+    assertTheLeapIsKept();
+  }
+
+  @Test
+  void norIfTheOthersReturnOneAfterTheOther() {
+    world.cutFromPeers(absent, 12_000);
+    leapAndCrashTheOthers(world);
+    world.start(world.hosts.get(0));
+    world.scheduler.runFor(10_000);
+    world.start(world.hosts.get(1));
+
+    assertTheLeapIsKept();
+  }
+
+  /** The time of the voter that was cut off has passed the one that the others remember. */
+  @Test
+  void aNodeThatRanOnHandsTheLeapBackToTheVoters() {
+    Simulation four = Scenario.settled(1, Plan.of(4, 1000, 8000));
+    four.cutFromPeers(four.hosts.get(2), 12_000);
+    leapAndCrashTheOthers(four);
+    four.scheduler.runFor(LEAP_MS + 10_000);
+    four.hosts.subList(0, 2).forEach(four::start);
+    for (int i = 0; i < 200; i++) {
+      four.scheduler.runFor(100);
+      assertThat(requireNonNull(Clocks.clockOf(four.hosts.get(3))).timeMs())
+          .isGreaterThan(four.scheduler.timeOfDayMs() + LEAP_MS - 1000);
+    }
+
+    assertThat(four.clocks.leadsMs()).hasSize(4).allMatch(ms -> ms > LEAP_MS - 1000);
+  }
+
+  /** As after a leap that failed. The third voter is silent at first, and then denies it. */
+  @Test
+  void oneVotersMemoryIsNoLeap() {
+    Host alone = world.hosts.get(0);
+    world.cutFromPeers(absent, 10_000);
+    alone.crash();
+    alone.rememberedMs = world.scheduler.timeOfDayMs() + LEAP_MS;
+    world.start(alone);
+    world.scheduler.runFor(20_000);
+
+    assertThat(world.clocks.leadsMs()).hasSize(3).allMatch(ms -> Math.abs(ms) < 200);
+  }
+
+  @Test
+  void ifTheThirdVoterIsGivenUpClocksThatBearTheMemoryOutKeepTheLeap() {
+    world.cutFromPeers(absent, 12_000);
+    leapAndCrashTheOthers(world);
+    startAndGiveTheThirdUp(world.hosts.get(0));
+
+    assertThat(world.clocks.leadsMs()).hasSize(2).allMatch(ms -> ms > LEAP_MS - 5000);
+  }
+
+  @Test
+  void andOtherClocksDoNot() {
+    Host alone = world.hosts.get(0);
+    world.hosts.subList(0, 2).forEach(Host::crash);
+    alone.rememberedMs = world.scheduler.timeOfDayMs() + LEAP_MS;
+    startAndGiveTheThirdUp(alone);
+
+    assertThat(world.clocks.leadsMs()).hasSize(2).allMatch(ms -> Math.abs(ms) < 200);
+  }
+
+  private void startAndGiveTheThirdUp(Host voter) {
+    world.start(voter);
+    world.scheduler.runFor(5000);
+    requireNonNull(requireNonNull(voter.life).startingClock).settleForQuorum();
+    world.scheduler.runFor(10_000);
+  }
+
   private void leapAndRestartTheOthers() {
+    leapAndCrashTheOthers(world);
+    world.hosts.subList(0, 2).forEach(world::start);
+  }
+
+  /** Takes 12 s. */
+  private static void leapAndCrashTheOthers(Simulation world) {
     List<Host> others = world.hosts.subList(0, 2);
     world.model.allowLead(LEAP_MS);
     world.clocks.setError(LEAP_MS);
     world.scheduler.runFor(2000);
     var leapt = requireNonNull(Clocks.clockOf(others.get(0))).leap(MAX_LEAP_WINDOWS);
     world.scheduler.runFor(10_000);
-    // It throws no AssertionError, so a leap that failed cannot pass for the known bug.
     requireNonNull(leapt.getNow(null));
     others.forEach(Host::crash);
-    others.forEach(world::start);
   }
 
   private void assertTheLeapIsKept() {

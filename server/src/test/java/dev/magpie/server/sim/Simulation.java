@@ -182,6 +182,7 @@ final class Simulation {
             CompletableFuture::new,
             () -> life.core == null ? 1 : Crowd.stretch(life.core.context().directory().view()));
     clocks.noteStart();
+    life.startingClock = clock;
     clock
         .whenAgreed()
         .thenRun(
