@@ -1,6 +1,6 @@
 # A node stays connected to the wrong member after an address has changed hands
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -15,17 +15,21 @@ So the fix did not make this bug, but it has widened the time in which it can ha
 
 ## Cause
 
-n1 dials the last known address of n2, and reaches n3. A request names its cluster but not its addressee, so `PeerResponder` answers it, and a `PeerLink` that is answered is never dialled again.
-The bookie of n3 does refuse what is meant for n2. But `BookieConnections.probe` hangs up only after a timeout, so that connection is kept as well.
+n1 dialled the last known address of n2, and reached n3. A request names its cluster but not its addressee, so `PeerResponder` answered it, and a `PeerLink` that was answered was never dialled again.
+The bookie of n3 did refuse what was meant for n2. But `BookieConnections.probe` hung up only after a timeout, so that connection was kept as well.
 
 ## Fix
 
-None has been tried. A request to a member could name the address that was dialled, and a node that is known by another could close the connection. A probe that a bookie refuses should hang up too.
+A node now tells its own address before its first answer on a connection. If that is not the address that was dialled, the asker looks the name up once a second, and hangs up once it leads elsewhere.
+To hang up at once would be wrong, since a configuration may have another name for a voter's host. To look up the names of all links would let a name server that gives wrong answers break connections that are right.
+
+A bookie now refuses a probe that is meant for another node with an error code of its own, and the prober hangs up. To hang up after any failed probe would also cut off the reads from a bookie that merely takes no appends.
+The connection for restoring entries is never probed, so it is closed when a restore is refused.
 
 ## Cost
 
-Until the node is restarted, the logs that it writes can have two copies instead of three, and the voters can bear no further fault.
+Each connection between peers carries one more small frame. Until the name leads to the right node again, the wrong one still gets its requests, as it does where nodes are known by IP addresses.
 
 ## Test
 
-`MovedNodesTest.aNodeIsReachedAgainAfterAnotherHasTakenItsAddress` is expected to fail. It covers the links between peers, and not those to bookies.
+`MovedNodesTest.aNodeIsReachedAgainAfterAnotherHasTakenItsAddress` covers the links between peers, and `WrongBookieTest` both connections to a bookie. All three tests fail without the fix.

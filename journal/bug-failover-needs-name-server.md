@@ -33,4 +33,4 @@ A process that starts while the name server is away knows no addresses, and wait
 
 A tester who did not write the fix silenced the name server of three real nodes, and paused each node and killed one. Receipts and complete results went on, and no node made a reverse lookup. TLS was not tried.
 One pause stopped the cluster until it ended. It began a second after another voter had woken, and did the same with a working name server, so it is [the known wait](bug-pause-beside-lost-voter.md). With three seconds more between the pauses, all went on.
-The tester also found that the fix makes an older bug likelier: a node can [stay connected to the wrong member](bug-address-passes-to-another-member.md).
+The tester also found that the fix made an older bug likelier, which is now fixed: a node could [stay connected to the wrong member](bug-address-passes-to-another-member.md).

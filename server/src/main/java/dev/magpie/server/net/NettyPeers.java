@@ -16,7 +16,10 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +42,8 @@ public final class NettyPeers implements Peers, AutoCloseable {
 
   /** For this long after a link breaks, requests fail without dialling. */
   private static final long REDIAL_PAUSE_MS = 50;
+
+  private static final long LOOKUP_PAUSE_MS = 1000;
 
   private static final int MAX_INCOMING = 8192;
 
@@ -131,7 +136,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
             new IdleStateHandler(INCOMING_IDLE_SECONDS, 0, 0),
             new FlushConsolidationHandler(64, true),
             PeerFrames.splitter(),
-            new PeerResponder(requests, services, this::clusterId));
+            new PeerResponder(ownAddress, requests, services, this::clusterId));
   }
 
   @Override
@@ -232,7 +237,12 @@ public final class NettyPeers implements Peers, AutoCloseable {
         .thenRun(
             () -> loop.schedule(() -> links.remove(lane, link), REDIAL_PAUSE_MS, MILLISECONDS));
     CompletableFuture.supplyAsync(() -> new InetSocketAddress(host, port), resolver)
-        .thenAcceptAsync(remote -> link.dial(remote, dialFrom), loop)
+        .thenAcceptAsync(
+            remote -> {
+              link.misnamed().thenRun(() -> watchName(link, host, remote.getAddress()));
+              link.dial(remote, dialFrom);
+            },
+            loop)
         .whenCompleteAsync(
             (done, failure) -> {
               if (failure != null || closed) {
@@ -241,6 +251,35 @@ public final class NettyPeers implements Peers, AutoCloseable {
             },
             loop);
     return link;
+  }
+
+  /**
+   * The node that answers may only have another name for its host. But it may also have been given
+   * the IP address of the one that we mean. So the link lasts only while the name leads there.
+   */
+  private void watchName(PeerLink link, String host, InetAddress dialled) {
+    if (closed || link.broken().isDone()) {
+      return;
+    }
+    CompletableFuture.supplyAsync(() -> leadsElsewhere(host, dialled), resolver)
+        .thenAcceptAsync(
+            moved -> {
+              if (moved) {
+                link.breakOff("another node has taken its IP address");
+              } else {
+                link.loop()
+                    .schedule(() -> watchName(link, host, dialled), LOOKUP_PAUSE_MS, MILLISECONDS);
+              }
+            },
+            link.loop());
+  }
+
+  private static boolean leadsElsewhere(String host, InetAddress dialled) {
+    try {
+      return !List.of(InetAddress.getAllByName(host)).contains(dialled);
+    } catch (UnknownHostException leadsNowhere) {
+      return false;
+    }
   }
 
   @Override

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * What nodes send each other.
  *
  * <pre>
- * frame = length:4 HEARTBEAT
+ * frame = length:4 HEARTBEAT [answererLength:2 answerer]
  *       | length:4 REQUEST id:8 nameLength:2 name clusterLength:2 cluster askerLength:2 asker CBOR
  *       | length:4 (REPLY | REFUSED | FAILED) id:8 CBOR
  * name  = format "/" type
@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Each request names its format, so nodes of different formats do nothing for each other. It also
  * names the asker's cluster, if the asker has one yet, since an address can pass to a node of
  * another cluster, whose logs and windows have the same names as ours. The asker is its peer
- * address.
+ * address. The answerer tells its own in a heartbeat before its first answer, since an address can
+ * pass to another member too.
  */
 final class PeerFrames {
   static final byte HEARTBEAT = 0;
@@ -66,6 +67,12 @@ final class PeerFrames {
 
   static ByteBuf heartbeat() {
     return Unpooled.buffer(5).writeInt(1).writeByte(HEARTBEAT);
+  }
+
+  static ByteBuf greeting(String answerer) {
+    ByteBuf frame = heartbeat();
+    writeName(frame, answerer);
+    return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
   }
 
   static ByteBuf request(

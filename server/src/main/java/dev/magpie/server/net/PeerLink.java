@@ -54,6 +54,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private final AtomicLong lastId = new AtomicLong();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final CompletableFuture<NoAnswer> broken = new CompletableFuture<>();
+  private final CompletableFuture<Void> misnamed = new CompletableFuture<>();
   private final Queue<ByteBuf> awaitingConnection = new ArrayDeque<>();
   private @Nullable Channel channel;
   private boolean connected;
@@ -73,6 +74,11 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   /** Completes, with what its calls failed with, when the link is of no more use. */
   CompletableFuture<NoAnswer> broken() {
     return broken;
+  }
+
+  /** Completes if the node that answers is known by another address than the one dialled. */
+  CompletableFuture<Void> misnamed() {
+    return misnamed;
   }
 
   /** Call on the loop. */
@@ -179,7 +185,13 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     byte kind = frame.readByte();
-    Call<?> call = kind == PeerFrames.HEARTBEAT ? null : calls.get(frame.readLong());
+    if (kind == PeerFrames.HEARTBEAT) {
+      if (frame.isReadable() && !PeerFrames.readName(frame).equals(address)) {
+        misnamed.complete(null);
+      }
+      return;
+    }
+    Call<?> call = calls.get(frame.readLong());
     if (call == null) {
       return;
     }

@@ -23,16 +23,20 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerResponder.class);
   private static final long HEARTBEAT_NANOS = 200_000_000;
 
+  private final String ownAddress;
   private final LongAdder requests;
   private final Map<String, Service<?, ?>> services;
   private final Supplier<@Nullable String> clusterId;
   private long lastHeartbeatNanos = System.nanoTime();
+  private boolean greeted;
   private boolean warned;
 
   PeerResponder(
+      String ownAddress,
       LongAdder requests,
       Map<String, Service<?, ?>> services,
       Supplier<@Nullable String> clusterId) {
+    this.ownAddress = ownAddress;
     this.clusterId = clusterId;
     this.requests = requests;
     this.services = services;
@@ -49,6 +53,10 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
     }
     requests.increment();
     Channel channel = context.channel();
+    if (!greeted) {
+      greeted = true;
+      channel.writeAndFlush(PeerFrames.greeting(ownAddress));
+    }
     long id = frame.readLong();
     String name = PeerFrames.readName(frame);
     if (!PeerFrames.isOfOurFormat(name)) {

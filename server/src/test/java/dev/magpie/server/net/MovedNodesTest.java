@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In a JVM of its own, whose name server is a file. All nodes use the same port. */
 class MovedNodesTest {
@@ -22,9 +21,6 @@ class MovedNodesTest {
   record WhoAreYou() implements Peers.Request<Name> {}
 
   @Test
-  @ExpectedToFail(
-      value = "A request does not name its addressee, and a link that is answered is kept",
-      withExceptions = AssertionError.class)
   void aNodeIsReachedAgainAfterAnotherHasTakenItsAddress(@TempDir Path folder) throws Exception {
     Path output = folder.resolve("output");
     Process java =

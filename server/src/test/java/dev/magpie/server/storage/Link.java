@@ -52,6 +52,11 @@ final class Link implements AutoCloseable {
     flowing.complete(null);
   }
 
+  /** Leads new connections to this port, and leaves the present ones alone. */
+  void divert(int newPort) {
+    port = newPort;
+  }
+
   /** Breaks the connections, losing what they held, and leads new ones to this port. */
   void reset(int newPort) {
     port = newPort;

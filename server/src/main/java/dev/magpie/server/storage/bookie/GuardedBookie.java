@@ -168,8 +168,13 @@ final class GuardedBookie implements Bookie, LocalStore {
   }
 
   @Override
-  public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] to) throws IOException {
+  public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] to)
+      throws IOException, BookieException {
     if (!isAddressee(to)) {
+      // This tells a probe to hang up. For a real ledger the same code would mean damage.
+      if (ledger == OwnFleet.REPORT_LEDGER) {
+        throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+      }
       throw new IOException("the fence is meant for another node, or a later run");
     }
     guard.fence(ledger);

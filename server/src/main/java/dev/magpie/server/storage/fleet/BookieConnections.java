@@ -167,6 +167,13 @@ public final class BookieConnections implements Bookies {
   private CompletableFuture<Added> restore(
       String node, LedgerEntry entry, short flags, long began) {
     return add(restorer, targetOf(node), entry, flags)
+        .whenComplete(
+            (added, never) -> {
+              // No probe uses this connection, so none would find that it leads to another node.
+              if (added == Added.REFUSED) {
+                hangUp(restorer, node);
+              }
+            })
         .thenCompose(
             added ->
                 added == Added.FAILED && Futures.millisSince(began) < RESTORE_RETRY_FOR_MS
@@ -198,6 +205,9 @@ public final class BookieConnections implements Bookies {
    * Reads an entry that the bookie makes up at once, and hangs up if the time runs out. After heavy
    * loss the bookie's end of a connection can put off sending for minutes. It still acknowledges
    * what we send, so the socket's own timeout never ends it.
+   *
+   * <p>It also hangs up if the bookie refuses the key, which reads as damage. The connection then
+   * leads to another node, which may have been given the IP address of the one that we mean.
    */
   @Override
   public CompletableFuture<Report> probe(String node) {
@@ -209,7 +219,8 @@ public final class BookieConnections implements Bookies {
                 return CompletableFuture.completedFuture(
                     Json.read(answer.entry().payload(), Report.class));
               }
-              if (Futures.millisSince(began) >= SECONDS.toMillis(TIMEOUT_SECONDS)) {
+              if (answer.knows() == Knows.DAMAGED
+                  || Futures.millisSince(began) >= SECONDS.toMillis(TIMEOUT_SECONDS)) {
                 hangUp(node);
               }
               return LogException.failed(node + " does not answer");
@@ -253,11 +264,14 @@ public final class BookieConnections implements Bookies {
 
   @Override
   public void hangUp(String node) {
-    for (BookieClientImpl each : List.of(client, restorer)) {
-      PerChannelBookieClientPool connection = each.lookupClient(targetOf(node).id());
-      if (connection != null) {
-        connection.disconnect(false);
-      }
+    hangUp(client, node);
+    hangUp(restorer, node);
+  }
+
+  private void hangUp(BookieClientImpl through, String node) {
+    PerChannelBookieClientPool connection = through.lookupClient(targetOf(node).id());
+    if (connection != null) {
+      connection.disconnect(false);
     }
   }
 
