@@ -69,6 +69,16 @@ public record BridgeSettings(
     return inDoubtByPartition.getOrDefault(partition, inDoubt);
   }
 
+  /** Every commit waits for this client, so it must leave a silent broker soon. */
+  Map<String, Object> forAdmin() {
+    Map<String, Object> all = new HashMap<>(properties);
+    all.putIfAbsent("request.timeout.ms", "3000");
+    all.putIfAbsent("socket.connection.setup.timeout.ms", "3000");
+    // Each call has its own, and this client would refuse one that is below that of a request.
+    all.remove("default.api.timeout.ms");
+    return all;
+  }
+
   Map<String, Object> forConsumer() {
     Map<String, Object> all = new HashMap<>(DEFAULTS);
     all.putAll(properties);

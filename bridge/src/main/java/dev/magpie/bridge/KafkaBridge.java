@@ -55,7 +55,9 @@ public final class KafkaBridge {
       ClusterClock clock = new ClusterClock(cluster);
       Delivery delivery = new Delivery(cluster, clock, settings.format(), deadLetters);
       while (!stopping) {
-        try (Membership member = new Membership(newConsumer(), settings, delivery, senders)) {
+        try (TopicLookup topic = new TopicLookup(settings);
+            Membership member =
+                new Membership(newConsumer(), topic::currentId, settings, delivery, senders)) {
           serve(member, reporter);
         } catch (RetriableException passing) {
           LOG.warn("Joining the group afresh: {}", passing.getMessage());

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param refused a bit for each offset that is set aside for its region, in Base64
  * @param spent likewise for each that an earlier, withdrawn sequence has settled, saved or refused
  * @param beginning that of the whole group, for partitions without a mark. Null until it is noted
+ * @param topicId Kafka's id of the topic whose offsets these are. Empty if it is not known
  */
 record Mark(
     long offset,
@@ -36,7 +37,8 @@ record Mark(
     String refused,
     String spent,
     Counts counts,
-    @Nullable Beginning beginning) {
+    @Nullable Beginning beginning,
+    String topicId) {
   private static final String PREFIX = "magpie1 ";
 
   /** A plan spans no more, so that its bits fit the 4,096 characters that a broker takes. */
@@ -46,12 +48,13 @@ record Mark(
   private static final long MAX_AHEAD_MS = 12 * 3_600_000;
 
   Mark {
-    // Earlier builds did not write it.
+    // Earlier builds did not write these.
     spent = requireNonNullElse(spent, "");
+    topicId = requireNonNullElse(topicId, "");
   }
 
   static Mark startingAt(long offset) {
-    return new Mark(offset, offset, newSession(), 0, "", "", Counts.NONE, null);
+    return new Mark(offset, offset, newSession(), 0, "", "", Counts.NONE, null, "");
   }
 
   /** An offset that was set from outside begins a new session. */
@@ -97,7 +100,17 @@ record Mark(
         refused,
         spent,
         counts,
-        requireNonNullElse(beginning, ofGroup));
+        requireNonNullElse(beginning, ofGroup),
+        topicId);
+  }
+
+  /** Whether its offsets are known to be those of another topic. */
+  boolean isOfOtherTopicThan(String id) {
+    return !topicId.isEmpty() && !id.isEmpty() && !topicId.equals(id);
+  }
+
+  Mark withTopicId(String id) {
+    return new Mark(offset, end, session, sequence, refused, spent, counts, beginning, id);
   }
 
   boolean hasPlan() {
@@ -106,7 +119,15 @@ record Mark(
 
   Mark planning(long newEnd, long nowMs) {
     return new Mark(
-        offset, newEnd, session, Math.max(sequence, nowMs), refused, spent, counts, beginning);
+        offset,
+        newEnd,
+        session,
+        Math.max(sequence, nowMs),
+        refused,
+        spent,
+        counts,
+        beginning,
+        topicId);
   }
 
   /** The rest of the plan under the next name, or its first half if it was too large. */
@@ -121,7 +142,15 @@ record Mark(
     long newEnd = withdrawn.tooLarge() && rest.size() > 1 ? rest.get(rest.size() / 2) : end;
     Mark after =
         new Mark(
-            offset, newEnd, session, next, encode(nowRefused), encode(nowSpent), counts, beginning);
+            offset,
+            newEnd,
+            session,
+            next,
+            encode(nowRefused),
+            encode(nowSpent),
+            counts,
+            beginning,
+            topicId);
     return next - nowMs > MAX_AHEAD_MS ? after.renamed(nowMs) : after;
   }
 
@@ -144,7 +173,8 @@ record Mark(
         from(end, refused),
         from(end, spent),
         counts.plus(outcome),
-        beginning);
+        beginning,
+        topicId);
   }
 
   /** Passes over offsets that hold no record, such as those of aborted transactions. */
@@ -157,7 +187,8 @@ record Mark(
         from(later, refused),
         from(later, spent),
         counts,
-        beginning);
+        beginning,
+        topicId);
   }
 
   /** The same bits, counted from a later offset. */
@@ -167,7 +198,7 @@ record Mark(
 
   /** The same plan under a name that the cluster has never seen. */
   Mark renamed(long nowMs) {
-    return new Mark(offset, end, newSession(), nowMs, refused, spent, counts, beginning);
+    return new Mark(offset, end, newSession(), nowMs, refused, spent, counts, beginning, topicId);
   }
 
   private static String encode(BitSet bits) {

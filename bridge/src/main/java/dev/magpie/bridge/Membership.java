@@ -28,6 +28,7 @@ import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A commit with an unknown outcome ends the spell: it could land late and undo later ones,
  * unless its member is gone by then. For the same reason commits are asynchronous, the only kind
- * that Kafka's client does not retry by itself. Not thread-safe.
+ * that Kafka's client does not retry by itself.
+ *
+ * <p>The topic's id is looked up between reading records and committing their plan. An id never
+ * comes back, so those records are all from the topic that the mark names. Not thread-safe.
  */
 final class Membership implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -46,9 +50,15 @@ final class Membership implements AutoCloseable {
   private static final Duration IDLE_POLL = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** See {@link TopicLookup#currentId}. */
+  interface TopicId {
+    String lookUp() throws InterruptedException;
+  }
+
   private record Commit(List<Lane> lanes, @Nullable Exception failure) {}
 
   private final Consumer<byte[], byte[]> consumer;
+  private final TopicId topicId;
   private final BridgeSettings settings;
   private final Delivery delivery;
   private final ExecutorService senders;
@@ -59,10 +69,12 @@ final class Membership implements AutoCloseable {
 
   Membership(
       Consumer<byte[], byte[]> consumer,
+      TopicId topicId,
       BridgeSettings settings,
       Delivery delivery,
       ExecutorService senders) {
     this.consumer = consumer;
+    this.topicId = topicId;
     this.settings = settings;
     this.delivery = delivery;
     this.senders = senders;
@@ -128,17 +140,26 @@ final class Membership implements AutoCloseable {
     return partitions;
   }
 
-  private void openLanes() {
+  private void openLanes() throws InterruptedException {
     if (unopened.isEmpty()) {
       return;
     }
+    // First, so that no offset of a deleted topic gets the id of its successor.
+    String id = topicId.lookUp();
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(Set.copyOf(unopened));
     Beginning beginning = beginning();
     for (TopicPartition partition : unopened) {
       OffsetAndMetadata stored = committed.get(partition);
       Mark mark =
           stored == null ? Mark.startingAt(firstOffsetOf(partition, beginning)) : Mark.of(stored);
-      mark = mark.withBeginning(beginning);
+      if (mark.isOfOtherTopicThan(id)) {
+        throw new IllegalStateException(
+            ("the offset of %s is that of another topic with this name, which was deleted or lies"
+                    + " in another Kafka cluster. Stop all bridges, and reset the offsets of the"
+                    + " group %s to where they should go on")
+                .formatted(partition, settings.group()));
+      }
+      mark = mark.withBeginning(beginning).withTopicId(id);
       consumer.seek(partition, mark.offset());
       lanes.put(partition, new Lane(partition, mark, settings.inDoubtFor(partition.partition())));
     }
@@ -241,7 +262,7 @@ final class Membership implements AutoCloseable {
     }
   }
 
-  private void commit(Collection<Lane> candidates, boolean mayPlan) {
+  private void commit(Collection<Lane> candidates, boolean mayPlan) throws InterruptedException {
     Map<TopicPartition, OffsetAndMetadata> marks = new HashMap<>();
     List<Lane> waiting = new ArrayList<>();
     for (Lane lane : candidates) {
@@ -252,6 +273,12 @@ final class Membership implements AutoCloseable {
       }
     }
     if (!marks.isEmpty()) {
+      String id = topicId.lookUp();
+      if (waiting.stream().anyMatch(lane -> lane.mark().isOfOtherTopicThan(id))) {
+        // It is retriable, so the bridge joins afresh. Kafka has dropped the old offsets.
+        throw new UnknownTopicIdException(
+            settings.topic() + " was deleted with what was still unsaved, and made anew");
+      }
       consumer.commitAsync(
           marks, (offsets, failure) -> answeredCommits.add(new Commit(waiting, failure)));
     }

@@ -2,12 +2,15 @@ package dev.magpie.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.bridge.BridgeSettings.InDoubt;
 import dev.magpie.client.http.ClusterApi;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +23,7 @@ import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +34,7 @@ class BeginningTest {
 
   private final Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
   private int partitions = 2;
+  private Membership.TopicId topicId = () -> "first";
 
   /** In each partition, a record's offset is its time. */
   private final class Kafka extends MockConsumer<byte[], byte[]> {
@@ -144,6 +149,36 @@ class BeginningTest {
     }
   }
 
+  @Test
+  void aBridgeCommitsNothingOnceItsTopicWasMadeAnew() {
+    Iterator<String> ids = List.of("first", "second").iterator();
+    topicId = ids::next;
+    assertThatThrownBy(() -> beginningOf(FIRST, 100L)).isInstanceOf(RetriableException.class);
+    assertThat(offsets).isEmpty();
+  }
+
+  /** A commit can land just after the topic was made anew. */
+  @Test
+  void theMarkOfAnotherTopicStopsTheBridgeUntilItIsReset() throws Exception {
+    beginningOf(FIRST, 100L);
+    topicId = () -> "second";
+    assertThatIllegalStateException()
+        .isThrownBy(() -> beginningOf(FIRST, null))
+        .withMessageContaining("another topic");
+
+    offsets.put(FIRST, new OffsetAndMetadata(7));
+    assertThat(beginningOf(FIRST, null)).isEqualTo(7);
+  }
+
+  @Test
+  void aMarkThatNamesNoTopicIsTakenForThisOnes() throws Exception {
+    String text = Mark.startingAt(7).toCommit().metadata();
+    assertThat(text).contains(",\"topic_id\":\"\"");
+    offsets.put(FIRST, new OffsetAndMetadata(7, text.replace(",\"topic_id\":\"\"", "")));
+    assertThat(beginningOf(FIRST, null)).isEqualTo(7);
+    assertThat(offsets.values()).allMatch(mark -> Mark.of(mark).topicId().equals("first"));
+  }
+
   /** Runs a bridge that has this partition for a moment. */
   private long beginningOf(TopicPartition partition, @Nullable Long sinceMs) throws Exception {
     BridgeSettings settings =
@@ -162,7 +197,7 @@ class BeginningTest {
             cluster, new ClusterClock(cluster), settings.format(), new DeadLetters(settings));
     ExecutorService senders = Executors.newCachedThreadPool();
     Kafka kafka = new Kafka();
-    try (Membership member = new Membership(kafka, settings, delivery, senders)) {
+    try (Membership member = new Membership(kafka, topicId, settings, delivery, senders)) {
       kafka.rebalance(List.of(partition));
       member.step(true);
       return kafka.position(partition);

@@ -107,7 +107,7 @@ class DeliveryTest {
     kafka.updateBeginningOffsets(Map.of(PARTITION, 0L));
     ExecutorService senders = Executors.newCachedThreadPool();
     Delivery delivery = newDelivery();
-    try (Membership member = new Membership(kafka, settings, delivery, senders)) {
+    try (Membership member = new Membership(kafka, () -> "id", settings, delivery, senders)) {
       kafka.rebalance(List.of(PARTITION));
       member.step(true);
       recordsOf("eu", "us").forEach(kafka::addRecord);

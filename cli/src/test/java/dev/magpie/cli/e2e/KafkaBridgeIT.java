@@ -289,6 +289,25 @@ class KafkaBridgeIT {
     assertSavedOnce();
   }
 
+  @Test
+  void aTopicThatIsMadeAnewWhileTheBridgeIsPausedIsReadFromItsStart() throws Exception {
+    broker.createTopic(TOPIC, 1, Map.of());
+    // It must stay a member throughout, or it would begin afresh anyway.
+    Process bridge = bridge("--property", "session.timeout.ms=120000");
+    produce("old", 20);
+    awaitCounts(new Counts(20, 0, 0));
+
+    signal(bridge, "STOP");
+    broker.admin.deleteTopics(List.of(TOPIC)).all().get();
+    eventually(() -> assertThat(marks()).isEmpty());
+    broker.createTopic(TOPIC, 1, Map.of());
+    produce("new", 30);
+    signal(bridge, "CONT");
+
+    awaitCounts(new Counts(30, 0, 0));
+    assertSavedOnce();
+  }
+
   private void saveFarLaterBatch() throws Exception {
     List<Event> later = Stream.generate(this::nextEvent).limit(200).toList();
     long farLater = System.currentTimeMillis() + 3_600_000;
