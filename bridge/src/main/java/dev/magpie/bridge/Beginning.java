@@ -3,19 +3,21 @@ package dev.magpie.bridge;
 /**
  * Where a consumer group began to read its topic.
  *
- * @param timeMs the partitions that the topic had then begin with their first record of this time
- * @param partitions how many those were. A later one holds no history, and begins at its start: the
+ * @param timeMs the partitions that the topic had then begin with their first record of this time.
+ *     With 0, they begin with the first that they still have
+ * @param partitions how many those were. A later one holds no history, and begins at offset 0: the
  *     times of its records are their producers', and may be older than the partition itself
  */
 record Beginning(long timeMs, int partitions) {
-  static final Beginning TOPIC_START = new Beginning(0, 0);
+  /** With however many partitions another beginning names. */
+  static final Beginning TOPIC_START = new Beginning(0, Integer.MAX_VALUE);
 
   /** Passes over only what both pass over. */
   Beginning earliest(Beginning other) {
     return new Beginning(Math.min(timeMs, other.timeMs), Math.min(partitions, other.partitions));
   }
 
-  boolean isAtStartOf(int partition) {
+  boolean precedes(int partition) {
     return partition >= partitions;
   }
 }

@@ -170,9 +170,6 @@ final class Membership implements AutoCloseable {
   /** "Now" is another time for each bridge, so the earliest that the group knows of holds. */
   private Beginning beginning() {
     Long toldMs = settings.sinceMs();
-    if (toldMs == null) {
-      return Beginning.TOPIC_START;
-    }
     Set<TopicPartition> partitions = partitionsOf(consumer, settings.topic(), PATIENCE);
     Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(partitions, PATIENCE);
     List<Beginning> noted =
@@ -180,10 +177,11 @@ final class Membership implements AutoCloseable {
             .filter(Objects::nonNull)
             .flatMap(committed -> Mark.beginningIn(committed).stream())
             .toList();
-    if (noted.isEmpty()) {
+    if (toldMs != null && noted.isEmpty()) {
       requireAllOffsetsOrNone(partitions, offsets);
     }
-    return noted.stream().reduce(new Beginning(toldMs, partitions.size()), Beginning::earliest);
+    Beginning told = new Beginning(toldMs == null ? 0 : toldMs, partitions.size());
+    return noted.stream().reduce(told, Beginning::earliest);
   }
 
   /**
@@ -208,7 +206,11 @@ final class Membership implements AutoCloseable {
   }
 
   private long firstOffsetOf(TopicPartition partition, Beginning beginning) {
-    if (beginning.isAtStartOf(partition.partition())) {
+    if (beginning.precedes(partition.partition())) {
+      // If Kafka has deleted its first records, the fetch fails and the bridge says so.
+      return 0;
+    }
+    if (beginning.timeMs() == 0) {
       return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
     }
     // In this order, so that a record that comes in between is not passed over.

@@ -26,6 +26,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where one bridge after another begins to read. The cluster is out of reach throughout. */
 class BeginningTest {
@@ -34,13 +37,14 @@ class BeginningTest {
 
   private final Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
   private int partitions = 2;
+  private long oldestKept;
   private Membership.TopicId topicId = () -> "first";
 
   /** In each partition, a record's offset is its time. */
   private final class Kafka extends MockConsumer<byte[], byte[]> {
     Kafka() {
       super("earliest");
-      updateBeginningOffsets(Map.of(FIRST, 0L, SECOND, 0L));
+      updateBeginningOffsets(Map.of(FIRST, oldestKept, SECOND, oldestKept));
       updateEndOffsets(Map.of(FIRST, 1000L, SECOND, 1000L));
     }
 
@@ -147,6 +151,33 @@ class BeginningTest {
     } catch (IllegalArgumentException refusal) {
       assertThat(refusal).hasMessageContaining("--since");
     }
+  }
+
+  /** So its fetch fails, and the bridge stops as it does for any records that Kafka has deleted. */
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(longs = 100)
+  void anAddedPartitionIsNotBegunBehindRecordsThatWereDeleted(@Nullable Long sinceMs)
+      throws Exception {
+    partitions = 1;
+    beginningOf(FIRST, sinceMs);
+    partitions = 2;
+    oldestKept = 60;
+    assertThat(beginningOf(SECOND, sinceMs)).isZero();
+  }
+
+  @Test
+  void aPartitionThatWasThereFromTheFirstBeginsWithWhatItStillHas() throws Exception {
+    oldestKept = 60;
+    assertThat(beginningOf(FIRST, null)).isEqualTo(60);
+    assertThat(beginningOf(SECOND, null)).isEqualTo(60);
+  }
+
+  @Test
+  void soDoesOneBesideTheMarkOfAnEarlierBuild() throws Exception {
+    oldestKept = 60;
+    offsets.put(FIRST, Mark.startingAt(70).toCommit());
+    assertThat(beginningOf(SECOND, null)).isEqualTo(60);
   }
 
   @Test

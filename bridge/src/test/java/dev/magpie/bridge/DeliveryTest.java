@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,7 @@ class DeliveryTest {
     forgets = true;
     unansweredQuestions.set(3);
     MockConsumer<byte[], byte[]> kafka = new MockConsumer<>("earliest");
+    kafka.updatePartitions("t", List.of(new PartitionInfo("t", 0, null, null, null)));
     kafka.updateBeginningOffsets(Map.of(PARTITION, 0L));
     ExecutorService senders = Executors.newCachedThreadPool();
     Delivery delivery = newDelivery();

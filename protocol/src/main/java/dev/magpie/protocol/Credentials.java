@@ -3,6 +3,8 @@ package dev.magpie.protocol;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Credentials(@Nullable Path ca, @Nullable String token, @Nullable Path tokenFile) {
   public static final Credentials NONE = new Credentials(null, null, null);
+
+  private static final Map<Path, String> LAST_READ = new ConcurrentHashMap<>();
 
   /** From MAGPIE_CA, and MAGPIE_TOKEN or else MAGPIE_TOKEN_FILE. */
   public static Credentials fromEnvironment() {
@@ -33,13 +37,35 @@ public record Credentials(@Nullable Path ca, @Nullable String token, @Nullable P
     return new Credentials(ca, null, file);
   }
 
-  /** The token as it is now, if there is one. */
+  /**
+   * The token as it is now, if there is one. A file that is being rewritten, or has been deleted,
+   * counts as it was last read.
+   */
   public @Nullable String currentToken() throws IOException {
-    String text = token == null && tokenFile != null ? Files.readString(tokenFile) : token;
-    if (text != null && !text.strip().matches("[!-~]{1," + Frames.MAX_TOKEN_BYTES + "}")) {
-      throw new IOException((token == null ? tokenFile : "what was given") + " is not a token");
+    if (token != null) {
+      return checked(token, "what was given");
     }
-    return text == null ? null : text.strip();
+    if (tokenFile == null) {
+      return null;
+    }
+    try {
+      String read = checked(Files.readString(tokenFile), tokenFile.toString());
+      LAST_READ.put(tokenFile, read);
+      return read;
+    } catch (IOException unreadable) {
+      String last = LAST_READ.get(tokenFile);
+      if (last == null) {
+        throw unreadable;
+      }
+      return last;
+    }
+  }
+
+  private static String checked(String text, String origin) throws IOException {
+    if (!text.strip().matches("[!-~]{1," + Frames.MAX_TOKEN_BYTES + "}")) {
+      throw new IOException(origin + " is not a token");
+    }
+    return text.strip();
   }
 
   @Override

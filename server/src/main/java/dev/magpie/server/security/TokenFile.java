@@ -77,32 +77,38 @@ public final class TokenFile {
   /** The same, with a change to the default limits that holds from the token's first moment. */
   public static String add(Path file, String name, Set<Scope> scopes, UnaryOperator<Entry> limit)
       throws IOException {
-    List<Entry> entries = Files.exists(file) ? read(file) : new ArrayList<>();
-    if (entries.stream().anyMatch(entry -> entry.name.equals(name))) {
-      throw new IllegalArgumentException(file + " already has a token called " + name);
-    }
     byte[] secret = new byte[32];
     RANDOM.nextBytes(secret);
     // The prefix lets secret scanners recognise one.
     String token = "magpie_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
-    entries.add(
-        limit.apply(new Entry(name, hashOf(token), scopes, List.of(), TokenLimits.DEFAULT)));
-    write(file, entries);
+    try (EditLock lock = EditLock.on(file)) {
+      List<Entry> entries = Files.exists(file) ? read(file) : new ArrayList<>();
+      if (entries.stream().anyMatch(entry -> entry.name.equals(name))) {
+        throw new IllegalArgumentException(file + " already has a token called " + name);
+      }
+      entries.add(
+          limit.apply(new Entry(name, hashOf(token), scopes, List.of(), TokenLimits.DEFAULT)));
+      write(file, entries);
+    }
     return token;
   }
 
   public static void change(Path file, String name, UnaryOperator<Entry> change)
       throws IOException {
-    List<Entry> entries = read(file);
-    int index = indexOf(name, entries, file);
-    entries.set(index, change.apply(entries.get(index)));
-    write(file, entries);
+    try (EditLock lock = EditLock.on(file)) {
+      List<Entry> entries = read(file);
+      int index = indexOf(name, entries, file);
+      entries.set(index, change.apply(entries.get(index)));
+      write(file, entries);
+    }
   }
 
   public static void revoke(Path file, String name) throws IOException {
-    List<Entry> entries = read(file);
-    entries.remove(indexOf(name, entries, file));
-    write(file, entries);
+    try (EditLock lock = EditLock.on(file)) {
+      List<Entry> entries = read(file);
+      entries.remove(indexOf(name, entries, file));
+      write(file, entries);
+    }
   }
 
   private static int indexOf(String name, List<Entry> entries, Path file) {

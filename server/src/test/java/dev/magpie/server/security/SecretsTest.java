@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +86,36 @@ class SecretsTest {
     assertThat(TokenFile.read(file)).isEmpty();
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-r--r--");
+  }
+
+  @Test
+  void aChangeToTheTokenFileUndoesNoneThatIsMadeAtTheSameTime(@TempDir Path dir) throws Exception {
+    Path file = dir.resolve("tokens.toml");
+    TokenFile.add(file, "old", Set.of(Scope.READ));
+    FutureTask<Boolean> revocation =
+        new FutureTask<>(
+            () -> {
+              TokenFile.revoke(file, "old");
+              return true;
+            });
+    Thread other = new Thread(revocation);
+
+    TokenFile.add(
+        file,
+        "new",
+        Set.of(Scope.READ),
+        entry -> {
+          // The file is read, and not yet written. The other either finishes now, or waits.
+          other.start();
+          while (other.isAlive() && other.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+          }
+          return entry;
+        });
+
+    revocation.get();
+    assertThat(TokenFile.read(file)).extracting(TokenFile.Entry::name).containsExactly("new");
+    assertThat(dir.toFile().list()).containsExactly("tokens.toml");
   }
 
   static final class Revoke {

@@ -1,0 +1,25 @@
+# The bridge passed over deleted records of an added partition in silence
+
+Status: fixed.
+
+Found by a tester of the clients.
+
+## How it showed
+
+While a bridge was down, its topic got another partition with 100 records, and Kafka deleted the first 60. The next bridge saved 40 and said nothing, where [the guide](../docs/kafka.md) promises that it stops and says which are gone (P81).
+
+## Cause
+
+An added partition began with the oldest record that it still had. Without `--since`, the marks did not even note how many partitions the topic had at first.
+
+## Fix
+
+The group's beginning always holds the number of partitions, and a later partition begins at offset 0. If that record is gone, the fetch fails, and the bridge stops as it does for any other partition.
+
+## Cost
+
+A bridge without `--since` also reads all of the group's offsets at each rebalance. The marks of 0.2 and a reset of all offsets name no number, so a partition that was added before the next bridge's start still begins with what it has.
+
+## Test
+
+`BeginningTest.anAddedPartitionIsNotBegunBehindRecordsThatWereDeleted` failed before the fix, with and without `--since`.

@@ -1,0 +1,27 @@
+# A revoked token stayed valid if two commands changed the file at once
+
+Status: fixed.
+
+Found by a tester of the clients.
+
+## How it showed
+
+Three `magpie token revoke` commands were started together on one file, and all exited with 0. A real node still accepted one or two of those tokens, in all four rounds (P82, P84).
+
+## Cause
+
+Each command read the file, changed the list and renamed a new file over it. The last one undid the others.
+
+## Fix
+
+A command first creates a file beside it, whose name ends in `.lock`, and deletes that when it is done. The others wait for up to ten seconds, and then exit with 1 and name the lock.
+
+A lock of the operating system would end with its process. But it needs a file that stays, and after one command with `sudo` the folder's owner could no longer open that.
+
+## Cost
+
+A command that is killed in the moment in which it holds the lock leaves it behind, and an operator must delete it.
+
+## Test
+
+`SecretsTest.aChangeToTheTokenFileUndoesNoneThatIsMadeAtTheSameTime` failed before the fix.

@@ -1,0 +1,25 @@
+# A token's file that was empty for a moment stopped `top` and the bridge
+
+Status: fixed.
+
+Found by a tester of the clients.
+
+## How it showed
+
+A token was replaced with `magpie token add ... > FILE`, which leaves the file empty for a moment. `magpie top` then showed no more results, and the Kafka bridge exited, although a token can be replaced without a restart (P85).
+
+## Cause
+
+The file is read for each request, and one that holds no token was taken for bad usage. That ended the bridge, and each thread of `ResultFeed` that connected in that moment.
+
+## Fix
+
+A file that has once held a token counts as it was last read, as the file of the authorities does already. One that has never held a token is still an error.
+
+## Cost
+
+Deleting the file no longer keeps a running process from using its token. Revoking it does.
+
+## Test
+
+`CredentialsTest.aTokensFileThatIsBeingRewrittenCountsAsItWasLastRead` failed before the fix.
