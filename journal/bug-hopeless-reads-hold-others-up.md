@@ -1,6 +1,6 @@
 # Reads of results that a node cannot reach hold up those that it can
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -13,12 +13,15 @@ Then ten readers kept asking it for ten later results, each with a timeout of 5 
 
 ## Fix
 
-None has been tried. A read could find its manifest first, and only then wait for a turn.
+There are now two lines. A read waits in the first only if the node knows where its result lies without the voters, and one of that segment's storage nodes answers. All other reads wait in the second, where they can hold up only each other.
+That also covers results whose storage nodes are all away, which held the line up in the same way.
+
+To let a read find its manifest before it waits for a turn was weighed. That would have left the questions to the voters without a bound.
 
 ## Cost
 
-None.
+Four reads of the results log can run at once, where two could before. Reads that were already waiting in the first line when their storage nodes went away still take their turns there.
 
 ## Test
 
-`NoQuorumReadsTest.readsThatNeedTheVotersHoldNoOtherUp`, which is expected to fail.
+`NoQuorumReadsTest.readsThatNeedTheVotersHoldNoOtherUp` and `UnreachableResultsTest.theirReadersHoldNoOtherUp` both fail without the fix.

@@ -1,6 +1,6 @@
 # Without a quorum of voters, a result of over 3 MiB stops the stream
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -13,12 +13,12 @@ Such a result lies in the `overflow` log. The news of a result carries the mark 
 
 ## Fix
 
-None has been tried. The news could carry the mark of the overflow log too.
+The news of a result now carries the publisher's marks of both logs. Every node so learns the overflow log's manifest while the voters are there, and knows how far that holds when they are not.
 
 ## Cost
 
-None.
+The answers to `Follow` and to the two confirmations have a map of marks in place of one mark. Every node reads the overflow log's manifest once for each new segment.
 
 ## Test
 
-`NoQuorumReadsTest.everyNodeReadsAResultThatIsTooLargeForItsEntry`, which is expected to fail.
+`NoQuorumReadsTest.everyNodeReadsAResultThatIsTooLargeForItsEntry` failed before the fix.

@@ -1,6 +1,6 @@
 # A rollup calls a lost window `not_stored`
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -12,12 +12,14 @@ Found by a tester of the operator's tasks. After two disks were lost and given u
 
 ## Fix
 
-None, and none was tried. It needs a new reason in the API, and either a new field in stored blocks or a read of each such window's result for every answer.
+A gap in a range's summary now says whether its windows are lost, and rollups, series and merchants' histories give such windows the new reason `lost`. It stands for a lost result and for a lost summary alike, since both leave the range without the window's figures.
+The mark is stored with each block, so an answer does not depend on whether its blocks are stored or folded anew. A block that was stored before the loss keeps what it had: the figures of a window, or the fact that no summary was stored for it.
 
 ## Cost
 
-None.
+`missing[].reason` has a new value. A stored gap has a third kind, which earlier builds would refuse as damaged.
 
 ## Test
 
-`GivenUpScenariosTest.aRollupDoesNotSayThatALostWindowHasAResult` is expected to fail.
+`GivenUpScenariosTest.aRollupDoesNotSayThatALostWindowHasAResult` failed before the fix, and now demands the new reason. `RangeSummaryTest.lostWindowsStayApartFromThoseThatHadNoSummary` covers the stored form.
+On three real nodes that were restored from backups of different times, of which two were then given up, the rollup and the series called just those 24 windows `lost` whose results answered 410.

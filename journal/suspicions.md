@@ -3,7 +3,6 @@
 Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading, or saw them in single runs that nobody traced. None has a test. Each needs to be shown and fixed, or refuted.
 
 - If a voter's host has two names, one voter's move might be taken for [the start of a copy](bug-drill-unseats-real-voter.md) (P59).
-- If only some of a running node's files are deleted, that shows at its next start, and `status` is clean until then (P65).
 
 ## Seen, but not traced
 
@@ -12,5 +11,4 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 - With two of five nodes paused, a partial result took 11.2 s, where P62 allows 11.
 - On a link of 25 kbit/s, the Java client had receipts for 12,000 events in a run in which it had 16,550 before [its timeout was capped](bug-client-waits-ten-seconds.md). At 10, 50 and 100 kbit/s the two were about equal.
 - A drill that began from a snapshot of running nodes exited once, saying that another node with its id was running.
-- After all three nodes were restored from backups of different times and two were given up, `latest` answered 410. The checker stopped there, so that cluster's data was not checked.
 - The servers take [17% more CPU](cost-of-the-fixes.md#after-the-fixes-of-format-7) than before the fixes, which an earlier measurement did not show.

@@ -80,7 +80,7 @@ class VerifyCommandTest {
 
   /** Window 3 is published, so each of these reasons may be a lie. */
   @ParameterizedTest
-  @ValueSource(strings = {"not_published", "expired", "not_stored", "before_first"})
+  @ValueSource(strings = {"not_published", "expired", "not_stored", "before_first", "lost"})
   void aRollupThatLeavesOutAWindowIsNoPass(String reason) {
     publishRollup(2, List.of());
     assertThat(verify(2, 2, "--rollup")).as(out.toString()).isZero();

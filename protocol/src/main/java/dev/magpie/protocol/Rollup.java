@@ -30,6 +30,7 @@ public record Rollup(
     public static final String BEFORE_FIRST = "before_first";
     public static final String EXPIRED = "expired";
     public static final String NOT_STORED = "not_stored";
+    public static final String LOST = "lost";
     public static final String NOT_PUBLISHED = "not_published";
 
     public boolean whole() {

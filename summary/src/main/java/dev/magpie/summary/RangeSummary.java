@@ -35,13 +35,30 @@ public final class RangeSummary {
   /** Of all the parts of a fold. Beyond this, a summary is decoded a second time for its merge. */
   private static final int MAX_UNPACKED_BYTES = 8 << 20;
 
+  // The kinds of gap, as they are written.
+  private static final int UNKNOWN = 0;
+  private static final int LACKS_SHARDS = 1;
+  private static final int LOST = 2;
+
   private static final Envelope ENVELOPE = new Envelope('R', 1);
   private static final Envelope LATENCIES = new Envelope('r', 1);
 
   /**
    * Windows, both ends included, that lack the same shards. With no shards, they lack a summary.
+   *
+   * @param lost they lack it because something that was stored is gone
    */
-  public record Gap(long from, long to, ShardSet shards) {}
+  public record Gap(long from, long to, ShardSet shards, boolean lost) {
+    public Gap {
+      if (lost && shards.size() > 0) {
+        throw new IllegalArgumentException("a window is lost whole, or not at all");
+      }
+    }
+
+    public Gap(long from, long to, ShardSet shards) {
+      this(from, to, shards, false);
+    }
+  }
 
   private final long from;
   private final long to;
@@ -92,6 +109,11 @@ public final class RangeSummary {
     return empty(settings, new Gap(window, window, ShardSet.of()));
   }
 
+  /** Stands in for a window whose summary, or the result that led to it, is lost. */
+  public static RangeSummary lost(FoldSettings settings, long window) {
+    return empty(settings, new Gap(window, window, ShardSet.of(), true));
+  }
+
   /**
    * Folds each summary type through its own tree, with ranges in the place of shards.
    *
@@ -130,8 +152,8 @@ public final class RangeSummary {
   public static void extend(List<Gap> gaps, List<Gap> later) {
     for (Gap gap : later) {
       Gap last = gaps.isEmpty() ? gap : gaps.get(gaps.size() - 1);
-      if (last.to + 1 == gap.from && last.shards.equals(gap.shards)) {
-        gaps.set(gaps.size() - 1, new Gap(last.from, gap.to, gap.shards));
+      if (last.to + 1 == gap.from && last.shards.equals(gap.shards) && last.lost == gap.lost) {
+        gaps.set(gaps.size() - 1, new Gap(last.from, gap.to, gap.shards, gap.lost));
       } else {
         gaps.add(gap);
       }
@@ -315,9 +337,11 @@ public final class RangeSummary {
     for (Gap gap : gaps) {
       out.writeVarint(gap.from - from);
       out.writeVarint(gap.to - from);
-      out.writeByte(Math.min(1, gap.shards.size()));
       if (gap.shards.size() > 0) {
+        out.writeByte(LACKS_SHARDS);
         gap.shards.writeTo(out);
+      } else {
+        out.writeByte(gap.lost ? LOST : UNKNOWN);
       }
     }
     out.writeVarint(events);
@@ -338,12 +362,13 @@ public final class RangeSummary {
     for (int left = in.readCount("the number of gaps", 3); left > 0; left--) {
       long start = in.readLong("a gap's start", end + 1, span);
       end = in.readLong("a gap's end", start, span);
-      boolean known = in.readInt("a gap's kind", 0, 1) == 1;
+      int kind = in.readInt("a gap's kind", UNKNOWN, LOST);
       gaps.add(
           new Gap(
               from + start,
               from + end,
-              known ? ShardSet.readFrom(in, ShardSet.MAX_SHARDS) : ShardSet.of()));
+              kind == LACKS_SHARDS ? ShardSet.readFrom(in, ShardSet.MAX_SHARDS) : ShardSet.of(),
+              kind == LOST));
     }
     long events = in.readLong("the number of events", 0, Long.MAX_VALUE);
     return new RangeSummary(

@@ -118,6 +118,24 @@ class RangeSummaryTest {
   }
 
   @Test
+  void lostWindowsStayApartFromThoseThatHadNoSummary() {
+    RangeSummary all =
+        RangeSummary.fold(
+            List.of(
+                RangeSummary.unknown(SETTINGS, 1),
+                RangeSummary.lost(SETTINGS, 2),
+                RangeSummary.lost(SETTINGS, 3),
+                RangeSummary.unknown(SETTINGS, 4)),
+            SETTINGS);
+
+    assertThat(RangeSummary.fromBytes(all.toBytes()).gaps())
+        .containsExactly(
+            new Gap(1, 1, ShardSet.of()),
+            new Gap(2, 3, ShardSet.of(), true),
+            new Gap(4, 4, ShardSet.of()));
+  }
+
+  @Test
   void aLongRangeIsNotMuchLargerThanAWindow() {
     List<RangeSummary> windows =
         LongStream.range(0, 64).mapToObj(RangeSummaryTest::window).toList();

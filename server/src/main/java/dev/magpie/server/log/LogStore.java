@@ -43,6 +43,14 @@ public interface LogStore {
    */
   CompletableFuture<List<byte[]>> read(String log, long from, long to);
 
+  /**
+   * Whether a read of {@code [from, to)} could begin without the metadata store, at a storage node
+   * that is known to answer. Any other read may take seconds to fail.
+   */
+  default boolean isWithinReach(String log, long from, long to) {
+    return true;
+  }
+
   /** Prepares for reads below a mark, so that they need not wait for the metadata store. */
   void expectReads(String log, DurableMark mark);
 

@@ -4,11 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.server.Context;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.takeover.Tenure;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a result of any size be published. One that is too large for its own entry is cut into
@@ -37,6 +39,11 @@ final class Overflow {
   Overflow(Context context, Tenure tenure) {
     this.tenure = tenure;
     this.log = new SideLog(context, tenure, Context.OVERFLOW_LOG, SideLog.PAST_ANY_SEGMENT);
+  }
+
+  /** Null while the log has no writer here. Thread-safe. */
+  @Nullable DurableMark mark() {
+    return log.mark();
   }
 
   /** Runs the task once the chunks are durable, or at once if none are needed. */

@@ -118,7 +118,7 @@ public final class Publisher {
 
   private void begin(Expired expired) {
     nextToGather = context.firstWindow() + tenure.nextIndex();
-    feed.publishFrom(tenure, nextToGather - 1, expired);
+    feed.publishFrom(tenure, overflow, nextToGather - 1, expired);
     lastTickMs = loop.nowMs();
     boolean late = context.timeMs() - layout.endOf(nextToGather) > REBUILD_MS;
     hedgeFromMs = late ? lastTickMs + REBUILD_MS : lastTickMs;

@@ -22,7 +22,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,10 +57,11 @@ public final class ResultFeed {
   record ConfirmAbove() implements Peers.Request<Latest> {}
 
   /**
-   * The result itself comes along if it is news and at hand. By the publisher's mark, the others
-   * can be read from the log while the voters have no quorum.
+   * The result itself comes along if it is news and at hand. By the publisher's marks, which are
+   * keyed by log, the others can be read while the voters have no quorum.
    */
-  record Latest(long window, byte @Nullable [] json, Expired expired, @Nullable DurableMark mark) {}
+  record Latest(
+      long window, byte @Nullable [] json, Expired expired, Map<String, DurableMark> marks) {}
 
   private record Waiter(long window, CompletableFuture<Void> published) {}
 
@@ -88,14 +91,17 @@ public final class ResultFeed {
   private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
   // Readers share the connections to storage with appends, and must leave them room.
   private final Throttle reads;
+  // These may keep their turns for seconds and then fail, so they wait in a line of their own.
+  private final Throttle doubtfulReads;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final SharedQuestion<Latest> confirmations;
   // As the publisher: each proof costs the metadata store a vote.
   private final SharedQuestion<Latest> proofs;
+  private final Map<String, DurableMark> heardMarks = new ConcurrentHashMap<>();
   private volatile long learnedMs = Long.MIN_VALUE;
   private volatile OptionalLong freshnessMs = OptionalLong.empty();
   private volatile @Nullable Tenure publisher;
-  private volatile @Nullable DurableMark heardMark;
+  private volatile @Nullable Overflow overflow;
 
   // These belong to the loop.
   private @Nullable CompletableFuture<Latest> following;
@@ -111,6 +117,7 @@ public final class ResultFeed {
     this.logged = new AtomicReference<>(nothingExpired());
     this.latest = new AtomicLong(context.firstWindow() - 1);
     this.reads = new Throttle(2, 128, "this node is reading too many old results", loop);
+    this.doubtfulReads = new Throttle(2, 128, "this node is looking for too many results", loop);
     this.relays = new Relays(context.self());
     this.confirmations = new SharedQuestion<>(loop, CONFIRM_PAUSE_MS, this::confirm);
     this.proofs = new SharedQuestion<>(loop, CONFIRM_PAUSE_MS, this::confirmAsPublisher);
@@ -210,7 +217,9 @@ public final class ResultFeed {
     }
     long first = context.firstWindow();
     long end = Math.min(to, latest()) + 1;
-    return reads.run(
+    boolean inReach = context.logs().isWithinReach(Context.RESULTS_LOG, from - first, end - first);
+    Throttle line = inReach ? reads : doubtfulReads;
+    return line.run(
         () ->
             Retry.within(
                 PATIENCE_MS,
@@ -298,8 +307,9 @@ public final class ResultFeed {
   }
 
   /** This node has become the publisher, and found the log to end with this window. */
-  void publishFrom(Tenure tenure, long window, Expired gone) {
+  void publishFrom(Tenure tenure, Overflow itsOverflow, long window, Expired gone) {
     learnFromLog(window, null, gone);
+    overflow = itsOverflow;
     publisher = tenure;
   }
 
@@ -357,7 +367,7 @@ public final class ResultFeed {
           long window = latest();
           byte[] json = window > request.after() ? cache.get(window) : null;
           return new Latest(
-              window, json != null && json.length <= MAX_SENT_BYTES ? json : null, gone, mark());
+              window, json != null && json.length <= MAX_SENT_BYTES ? json : null, gone, marks());
         });
   }
 
@@ -382,7 +392,7 @@ public final class ResultFeed {
       loop.after(
           following,
           reply -> {
-            hear(reply.mark());
+            reply.marks().forEach(this::hear);
             learn(reply.window(), reply.json(), reply.expired());
             followFailures = firstHand || (direct && !isOverdue()) ? 0 : followFailures + 1;
           },
@@ -393,17 +403,22 @@ public final class ResultFeed {
     }
   }
 
-  private void hear(@Nullable DurableMark mark) {
-    DurableMark earlier = heardMark;
-    if (mark != null && (earlier == null || mark.end() >= earlier.end())) {
-      heardMark = mark;
-      context.logs().expectReadsByHearsay(Context.RESULTS_LOG, mark);
+  private void hear(String log, DurableMark mark) {
+    DurableMark earlier = heardMarks.get(log);
+    if (earlier == null || mark.end() >= earlier.end()) {
+      heardMarks.put(log, mark);
+      context.logs().expectReadsByHearsay(log, mark);
     }
   }
 
-  private @Nullable DurableMark mark() {
+  private Map<String, DurableMark> marks() {
     Tenure tenure = publisher;
-    return tenure == null || tenure.hasEnded() ? heardMark : tenure.mark();
+    Map<String, DurableMark> marks = new TreeMap<>(heardMarks);
+    if (tenure != null && !tenure.hasEnded()) {
+      marks.compute(Context.RESULTS_LOG, (log, heard) -> tenure.mark());
+      marks.compute(Context.OVERFLOW_LOG, (log, heard) -> Objects.requireNonNull(overflow).mark());
+    }
+    return marks;
   }
 
   private boolean isOverdue() {
@@ -466,6 +481,6 @@ public final class ResultFeed {
 
   private Latest latestWithoutResult() {
     Expired gone = expired();
-    return new Latest(latest(), null, gone, null);
+    return new Latest(latest(), null, gone, Map.of());
   }
 }

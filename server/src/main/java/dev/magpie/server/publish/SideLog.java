@@ -1,6 +1,7 @@
 package dev.magpie.server.publish;
 
 import dev.magpie.server.Context;
+import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.Tenure;
@@ -28,7 +29,7 @@ public final class SideLog {
   private final Tenure tenure;
   private final String name;
   private final LongUnaryOperator pastLoss;
-  private @Nullable LogWriter writer;
+  private volatile @Nullable LogWriter writer;
   private boolean appending;
   private long end;
 
@@ -58,6 +59,12 @@ public final class SideLog {
   /** All entries below this index are durable. It is 0 until the log is first taken over. */
   public long end() {
     return end;
+  }
+
+  /** Null while it has no writer. Thread-safe. */
+  @Nullable DurableMark mark() {
+    LogWriter open = writer;
+    return open == null ? null : open.mark();
   }
 
   /** Runs one of the two tasks. After a failure, the entry may or may not be in the log. */

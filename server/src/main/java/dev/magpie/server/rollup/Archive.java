@@ -109,14 +109,22 @@ final class Archive {
       return completedFuture(Optional.ofNullable(cached));
     }
     return Retry.within(
-            PATIENCE_MS, loop, () -> read(block).exceptionallyCompose(Archive::noneIfLost))
+            PATIENCE_MS,
+            loop,
+            () -> read(block).exceptionallyCompose(failure -> ifLost(block, failure)))
         .thenApplyAsync(bytes -> decode(block, bytes), loop);
   }
 
-  private static CompletableFuture<byte[]> noneIfLost(Throwable failure) {
-    return LostEntries.in(failure) == null
-        ? CompletableFuture.failedFuture(failure)
-        : completedFuture(new byte[0]);
+  /** A lost block can be made again from its children. A lost window is named as such. */
+  private CompletableFuture<byte[]> ifLost(Block block, Throwable failure) {
+    if (LostEntries.in(failure) == null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    long window = context.firstWindow() + block.start();
+    return completedFuture(
+        block.level() > 0
+            ? new byte[0]
+            : RangeSummary.lost(context.foldSettings(), window).toBytes());
   }
 
   private boolean isDurable(Block block) {

@@ -53,15 +53,17 @@ record Span(long from, long expiredFrom, long keptFrom, long keptEnd, long end) 
     missing.add(new Missing(expiredFrom, keptFrom - 1, Missing.EXPIRED, List.of()));
     for (Gap gap : gaps) {
       List<Integer> shards = gap.shards().stream().boxed().toList();
-      missing.add(
-          new Missing(
-              gap.from(),
-              gap.to(),
-              shards.isEmpty() ? Missing.NOT_STORED : Missing.SHARDS,
-              shards));
+      missing.add(new Missing(gap.from(), gap.to(), reasonOf(gap), shards));
     }
     missing.add(new Missing(keptEnd, to(), Missing.NOT_PUBLISHED, List.of()));
     return missing.stream().filter(run -> run.from() <= run.to()).toList();
+  }
+
+  private static String reasonOf(Gap gap) {
+    if (gap.lost()) {
+      return Missing.LOST;
+    }
+    return gap.shards().size() == 0 ? Missing.NOT_STORED : Missing.SHARDS;
   }
 
   /** About what such a list holds on the heap. */

@@ -195,6 +195,15 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public boolean isWithinReach(String log, long from, long to) {
+    Manifest known = manifests.knownToCover(log, to);
+    int place = known == null ? -1 : known.placeOf(from);
+    return known != null
+        && place >= 0
+        && known.segments().get(place).members().stream().anyMatch(node -> health.of(node).isUp());
+  }
+
+  @Override
   public void expectReads(String log, DurableMark mark) {
     fleet.hear(mark);
     manifests.settleByWordOf(log, mark);

@@ -36,6 +36,23 @@ class ResultsTest extends ServedApi {
   }
 
   @Test
+  void aReaderIsToldToAskAgainWhileTheLatestResultIsLost() throws Exception {
+    backend.results =
+        window -> {
+          if (window == 101) {
+            throw new Refusal(Refusal.EXPIRED, null, "the result of window 101 is lost");
+          }
+          return resultOf(window).getBytes(UTF_8);
+        };
+    backend.publish(100, 101);
+    problem(410, get("/v1/windows/101"));
+    problem(503, get("/v1/windows/latest"));
+
+    backend.publish(100, 102);
+    assertThat(get("/v1/windows/latest").body()).isEqualTo(resultOf(102));
+  }
+
+  @Test
   void aResultExpiresUnderAShortRetentionToo() throws Exception {
     backend.publish(100, 102);
     backend.publish(110, 112);

@@ -75,7 +75,8 @@ class TrimTest {
         Reflection.newProxy(
             Peers.class,
             (proxy, method, arguments) ->
-                completedFuture(new ResultFeed.Latest(LATEST, null, new Expired(90, 90), null)));
+                completedFuture(
+                    new ResultFeed.Latest(LATEST, null, new Expired(90, 90), Map.of())));
     Member self = new Member("n", "m", null, Set.of(Role.SHARD), "", "n:1", "", Availability.READY);
     ClusterView view =
         new ClusterView(

@@ -9,7 +9,6 @@ import dev.magpie.server.Context;
 import dev.magpie.server.runtime.Retry;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What readers are told about windows whose entries an operator has given up. */
 class GivenUpScenariosTest {
@@ -31,9 +30,6 @@ class GivenUpScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rollup calls a window whose result is lost not_stored",
-      withExceptions = AssertionError.class)
   void aRollupDoesNotSayThatALostWindowHasAResult() {
     long window = loseAllSoFarOf(Context.RESULTS_LOG);
     // A new process has nothing in memory.
@@ -49,7 +45,7 @@ class GivenUpScenariosTest {
             .thenApply(RangeReaders.as(Rollup.class));
     world.await("the rollup is made", 10_000, rollup::isDone);
 
-    assertThat(rollup.join().missing().get(0).reason()).isNotEqualTo(Rollup.Missing.NOT_STORED);
+    assertThat(rollup.join().missing().get(0).reason()).isEqualTo(Rollup.Missing.LOST);
   }
 
   /** Returns a window that is lost with it. Newer entries follow, which are not. */

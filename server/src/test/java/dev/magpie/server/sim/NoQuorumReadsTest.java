@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters have no quorum, and all of the storage answers. */
 @Tag("slow")
@@ -49,9 +48,6 @@ class NoQuorumReadsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the publisher knows how far the overflow log is durable",
-      withExceptions = AssertionError.class)
   void everyNodeReadsAResultThatIsTooLargeForItsEntry() {
     world.scheduler.runFor(5000);
     world.metadata.down.lastFor(120_000);
@@ -75,9 +71,6 @@ class NoQuorumReadsTest {
 
   /** The node sleeps through a takeover, so it does not know where the later results are. */
   @Test
-  @ExpectedToFail(
-      value = "Reads that wait for the voters take all turns from those that need none",
-      withExceptions = AssertionError.class)
   void readsThatNeedTheVotersHoldNoOtherUp() {
     world.scheduler.runFor(5000);
     long old = world.model.latest();

@@ -142,6 +142,11 @@ final class WatchedLogStore implements LogStore {
   }
 
   @Override
+  public boolean isWithinReach(String log, long from, long to) {
+    return store.isWithinReach(log, from, to);
+  }
+
+  @Override
   public void expectReads(String log, DurableMark mark) {
     store.expectReads(log, mark);
   }

@@ -11,6 +11,7 @@ import dev.magpie.server.api.Backend.Published;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.StreamedBody;
+import dev.magpie.server.runtime.Loop;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -55,7 +56,16 @@ final class ResultReads {
                 throw notFound("no window has been published yet");
               }
               return single(published.latest());
-            });
+            })
+        .exceptionallyCompose(ResultReads::unavailableIfGone);
+  }
+
+  /** A window stays lost for good, but the next one will be the latest. */
+  private static CompletableFuture<Response> unavailableIfGone(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        Loop.cause(failure) instanceof Refusal refusal && refusal.status() == Refusal.EXPIRED
+            ? Refusal.unavailable(refusal.detail() + ", and no later one is published yet")
+            : failure);
   }
 
   CompletableFuture<Response> window(long window) {

@@ -104,6 +104,13 @@ final class FailStopJournal extends Journal {
     }
   }
 
+  /** The file that it has last written a record to, or its folder before the first. */
+  Path inUse() {
+    long file = getLastLogMark().getCurMark().getLogFileId();
+    Path folder = getJournalDirectory().toPath();
+    return file == 0 ? folder : folder.resolve(Long.toHexString(file) + ".txn");
+  }
+
   /** A replay reads all the files that are left, so there is no mark that could go wrong. */
   @Override
   protected void persistLastLogMark(LastLogMark mark) {}

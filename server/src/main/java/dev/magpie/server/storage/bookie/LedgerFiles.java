@@ -18,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -269,6 +270,10 @@ record LedgerFiles(Path folder, long ledger) {
   void delete() throws IOException {
     Files.deleteIfExists(entriesFile());
     Files.deleteIfExists(indexFile());
+  }
+
+  List<Path> paths() {
+    return List.of(entriesFile(), indexFile());
   }
 
   private Slot slotOf(long entryId) throws IOException {

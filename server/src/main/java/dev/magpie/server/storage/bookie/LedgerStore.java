@@ -43,13 +43,17 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The first failure of any write or sync ends the store for good: it acknowledges nothing more,
  * and completes no checkpoint. Nothing is retried, since a sync that succeeds after one has failed
- * proves nothing. The next store writes it all again from the journal. Thread-safe.
+ * proves nothing. The next store writes it all again from the journal.
+ *
+ * <p>It also ends when it finds that one of its files was deleted, since only the next run checks
+ * every copy at once. Thread-safe.
  */
 final class LedgerStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerStore.class);
   private static final long WRITE_EVERY_MS = 250;
   private static final long POLL_MS = 100;
   private static final long CHECKPOINT_EVERY_MS = 3000;
+  private static final long CHECK_FILES_EVERY_MS = 3000;
   // Beyond these, appends fail until the disk has caught up, and their writers send them again.
   private static final long MAX_UNWRITTEN_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -84,6 +88,7 @@ final class LedgerStore implements AutoCloseable {
   private final long checkpointBytes;
   private final long tag = newTag();
   private final FailStopJournal journal;
+  private final FileWatch watch;
   private final Set<Long> ledgers = ConcurrentHashMap.newKeySet();
   private final Set<Long> toDelete = ConcurrentHashMap.newKeySet();
   private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
@@ -91,7 +96,7 @@ final class LedgerStore implements AutoCloseable {
   private final List<Thread> threads =
       List.of(
           Threads.daemon("storage-write", () -> repeat(WRITE_EVERY_MS, this::write)),
-          Threads.daemon("storage-checkpoint", () -> repeat(POLL_MS, this::checkpointIfDue)));
+          Threads.daemon("storage-checkpoint", () -> repeat(POLL_MS, this::tendFiles)));
 
   // Guarded by this, which is never held over I/O. Invariant: checkpointed <= synced <= records.
   private final Map<Long, TreeMap<Long, Pending>> pending = new HashMap<>();
@@ -101,11 +106,13 @@ final class LedgerStore implements AutoCloseable {
   private long records;
   private volatile long synced;
   private long checkpointed;
+  private boolean stopping;
 
   // Guarded by the first: what was written since the last checkpoint began.
   private final Map<Long, Appender> appenders = new HashMap<>();
   private final List<Pending> written = new ArrayList<>();
 
+  private long filesCheckedAt = System.nanoTime();
   private long checkpointAt = System.nanoTime();
 
   /** Replays the journals of earlier runs, and begins its own. */
@@ -117,6 +124,8 @@ final class LedgerStore implements AutoCloseable {
     replayJournals();
     disk.discarded().clear();
     ledgers.addAll(LedgerFiles.ledgersIn(folder));
+    watch = new FileWatch(folder);
+    ledgers.forEach(ledger -> watch.lookAt(filesOf(ledger)));
     // The tag is in the folder's name, where damage to a file's bytes cannot change it.
     Path own = disk.journals().resolve(HexFormat.of().toHexDigits(tag));
     Files.createDirectory(own);
@@ -162,6 +171,9 @@ final class LedgerStore implements AutoCloseable {
 
   private void checkKeepingUp() throws IOException {
     checkRunning();
+    if (stopping) {
+      throw new IOException("it is stopping");
+    }
     if (unwrittenBytes > MAX_UNWRITTEN_BYTES || records - checkpointed > MAX_UNINDEXED) {
       throw new IOException("the disk is too far behind");
     }
@@ -370,21 +382,44 @@ final class LedgerStore implements AutoCloseable {
     Appender appender = appenders.get(ledger);
     if (appender == null) {
       ledgers.add(ledger);
+      watch.lookAt(filesOf(ledger));
       appender = filesOf(ledger).appender();
       appenders.put(ledger, appender);
+      watch.lookAt(filesOf(ledger));
     }
     return appender;
   }
 
-  private void checkpointIfDue() throws IOException, InterruptedException {
+  private void tendFiles() throws IOException, InterruptedException {
     deleteLedgers();
-    synchronized (this) {
-      if (bytesSinceCheckpoint == 0
-          || (bytesSinceCheckpoint < checkpointBytes
-              && records - checkpointed < MAX_UNINDEXED / 4
-              && Futures.millisSince(checkpointAt) < CHECKPOINT_EVERY_MS)) {
-        return;
+    if (Futures.millisSince(filesCheckedAt) >= CHECK_FILES_EVERY_MS) {
+      filesCheckedAt = System.nanoTime();
+      watch.expect(journal.inUse());
+      watch.lookAtAll();
+    }
+    Path gone = watch.gone();
+    if (gone != null) {
+      synchronized (this) {
+        stopping = true;
       }
+      // If the journal is gone, maybe on every machine, no replay will supply the last entries.
+      checkpoint();
+      throw new IOException(gone + " was deleted while it ran");
+    }
+    if (isCheckpointDue()) {
+      checkpoint();
+    }
+  }
+
+  private synchronized boolean isCheckpointDue() {
+    return bytesSinceCheckpoint > 0
+        && (bytesSinceCheckpoint >= checkpointBytes
+            || records - checkpointed >= MAX_UNINDEXED / 4
+            || Futures.millisSince(checkpointAt) >= CHECKPOINT_EVERY_MS);
+  }
+
+  private void checkpoint() throws IOException, InterruptedException {
+    synchronized (this) {
       bytesSinceCheckpoint = 0;
     }
     checkpointAt = System.nanoTime();
@@ -412,23 +447,25 @@ final class LedgerStore implements AutoCloseable {
   }
 
   private void commit() throws IOException {
-    List<Appender> open;
+    Map<Long, Appender> open;
     List<Pending> entries;
     synchronized (appenders) {
       write();
-      open = List.copyOf(appenders.values());
+      open = new HashMap<>(appenders);
       entries = List.copyOf(written);
       appenders.clear();
       written.clear();
     }
     try {
-      for (Appender appender : open) {
-        appender.commit();
-        appender.close();
+      for (Map.Entry<Long, Appender> ledger : open.entrySet()) {
+        watch.lookAt(filesOf(ledger.getKey()));
+        ledger.getValue().commit();
+        ledger.getValue().close();
+        watch.lookAt(filesOf(ledger.getKey()));
       }
       Disk.sync(folder);
     } finally {
-      open.forEach(this::closeQuietly);
+      open.values().forEach(this::closeQuietly);
     }
     synchronized (this) {
       for (Pending entry : entries) {
@@ -444,6 +481,7 @@ final class LedgerStore implements AutoCloseable {
       synchronized (appenders) {
         if (!appenders.containsKey(ledger)) {
           filesOf(ledger).delete();
+          watch.forget(filesOf(ledger));
           ledgers.remove(ledger);
           toDelete.remove(ledger);
         }

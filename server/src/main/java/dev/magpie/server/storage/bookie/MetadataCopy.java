@@ -49,13 +49,17 @@ final class MetadataCopy {
 
   void save(Head head, Map<String, Manifest> manifests) throws IOException {
     for (Map.Entry<String, Manifest> log : manifests.entrySet()) {
-      if (log.getValue().open() != null && !log.getValue().equals(saved.get(log.getKey()))) {
+      if (log.getValue().open() != null && !isSaved(log.getKey(), log.getValue())) {
         write(fileOf(log.getKey()), log.getValue());
         saved.put(log.getKey(), log.getValue());
       }
     }
     write(HEAD, head);
     DurableFiles.sync(folder);
+  }
+
+  private boolean isSaved(String log, Manifest manifest) {
+    return manifest.equals(saved.get(log)) && Files.exists(folder.resolve(fileOf(log)));
   }
 
   /** Gzip's checksum shows damage. */

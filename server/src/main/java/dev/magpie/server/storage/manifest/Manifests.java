@@ -108,10 +108,8 @@ public final class Manifests {
    * its open ledger may have been closed since, and hold other bytes for an index beyond its end.
    */
   public CompletableFuture<Manifest> covering(String log, long end) {
-    long settled = settledBelow.getOrDefault(log, 0L);
-    Manifest known = known(log);
-    Segment open = known.open();
-    if (open != null && end <= Math.max(settled, open.first())) {
+    Manifest known = knownToCover(log, end);
+    if (known != null) {
       return completedFuture(known);
     }
     return readLatest(log)
@@ -120,6 +118,14 @@ public final class Manifests {
               settle(log, end);
               return latest.manifest();
             });
+  }
+
+  /** The same without asking, or null. */
+  public @Nullable Manifest knownToCover(String log, long end) {
+    long settled = settledBelow.getOrDefault(log, 0L);
+    Manifest known = known(log);
+    Segment open = known.open();
+    return open != null && end <= Math.max(settled, open.first()) ? known : null;
   }
 
   /** For a writer on this node, whose segments are known here without asking. */

@@ -10,6 +10,7 @@ import { marksOf } from "./scene.js";
 const ABSENCES = {
   expired: "expired",
   not_stored: "no summary was stored",
+  lost: "lost with disks that were given up",
   not_published: "not published yet",
   before_first: "before the cluster's first window",
 };

@@ -1,0 +1,33 @@
+package dev.magpie.server.storage;
+
+import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.storage.StorageCluster.Client;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The segment is open, so nothing scrubs it, and nobody reads it. */
+@Tag("slow")
+class DeletedLedgerTest extends StorageFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {".entries", ".index"})
+  void aFileThatIsDeletedWhileItsNodeRunsIsFetchedAgain(String ending) throws Exception {
+    Written written = new Written(LOG, 1000);
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    written.append(writer, 10);
+    long ledger = client.manifest(LOG).openLedger();
+    StorageCluster.Node node = cluster.node("a");
+    StorageCluster.await(() -> !node.files("/" + ledger + ".index").isEmpty());
+    Path file = node.files("/" + ledger + ending).get(0);
+
+    Files.delete(file);
+
+    StorageCluster.await(() -> Files.exists(file), () -> file + " is back");
+    node.awaitRepair();
+    checkHeldBy("a", written);
+  }
+}
