@@ -17,6 +17,9 @@ A bookie that has been idle for 30 s goes on taking appends only if it reaches t
 None. The fix that caused it stays, because the old bug could lose saved events. A bookie cannot tell a half that is silent from one that is cut off and goes on.
 Two ways were weighed and not built: to let the half with the lowest name win, which mends only half of the cases, and to count machines whose ports are closed, which mends none in which the machines are off.
 
+A third way was weighed later: an idle writer could send its members a sign of life, which would keep them in touch as short windows do. But a bookie and that writer's machine could then be the smaller side of a split, and see just the same.
+If the writer there had an entry acknowledged without this bookie and was then resumed from a snapshot, the bookie would let it write over that entry, which it refuses today. Any rule that takes the append in the first case takes it in the second, so we keep the wait.
+
 ## Cost
 
 None.
