@@ -149,6 +149,31 @@ class WaitingIT {
   }
 
   @Test
+  void soCanOneThatComesBackWithoutTheRoleStorage() throws Exception {
+    try (Rig rig = new Rig(4, 16)) {
+      String all = "voter storage shard ingest api";
+      rig.assignRoles(all, all, all, "ingest");
+      rig.cluster.start();
+      rig.awaitWhole();
+      rig.save(rig.node(3), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
+      rig.cluster.kill();
+      Rig.edit(rig.node(3), toml -> toml.replace("\"storage\", ", ""));
+      Rig.edit(rig.node(4), toml -> toml.replace("[\"ingest\"]", "[\"storage\"]"));
+      for (LocalNode node : rig.cluster.nodes()) {
+        node.start();
+      }
+      eventually(
+          () ->
+              assertThat(rig.node(3).api().status().waitingFor())
+                  .anyMatch(reason -> reason.contains("waiting for storage node n3")));
+
+      Cli.ok("give-up", "n3", "--yes", "--url", rig.node(3).url());
+      rig.save(rig.node(2), new BatchId("api", "s", 1), IngestIT.events(500, "eu"));
+      rig.audit();
+    }
+  }
+
+  @Test
   void giveUpWithTheWrongNameMakesNoVoterTrustItsDisk() throws Exception {
     try (Rig rig = new Rig(3, 16)) {
       rig.cluster.start();

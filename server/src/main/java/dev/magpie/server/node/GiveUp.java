@@ -3,8 +3,6 @@ package dev.magpie.server.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.cluster.Member;
-import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.metadata.voter.Voter;
@@ -49,8 +47,8 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
         .thenCompose(
             parts -> {
               // A voter that never came up is no member.
-              Member member = parts.metadata().directory().view().members().get(node);
-              return member != null && member.has(Role.STORAGE)
+              boolean member = parts.metadata().directory().view().members().containsKey(node);
+              return member && parts.storage().isEmbedded()
                   ? parts.storage().logs().declareLost(node)
                   : completedFuture(null);
             });
@@ -72,6 +70,7 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
     return peers
         .ask(address, new Checkup(node), CHECKUP_MS)
         .handle((its, silence) -> its != null && its.sound())
+        .thenCompose(sound -> sound ? servesAllItsCopies(node) : completedFuture(false))
         .thenAccept(
             sound -> {
               if (sound) {
@@ -80,6 +79,14 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
                         + " is up and healthy, so there is nothing to give up; to take it out, drain it");
               }
             });
+  }
+
+  /** A node that has dropped the role storage does not know that logs still count on it. */
+  private CompletableFuture<Boolean> servesAllItsCopies(String node) {
+    Joined parts = joined.getNow(null);
+    return parts == null
+        ? completedFuture(true)
+        : parts.storage().logs().missesCopiesOf(node).thenApply(missed -> !missed);
   }
 
   /** The voters trust their disks only in place of a voter that is really missing. */

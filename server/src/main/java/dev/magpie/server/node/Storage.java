@@ -12,6 +12,7 @@ import dev.magpie.server.storage.LogSettings;
 import dev.magpie.server.storage.bookie.StorageNode;
 import dev.magpie.server.storage.bookie.StorageSettings;
 import dev.magpie.server.storage.fleet.ExternalFleet.Tenant;
+import dev.magpie.server.storage.fleet.OwnFleet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,6 +81,10 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
             : config.settings().retentionMs();
     return Duration.ofMillis(
         Math.max(MIN_SEGMENT_AGE_MS, Math.min(MAX_SEGMENT_AGE_MS, retentionMs / 4)));
+  }
+
+  boolean isEmbedded() {
+    return logs.fleet() instanceof OwnFleet;
   }
 
   long storedBytes() {

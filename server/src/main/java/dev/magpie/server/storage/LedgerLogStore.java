@@ -256,16 +256,29 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   /**
    * The operator's overrule: gives up what this storage node held, so that takeovers and repair
    * stop waiting for it. Acknowledged entries that only it held are lost, and nothing will say
-   * which.
+   * which. The node need not have the role storage now, since it may have had it before.
    */
   public CompletableFuture<Void> declareLost(String node) {
     if (!(fleet instanceof OwnFleet own)) {
       return LogException.failed("an external BookKeeper looks after its own bookies");
     }
-    if (own.sites().stream().noneMatch(site -> site.node().equals(node))) {
+    if (!own.hasLeftStorage(node)
+        && own.sites().stream().noneMatch(site -> site.node().equals(node))) {
       return LogException.failed("the cluster has no storage node named " + node);
     }
     return own.writeOffs().set(node, Long.MAX_VALUE);
+  }
+
+  /** Whether the node runs without the role storage, and is still a member of some segment. */
+  public CompletableFuture<Boolean> missesCopiesOf(String node) {
+    if (!(fleet instanceof OwnFleet own) || !own.hasLeftStorage(node)) {
+      return completedFuture(false);
+    }
+    return own.ids()
+        .read(true)
+        .thenCompose(
+            counter -> Futures.valuesOf(counter.logs().stream().map(manifests::read).toList()))
+        .thenApply(all -> all.stream().anyMatch(read -> read.manifest().segmentsOn(node) > 0));
   }
 
   /**

@@ -131,6 +131,29 @@ class BadDiskTest extends StorageFixture {
         .hasMessageContaining("waiting for storage node b");
   }
 
+  @Test
+  void aNodeThatHasReturnedSinceItWasGivenUpIsAwaitedAgain() throws Exception {
+    cluster.add("a", "b", "c", "d", "e");
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      written.append(writeToThree(client, 1), 10);
+    }
+    cluster.stop("a", "b", "c");
+    Client next = cluster.client();
+    next.store.declareLost("b").join();
+    cluster.start("a", "b", "d", "e");
+    WriteOffs writeOffs = new WriteOffs(next.documents);
+    await(() -> !writeOffs.read().join().isGone("b"));
+    cluster.stop("b");
+    next.store.declareLost("c").join();
+
+    assertThatThrownBy(next.store.takeOver(LOG, 2)::join)
+        .hasMessageContaining("waiting for storage node b");
+    cluster.start("b");
+    assertThat(next.takeOver(LOG, 2).start()).as("no loss is recorded").isEqualTo(10);
+    written.check(next.store, 0);
+  }
+
   /** In the results log, a second entry at an index is a second result for its window. */
   @Test
   void noIndexIsUsedAgainAfterEveryCopyIsGivenUp() throws Exception {

@@ -215,7 +215,12 @@ final class Recovery {
             .filter(node -> lacking.getOrDefault(node, Knows.DAMAGED) == Knows.DAMAGED)
             .sorted()
             .toList();
-    List<String> awaited = unsure.stream().filter(node -> !isWrittenOff(node)).toList();
+    // A node that has returned since it was given up is excused for damage, but not for silence.
+    List<String> awaited =
+        unsure.stream()
+            .filter(
+                node -> !(lacking.containsKey(node) ? isWrittenOff(node) : writeOffs.isGone(node)))
+            .toList();
     List<String> silent = awaited.stream().filter(node -> !lacking.containsKey(node)).toList();
     if (!silent.isEmpty()) {
       return Optional.of(
@@ -256,7 +261,7 @@ final class Recovery {
     Futures.all(sent)
         .thenRun(
             () -> {
-              if (lacking.stream().allMatch(this::isWrittenOff)) {
+              if (lacking.stream().allMatch(writeOffs::isGone)) {
                 durable.complete(null);
               } else {
                 durable.completeExceptionally(
