@@ -1,6 +1,6 @@
 # Without a quorum of voters, a result of over 3 MiB stops the stream
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -13,12 +13,19 @@ Such a result lies in the `overflow` log. The news of a result carries the mark 
 
 ## Fix
 
-The news of a result now carries the publisher's marks of both logs. Every node so learns the overflow log's manifest while the voters are there, and knows how far that holds when they are not.
+Once the overflow log has an entry, the news of each result carries the publisher's mark of that log too. A node then knows how far its manifest holds, and reads that manifest again whenever the mark names a new segment. A storage node reads all manifests anyway.
+
+## What remains
+
+A node without the role `storage` has never read the manifest if the cluster's very first such result comes while the quorum is away. It answers 503 for that result, and for later ones of that size, until the quorum is back.
+
+To send the mark from the start mends that too, and its test passed. But every node then reads one more manifest, which changes the course of every simulation, and one seed of `OverloadScenariosTest.aStruggleOfMostMachinesMovesEachOfTheirLogsOnce` then had a result after 6.3 s, where 6 s are allowed.
+That scenario went over its limit on 5 of 40 seeds with the change, and on 3 of 40 without it. Why was not traced, so the change was left out.
 
 ## Cost
 
-The answers to `Follow` and to the two confirmations have a map of marks in place of one mark. Every node reads the overflow log's manifest once for each new segment.
+The answers to `Follow` and to the two confirmations have a map of marks in place of one mark. In a cluster that has had such a result, every node reads the overflow log's manifest once for each new segment.
 
 ## Test
 
-`NoQuorumReadsTest.everyNodeReadsAResultThatIsTooLargeForItsEntry` failed before the fix.
+In `NoQuorumReadsTest`, `everyNodeDoesIfItIsNotTheFirstSuchResult` and `everyNodeThatStoresDoesEvenThen` fail without the fix. `everyNodeReadsAResultThatIsTooLargeForItsEntry` shows what remains, and is expected to fail.

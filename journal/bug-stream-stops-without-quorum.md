@@ -33,4 +33,4 @@ A tester who did not write the fix repeated the first case on real nodes. All th
 On five nodes the publisher was then deposed six times, half a second after it had been cut off from the other copies, while two nodes without the metadata kept the old manifest and heard the marks. One of them reached only the old publisher's copy.
 No node served a changed result or skipped one, in over 8,000 reads of 853 results and five streams. By reading, a stale mark does no harm, since it counts only beside a manifest that ends with its own segment. Metadata that goes back in time was not tried.
 
-Two cases remained, and have been fixed since: [a result of over 3 MiB](bug-large-result-needs-quorum.md), and [reads that wait behind hopeless ones](bug-hopeless-reads-hold-others-up.md).
+Two further cases have entries of their own: [a result of over 3 MiB](bug-large-result-needs-quorum.md), and [reads that wait behind hopeless ones](bug-hopeless-reads-hold-others-up.md).

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters have no quorum, and all of the storage answers. */
 @Tag("slow")
@@ -27,7 +28,7 @@ class NoQuorumReadsTest {
     long window = world.model.latest();
     world.scheduler.runFor(70_000);
 
-    world.hosts.forEach(host -> assertServes(host, window));
+    world.hosts.forEach(host -> assertServes(world, host, window));
   }
 
   @Test
@@ -41,32 +42,33 @@ class NoQuorumReadsTest {
         host.paused.lastFor(4000);
         world.scheduler.runFor(8000);
         for (long window = before; window <= before + 5; window++) {
-          assertServes(host, window);
+          assertServes(world, host, window);
         }
       }
     }
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A node without storage reads the overflow log's manifest only once it has an entry",
+      withExceptions = AssertionError.class)
   void everyNodeReadsAResultThatIsTooLargeForItsEntry() {
     world.scheduler.runFor(5000);
-    world.metadata.down.lastFor(120_000);
-    long window = world.plan.layout().windowOf(world.scheduler.timeOfDayMs()) + 1;
-    long timeMs = world.plan.layout().endOf(window) - 1;
-    Source source = new Source(world, "odd", "t", 0);
-    world.sources.add(source);
-    for (int first = 0; first < 4000; first += 1000) {
-      // A control character takes six bytes in the result.
-      source.send(
-          IntStream.range(first, first + 1000)
-              .mapToObj(i -> new Event(timeMs, "m" + i, "\u0001".repeat(122) + i, 1))
-              .toList());
-    }
-    world.scheduler.runFor(15_000);
-    byte[] json = world.model.published().get((int) (window - world.model.firstWindow)).json();
-    Preconditions.checkState(json.length > 3 << 20, "the result has only %s bytes", json.length);
+    assertAllServeALargeResultWithoutQuorum(world);
+  }
 
-    world.hosts.forEach(host -> assertServes(host, window));
+  @Test
+  void everyNodeDoesIfItIsNotTheFirstSuchResult() {
+    world.scheduler.runFor(5000);
+    publishLargeResult(world, "earlier");
+    assertAllServeALargeResultWithoutQuorum(world);
+  }
+
+  @Test
+  void everyNodeThatStoresDoesEvenThen() {
+    Simulation storing = settled(1, Plan.of(5, 1000, 8000), StoragePlan.ON_EVERY_NODE);
+    storing.scheduler.runFor(5000);
+    assertAllServeALargeResultWithoutQuorum(storing);
   }
 
   /** The node sleeps through a takeover, so it does not know where the later results are. */
@@ -97,7 +99,33 @@ class NoQuorumReadsTest {
     assertThat(read).isCompleted();
   }
 
-  private void assertServes(Host host, long window) {
+  private static void assertAllServeALargeResultWithoutQuorum(Simulation world) {
+    world.metadata.down.lastFor(120_000);
+    long window = publishLargeResult(world, "t");
+
+    world.hosts.forEach(host -> assertServes(world, host, window));
+  }
+
+  /** Gives its window. */
+  private static long publishLargeResult(Simulation world, String session) {
+    long window = world.plan.layout().windowOf(world.scheduler.timeOfDayMs()) + 1;
+    long timeMs = world.plan.layout().endOf(window) - 1;
+    Source source = new Source(world, "odd", session, 0);
+    world.sources.add(source);
+    for (int first = 0; first < 4000; first += 1000) {
+      // A control character takes six bytes in the result.
+      source.send(
+          IntStream.range(first, first + 1000)
+              .mapToObj(i -> new Event(timeMs, "m" + i, "\u0001".repeat(122) + i, 1))
+              .toList());
+    }
+    world.scheduler.runFor(15_000);
+    byte[] json = world.model.published().get((int) (window - world.model.firstWindow)).json();
+    Preconditions.checkState(json.length > 3 << 20, "the result has only %s bytes", json.length);
+    return window;
+  }
+
+  private static void assertServes(Simulation world, Host host, long window) {
     ResultFeed feed = requireNonNull(host.core()).feed();
     CompletableFuture<List<byte[]>> read = feed.read(window, window);
     world.await("a reader is answered", 20_000, read::isDone);

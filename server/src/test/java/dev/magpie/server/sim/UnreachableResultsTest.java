@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.storage.manifest.Segment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -19,10 +20,12 @@ class UnreachableResultsTest {
 
   @Test
   void theirReadersHoldNoOtherUp() {
-    world.scheduler.runFor(12_000);
-    long away = world.model.latest() - 1;
-    List<String> members =
-        requireNonNull(world.logs.checker.manifestOf(Context.RESULTS_LOG).open()).members();
+    world.await(
+        "the open segment has ten results",
+        60_000,
+        () -> world.model.latest() - world.model.firstWindow - openSegment().first() >= 9);
+    long away = world.model.latest();
+    List<String> members = openSegment().members();
     List<Host> holders = world.hosts.stream().filter(host -> members.contains(host.id)).toList();
     Host reader =
         world.hosts.stream().filter(host -> !holders.contains(host)).findFirst().orElseThrow();
@@ -45,5 +48,9 @@ class UnreachableResultsTest {
     world.await(
         "all are answered", 60_000, () -> hopeless.stream().allMatch(CompletableFuture::isDone));
     assertThat(hopeless).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private Segment openSegment() {
+    return requireNonNull(world.logs.checker.manifestOf(Context.RESULTS_LOG).open());
   }
 }
