@@ -1,6 +1,6 @@
 # A voter that was down does not learn that another has moved
 
-Status: open.
+Status: open, and narrowed.
 
 ## How it showed
 
@@ -11,14 +11,19 @@ It also showed when both of the others had moved. The code before [the fix for n
 
 ## Cause
 
-No running voter had the old address, so none saw a move, and each configuration stands. A voter records its move for another voter only as it starts, in `Voter`, if one that it then hears has it elsewhere.
-Later on, `recordUnseenMove` does so only for an asker without a seat. The moved voter reaches the third, but an address that is no recorded move does not replace a configured one.
+No running voter had the old address, so none saw a move, and each configuration stood. A voter recorded its move for another voter only as it started, in `Voter`, if one that it then heard had it elsewhere.
+Later on, `recordUnseenMove` did so only for an asker without a seat. The moved voter reaches the third, but an address that is no recorded move does not replace a configured one.
 
 ## Fix
 
-None, and none was tried. A serving voter could also record its move when another voter has it at an address that is not merely another name for its host.
+The returning voter already tried the silent one at the address that a proven voter has for it. The moved voter now records its move for that question too, whether the asker has a seat or not.
 
-Until then, enter the new address in the absent voter's configuration too. That ended the wait within 8 s of its restart, and nothing was lost.
+The case in which both others have moved is still open, since the returning voter then reaches nobody who could tell it an address. Two fixes were considered and not built, because each lets a restore drill touch the real cluster:
+
+- A serving voter could record its move whenever another voter's answer has it elsewhere. But a drill's voter on the machine of a stopped real one answers just so, and it would be drawn into the real cluster.
+- A voter could record every difference between its configuration and its disk as a move. But the voters of a drill would then do so too, and their addresses would outrank the real ones.
+
+In that case, enter the new addresses in the absent voter's configuration too. That ended the wait within 8 s of its restart, and nothing was lost.
 
 ## Cost
 
@@ -26,4 +31,4 @@ None.
 
 ## Test
 
-`FormerVotersTest.aVoterThatWasDownLearnsAnAddressThatTheOthersHaveFromTheirConfigurations` is expected to fail.
+`FormerVotersTest.aVoterThatWasDownLearnsAnAddressThatTheOthersHaveFromTheirConfigurations` fails without the fix. `soItDoesIfBothOthersHaveMoved` is expected to fail.

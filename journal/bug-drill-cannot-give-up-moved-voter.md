@@ -1,6 +1,6 @@
 # A drill cannot give up a voter that has ever moved
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -14,15 +14,16 @@ Neither question introduces the asker, so the real voter answers both.
 
 ## Fix
 
-None, and none was tried. `give-up` could skip a voter that has not [welcomed this node](../docs/metadata.md#a-copy-of-the-cluster). But a real node that has just started, or that has moved and lists only former voters, is not welcome either.
-Through such a node, a mistyped name would then make the real voters trust disks that may be old. That can lose metadata, which is worse than this bug.
+If `give-up` would refuse a voter that the configuration does not list, the node now introduces itself to that voter. If the voter [takes it for part of a copy](../docs/metadata.md#a-copy-of-the-cluster), the command goes on, within two limits.
+Those are needed because a real node that has moved, and lists only former voters, is rebuffed in the same way, and the name may then be a slip.
 
-Until then, run the drill with all voters, or keep it from reaching the real one. It passed while the real voter was stopped.
+- Only the voters in the node's configuration are told to trust their disks. The rebuff says that none of today's voters is among those.
+- The voter's storage is written off only if the cluster that the node then joins has that seat at another address, where no healthy voter answers. A copy moves the seat as it begins, and the real cluster does not.
 
 ## Cost
 
-None.
+Through a real node that is rebuffed, a mistyped name now ends in a timeout after 20 s, and not in a refusal at once.
 
 ## Test
 
-`GiveUpTest.soItMayIfThatVoterHasEverMoved` is expected to fail. The same case passes with a voter that has never moved.
+`GiveUpTest.soItMayIfThatVoterHasEverMoved` fails without the fix. `aRealNodeThatListsNoneOfTodaysVotersOverrulesNone` and `aNodeThatListsTheHealthyVoterIsRefused` check that a slip still overrules nobody.

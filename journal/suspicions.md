@@ -2,7 +2,6 @@
 
 Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading, or saw them in single runs that nobody traced. None has a test. Each needs to be shown and fixed, or refuted.
 
-- If a voter's host has two names, one voter's move might be taken for [the start of a copy](bug-drill-unseats-real-voter.md) (P59).
 
 ## Seen, but not traced
 
@@ -10,5 +9,4 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
   They were about as late before the first fault, so the five nodes' four cores may be the cause. But that run's median delay was 5.9 s, against 3.6 s in a like run before the last fixes, so one of those may have lengthened the waits.
 - With two of five nodes paused, a partial result took 11.2 s, where P62 allows 11.
 - On a link of 25 kbit/s, the Java client had receipts for 12,000 events in a run in which it had 16,550 before [its timeout was capped](bug-client-waits-ten-seconds.md). At 10, 50 and 100 kbit/s the two were about equal.
-- A drill that began from a snapshot of running nodes exited once, saying that another node with its id was running.
 - The servers take [17% more CPU](cost-of-the-fixes.md#after-the-fixes-of-format-7) than before the fixes, which an earlier measurement did not show.

@@ -34,6 +34,7 @@ final class ClusterCopy {
 
   private final Store store;
   private final Directory directory;
+  private final Presence presence;
   private final NodeConfig config;
   private final List<Endpoint> usable;
   private final List<Seat> known;
@@ -47,11 +48,13 @@ final class ClusterCopy {
   ClusterCopy(
       Store store,
       Directory directory,
+      Presence presence,
       NodeConfig config,
       List<Endpoint> usable,
       List<Seat> known) {
     this.store = store;
     this.directory = directory;
+    this.presence = presence;
     this.config = config;
     this.usable = usable;
     this.known = known;
@@ -90,12 +93,19 @@ final class ClusterCopy {
       return false;
     }
     for (Endpoint voter : config.voters()) {
-      if (isUsable(voter.id())
-          && registeredAddress(voter.id()).equals(Optional.of(voter.peerAddress()))) {
+      if (isUsable(voter.id()) && hasStayed(voter)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** The configuration may have another name for its host than it has registered. */
+  private boolean hasStayed(Endpoint listed) throws ExecutionException, InterruptedException {
+    String registered = registeredAddress(listed.id()).orElse(null);
+    return registered != null
+        && (registered.equals(listed.peerAddress())
+            || presence.isAlsoAt(listed.id(), registered, listed.peerAddress()));
   }
 
   private Optional<String> registeredAddress(String id)

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,10 @@ public final class Metadata implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Metadata.class);
   private static final String CHARTER = "charter";
+
+  /** Where a voter finds the cluster's id in its own database. */
+  public static final String CHARTER_PATH = StoreSession.OWN_ROOT + "/" + CHARTER;
+
   private static final long RETRY_MS = 100;
   private static final long TEND_MS = 250;
   // The view tells when this node's entry is gone. Reading the entry only finds a twin.
@@ -125,6 +130,15 @@ public final class Metadata implements AutoCloseable {
     } catch (JoinRefused | InterruptedException | RuntimeException e) {
       store.session().close();
       throw e;
+    }
+  }
+
+  /** Null if this entry is not a charter of our format. */
+  public static @Nullable String clusterIdIn(byte[] charter) {
+    try {
+      return Charter.read(charter).clusterId();
+    } catch (JoinRefused | RuntimeException ofAnotherFormat) {
+      return null;
     }
   }
 
@@ -241,12 +255,12 @@ public final class Metadata implements AutoCloseable {
     if (stamped) {
       persist(this::ownEntry);
     }
-    persist(presence::hold);
+    persist(() -> presence.hold(stamped));
     // On older metadata the starts are counted anew.
     stamped &= presence.start() >= first;
     persist(
         () ->
-            new ClusterCopy(store, directory, config, voters.get(), seats.get())
+            new ClusterCopy(store, directory, presence, config, voters.get(), seats.get())
                 .detachFromOriginal());
     persist(() -> directory.register(config.member()).get());
     stamp();
@@ -296,7 +310,7 @@ public final class Metadata implements AutoCloseable {
         Thread.sleep(TEND_MS);
         boolean due =
             !inView() || round % Math.max(QUIET_ROUNDS, Crowd.stretch(directory.view())) == 0;
-        if (due && !persist(presence::hold)) {
+        if (due && !persist(() -> presence.hold(false))) {
           LOG.info("Renewed the session with the metadata store");
           persist(this::correctAddress);
         }

@@ -23,6 +23,9 @@ import java.util.function.Supplier;
  * cannot reach each other would take it in turns for ever. It waits instead: the entry of a dead
  * twin ends with its session, so one that stays has a living writer.
  *
+ * <p>In a copy of a running cluster, the writer runs on in the original, and the entry ends with
+ * the copy of its session. So a run whose data folder may be such a copy waits for that too.
+ *
  * <p>The entry of a paused replacement ends too. So each run also signs a record that stays, and a
  * run that finds a later signature there has been replaced for good.
  */
@@ -61,11 +64,16 @@ final class Presence {
         asked -> CompletableFuture.completedFuture(new Running(asked.token().equals(token))));
   }
 
-  /** Makes the entry ours. False if it had to be written, and so may have been another's. */
-  boolean hold() throws JoinRefused, ExecutionException, InterruptedException {
+  /**
+   * Makes the entry ours. False if it had to be written, and so may have been another's.
+   *
+   * @param mayBeCopied this run starts from a data folder that has joined before
+   */
+  boolean hold(boolean mayBeCopied) throws JoinRefused, ExecutionException, InterruptedException {
     String path = StoredDirectory.PRESENT + "/" + self.id();
     Run rival = null;
     long rivalSeenNanos = 0;
+    boolean rivalRuns = false;
     for (boolean untouched = true; ; untouched = false) {
       long askedNanos = System.nanoTime();
       Document entry = store.read(path).get();
@@ -82,12 +90,14 @@ final class Presence {
           if (!holder.equals(rival)) {
             rival = holder;
             rivalSeenNanos = System.nanoTime();
+            rivalRuns = false;
           }
-          if (askedNanos - rivalSeenNanos > ALIVE_NANOS || stillRuns(holder)) {
+          rivalRuns = rivalRuns || stillRuns(holder, holder.peerAddress());
+          if (askedNanos - rivalSeenNanos > ALIVE_NANOS || (rivalRuns && !mayBeCopied)) {
             throw new JoinRefused(
                 "another node with the id " + self.id() + " is running at " + holder.peerAddress());
           }
-          if (hasHeld()) {
+          if (hasHeld() || rivalRuns) {
             Thread.sleep(LOOK_MS);
             continue;
           }
@@ -173,9 +183,20 @@ final class Presence {
     return STARTS + "/" + self.id();
   }
 
-  private boolean stillRuns(Run run) {
+  /** Whether that node is up under the one address, and the very same run answers at the other. */
+  boolean isAlsoAt(String node, String ownAddress, String otherAddress)
+      throws ExecutionException, InterruptedException {
+    Document entry = store.readLatest(StoredDirectory.PRESENT + "/" + node).get();
+    if (!entry.exists()) {
+      return false;
+    }
+    Run run = Json.read(entry.bytes(), Run.class);
+    return run.peerAddress().equals(ownAddress) && stillRuns(run, otherAddress);
+  }
+
+  private boolean stillRuns(Run run, String address) {
     return peers
-        .ask(run.peerAddress(), new IsRunning(run.token()), ASK_MS)
+        .ask(address, new IsRunning(run.token()), ASK_MS)
         .thenApply(Running::yes)
         .exceptionally(silent -> false)
         .join();

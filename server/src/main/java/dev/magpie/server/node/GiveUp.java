@@ -1,6 +1,7 @@
 package dev.magpie.server.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
@@ -39,11 +40,10 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
   CompletableFuture<Void> on(String node) {
     Optional<Endpoint> voter =
         seating.holders().stream().filter(holder -> holder.id().equals(node)).findAny();
-    String address = voter.map(Endpoint::peerAddress).orElseGet(() -> addressOfMember(node));
     // The voters go first, since writing the node off needs a quorum.
-    return refuseIfSound(node, address)
-        .thenCompose(unsound -> voter.map(this::stopWaitingFor).orElse(completedFuture(null)))
-        .thenCompose(overruled -> joined.copy().orTimeout(GIVE_UP_TIMEOUT_S, TimeUnit.SECONDS))
+    return voter
+        .map(this::goOnWithout)
+        .orElseGet(() -> refuseIfSound(node, addressOfMember(node)).thenCompose(ok -> whenJoined()))
         .thenCompose(
             parts -> {
               // A voter that never came up is no member.
@@ -52,6 +52,43 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
                   ? parts.storage().logs().declareLost(node)
                   : completedFuture(null);
             });
+  }
+
+  private CompletableFuture<Joined> goOnWithout(Endpoint voter) {
+    return refuseIfSound(voter.id(), voter.peerAddress())
+        .thenCompose(unsound -> stopWaitingFor(voter))
+        .handle((done, refusal) -> refusal == null ? whenJoined() : goOnIfInACopy(voter, refusal))
+        .thenCompose(joining -> joining);
+  }
+
+  /**
+   * A seat that has moved outranks the configuration, so a restore drill finds the real voter. A
+   * real node whose configuration lists none of today's voters is rebuffed in the same way. So only
+   * the voters in the configuration are overruled, and nothing is written off unless the voter is
+   * missing from the cluster that this node then joins. A copy moves the seat as it begins.
+   */
+  private CompletableFuture<Joined> goOnIfInACopy(Endpoint voter, Throwable refusal) {
+    return Voter.takesUsForACopy(voter, seating, peers)
+        .thenCompose(
+            copy ->
+                copy ? Voter.goOnInACopyWithout(voter.id(), seating, peers) : failedFuture(refusal))
+        .thenCompose(reached -> whenJoined())
+        .thenCompose(
+            parts -> {
+              Optional<String> address =
+                  parts.metadata().directory().view().guidance().seats().stream()
+                      .filter(seat -> seat.node().equals(voter.id()))
+                      .map(seat -> Endpoint.of(seat).peerAddress())
+                      .filter(now -> !now.equals(voter.peerAddress()))
+                      .findAny();
+              return address.isEmpty()
+                  ? failedFuture(refusal)
+                  : refuseIfSound(voter.id(), address.get()).thenApply(unsound -> parts);
+            });
+  }
+
+  private CompletableFuture<Joined> whenJoined() {
+    return joined.copy().orTimeout(GIVE_UP_TIMEOUT_S, TimeUnit.SECONDS);
   }
 
   private String addressOfMember(String node) {

@@ -706,6 +706,23 @@ class BranchTest {
     cluster.assertNothingLost("v0", "v1");
   }
 
+  /** The copy still has the entries which say that the real nodes are up, and those say so too. */
+  @Test
+  void aDrillStartsFromASnapshotOfRunningNodes() throws Exception {
+    cluster.found().write("v0", 5);
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      // Only then do the files stand still, so that they can be copied one by one.
+      Thread.sleep(SEARCH_MS);
+      startCopies(drill, ALL);
+
+      drill.assertNothingLost(ALL);
+      for (String voter : ALL) {
+        assertThat(cluster.node(voter).join().evicted()).isNotDone();
+      }
+      cluster.assertNothingLost(ALL);
+    }
+  }
+
   private void startCopies(VoterCluster drill, String... voters) throws Exception {
     for (String voter : voters) {
       Rig.copy(cluster.dataDir(voter), drill.dataDir(voter));

@@ -36,6 +36,41 @@ class DeletedFilesTest {
     }
   }
 
+  /** On all voters at once, so that none could copy them from another. */
+  @Test
+  void deletedSnapshotsAreReplaced(@TempDir Path dir) throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      assertReplaced(cluster, "snapshot.");
+    }
+  }
+
+  @Test
+  void soIsTheOpenLog(@TempDir Path dir) throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      // It then has an older log too.
+      cluster.restart(ALL);
+      assertReplaced(cluster, "log.");
+    }
+  }
+
+  private static void assertReplaced(VoterCluster cluster, String prefix) throws Exception {
+    cluster.write("v0", 5);
+    cluster.assertNothingLost(ALL);
+    // A voter looks at its files twice a second.
+    RunningTime.sleep(1500);
+    for (String voter : ALL) {
+      List<Path> files = cluster.files(voter, prefix);
+      Files.delete(files.get(files.size() - 1));
+    }
+    for (int i = 0; i < 8; i++) {
+      cluster.write("v0", 1);
+      RunningTime.sleep(500);
+    }
+
+    cluster.restart(ALL);
+    cluster.assertNothingLost(ALL);
+  }
+
   /** The files of x are written in this run of it, and those of v1 were found at its start. */
   @Test
   void soItDoesTheFilesThatNameItsSeatAndItsCluster(@TempDir Path dir) throws Exception {

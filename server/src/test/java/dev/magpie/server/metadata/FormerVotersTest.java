@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.server.cluster.Documents;
+import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.metadata.voter.StoredNotes;
@@ -235,9 +236,6 @@ class FormerVotersTest {
 
   /** It has just started, so it must hear both others before it may vote. */
   @Test
-  @ExpectedToFail(
-      value = "A running voter does not record its move for a voter that was down",
-      withExceptions = AssertionError.class)
   void aVoterThatWasDownLearnsAnAddressThatTheOthersHaveFromTheirConfigurations() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       Endpoint former = cluster.endpoint("v0");
@@ -253,6 +251,43 @@ class FormerVotersTest {
 
       RunningTime.sleep(2 * OUT_OF_TOUCH_MS);
       assertThat(cluster.node("v2").waitingFor()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A voter that reaches none of the others does not look where they say that they are",
+      withExceptions = AssertionError.class)
+  void soItDoesIfBothOthersHaveMoved() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.stop(FOUNDERS);
+      cluster.moveTo("v0", Rig.endpoint("v0"));
+      cluster.moveTo("v1", Rig.endpoint("v1"));
+      cluster.start("v0", "v1");
+      cluster.overrule("v0", "v1");
+      cluster.awaitServing("v0", "v1");
+      cluster.rig.voters.forEach(former -> cluster.moveTo(former.id(), former));
+      cluster.start("v2");
+
+      RunningTime.sleep(2 * OUT_OF_TOUCH_MS);
+      assertThat(cluster.node("v2").waitingFor()).isEmpty();
+    }
+  }
+
+  /** A copy would take the role of a voter from the members, and so stop the reminders. */
+  @Test
+  void aVoterThatMovesAndHasOtherNamesForTheRestBeginsNoCopy() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.stop("v0");
+      cluster.moveTo("v0", Rig.endpoint("v0"));
+      cluster.rename("v1");
+      cluster.rename("v2");
+      cluster.start("v0");
+      Metadata moved = cluster.node("v0").join();
+
+      assertThat(moved.directory().view().members().values())
+          .allMatch(member -> member.has(Role.VOTER));
+      cluster.assertNothingLost(FOUNDERS);
     }
   }
 

@@ -418,7 +418,7 @@ class MetadataTest {
     SplitRun() throws Exception {
       await("both connect", () -> prompt.session().connected() && held.session().connected());
       Presence presence = new Presence(held, rig.startOther("n").peers, config.self());
-      presence.hold();
+      presence.hold(false);
       directory = new StoredDirectory(prompt, "n", presence);
     }
 

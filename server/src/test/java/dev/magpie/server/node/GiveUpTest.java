@@ -13,12 +13,12 @@ import dev.magpie.server.metadata.voter.StoredNotes;
 import dev.magpie.server.runtime.Peers;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drill leaves v2 out and gives it up, while the real v2 is up and healthy. */
 class GiveUpTest {
@@ -28,9 +28,12 @@ class GiveUpTest {
   private static final List<Endpoint> DRILL = votersIn("127.0.1.");
 
   /** Only the real v2 answers. It tells anyone that it is healthy, and refuses all else. */
-  private static final class RealVoter implements Peers {
+  private final class RealVoter implements Peers {
     @Override
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+      if (request.getClass().getSimpleName().equals("Vouch")) {
+        vouchedAt.add(address);
+      }
       if (!address.equals(REAL.get(2).peerAddress())) {
         return CompletableFuture.failedFuture(new IOException("silent"));
       }
@@ -45,6 +48,7 @@ class GiveUpTest {
   }
 
   @TempDir Path dir;
+  private final List<String> vouchedAt = new ArrayList<>();
 
   @Test
   void aDrillMayGiveUpTheVoterThatItLeavesOut() throws IOException {
@@ -52,11 +56,31 @@ class GiveUpTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A seat that has moved outranks the configuration, so the real voter is asked",
-      withExceptions = AssertionError.class)
   void soItMayIfThatVoterHasEverMoved() throws IOException {
     assertThat(giveUpAfter(1)).isNotCompletedExceptionally();
+    assertThat(vouchedAt).containsExactly(DRILL.get(0).peerAddress(), DRILL.get(1).peerAddress());
+  }
+
+  /** It looks like a drill to v2, and the operator has mistyped the name. */
+  @Test
+  void aRealNodeThatListsNoneOfTodaysVotersOverrulesNone() throws IOException {
+    StoredNotes.setSeats(dir, REAL.stream().map(voter -> voter.inSeat(0, 1)).toList());
+    Endpoint self = new Endpoint("x", "127.0.0.9", REAL.get(0).ports());
+    Seating seating = new Seating(NodeConfig.local(self, dir, DRILL, 3, SETTINGS));
+
+    assertThat(new GiveUp(new RealVoter(), seating, new CompletableFuture<>()).on("v2"))
+        .isNotDone();
+    assertThat(vouchedAt).isEmpty();
+  }
+
+  @Test
+  void aNodeThatListsTheHealthyVoterIsRefused() throws IOException {
+    StoredNotes.setSeats(dir, REAL.stream().map(voter -> voter.inSeat(0, 1)).toList());
+    Seating seating = new Seating(NodeConfig.local(REAL.get(0), dir, REAL, 3, SETTINGS));
+
+    assertThat(new GiveUp(new RealVoter(), seating, new CompletableFuture<>()).on("v2"))
+        .isCompletedExceptionally();
+    assertThat(vouchedAt).isEmpty();
   }
 
   /** Unless it is refused, the result waits for the drill's node to join. */

@@ -1,5 +1,7 @@
 package dev.magpie.server.metadata.voter;
 
+import static java.util.stream.Collectors.toCollection;
+
 import dev.magpie.protocol.Json;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
@@ -18,9 +20,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -56,6 +60,7 @@ final class Database extends ZKDatabase {
   private static final long AMPLE_ROOM_BYTES = 128 << 20;
   private static final long SHORT_LOG_BYTES = 256 * 1024;
   private static final long NOT_READ = -1;
+  private static final long OPEN_LOG = Long.MAX_VALUE;
   // The heap holds each of these writes up to three times.
   private static final long MAX_RECENT_BYTES = Runtime.getRuntime().maxMemory() / 200;
 
@@ -70,6 +75,12 @@ final class Database extends ZKDatabase {
   private volatile boolean serving;
   private volatile boolean shortOfRoom;
   private final AtomicLong loggedSinceSnapshot = new AtomicLong();
+  // The snapshots and logs at the last look, without those that were purged since.
+  private Set<File> seen = new HashSet<>();
+  // The files may lack writes up to this one, or up to the end of the OPEN_LOG. 0 if they are
+  // whole.
+  private final AtomicLong missingUpTo = new AtomicLong();
+  private volatile boolean snapshotWanted;
   private volatile long lastApplied;
   private final Path historyFile;
   // Its chain is always on disk. What it knows to be committed gets there a little later.
@@ -246,13 +257,41 @@ final class Database extends ZKDatabase {
   @Override
   public long getTxnSize() {
     long limit = Math.max(SHORT_LOG_BYTES, getDataTree().cachedApproximateDataSize());
-    return shortOfRoom && loggedSinceSnapshot.get() > limit ? Long.MAX_VALUE : super.getTxnSize();
+    return snapshotWanted || (shortOfRoom && loggedSinceSnapshot.get() > limit)
+        ? Long.MAX_VALUE
+        : super.getTxnSize();
   }
 
   @Override
   public void rollLog() throws IOException {
     loggedSinceSnapshot.set(0);
+    snapshotWanted = false;
+    missingUpTo.compareAndSet(OPEN_LOG, lastLogged);
     super.rollLog();
+  }
+
+  /**
+   * To be called often, on the thread that purges. If a snapshot or a log was deleted, the next
+   * write begins a new log, and snapshots follow until one holds all that the older logs did. A
+   * restart would lose the last copy, if the same has happened to every voter.
+   */
+  void replaceDeletedFiles() {
+    Set<File> present =
+        Stream.of(allFiles())
+            .filter(
+                file -> file.getName().startsWith("log.") || file.getName().startsWith("snapshot."))
+            .collect(toCollection(HashSet::new));
+    if (!present.containsAll(seen) && Files.isDirectory(files.folder())) {
+      LOG.warn("Files have vanished from {}, so this voter takes a new snapshot", files.folder());
+      missingUpTo.set(OPEN_LOG);
+    }
+    seen = present;
+    long missing = missingUpTo.get();
+    if (missing > 0 && snapshots().stream().noneMatch(file -> zxidOf(file) >= missing)) {
+      snapshotWanted = true;
+    } else {
+      missingUpTo.compareAndSet(missing, 0);
+    }
   }
 
   /** ZooKeeper's own purge trusts snapshots that it has not read, and prints to standard output. */
@@ -270,6 +309,7 @@ final class Database extends ZKDatabase {
       long zxid = zxidOf(file);
       if (zxid >= 0 && zxid < oldestZxid && !neededLogs.contains(file)) {
         files.write(() -> Files.deleteIfExists(file.toPath()));
+        seen.remove(file);
       }
     }
   }
@@ -353,6 +393,23 @@ final class Database extends ZKDatabase {
         && Stream.of(allFiles())
             .filter(file -> file.getName().startsWith("damaged."))
             .anyMatch(file -> zxidOf(file) > position && zxidOf(file) < write);
+  }
+
+  /**
+   * Whether some files are not of this voter's history. Call before the server starts.
+   *
+   * @param clusterId that of the data folder, if it has one
+   */
+  boolean hasForeignFiles(@Nullable String clusterId) {
+    DataNode charter = getNode(Metadata.CHARTER_PATH);
+    return (charter != null
+            && OtherVoters.isStranger(clusterId, Metadata.clusterIdIn(charter.getData())))
+        || MixedFiles.areAmong(
+            getDataTree(),
+            Stream.of(allFiles())
+                .filter(file -> file.getName().startsWith("log."))
+                .map(File::toPath)
+                .toList());
   }
 
   private File[] allFiles() {

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.Adler32;
 
@@ -17,9 +18,14 @@ import java.util.zip.Adler32;
  * acknowledged.
  */
 final class LogFile {
+  /** A write's position, and the time that its leader gave it. */
+  record Stamp(long zxid, long timeMs) {}
+
   private static final int FILE_HEADER_BYTES = 16;
   // A record is a checksum, a length, that many bytes, and one that marks its end.
   private static final int RECORD_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  // Its bytes begin with the client's session and the number of its request.
+  private static final int STAMP_AT = RECORD_HEADER_BYTES + Long.BYTES + Integer.BYTES;
   private static final byte END_MARK = 'B';
   // ZooKeeper reads no longer record.
   private static final int MAX_RECORD_BYTES = 2 << 20;
@@ -69,6 +75,20 @@ final class LogFile {
         }
       }
       file.force(true);
+    }
+  }
+
+  /** Shows the sound writes at the start of a log, until {@code more} says no. Only reads. */
+  static void visitWrites(Path path, Predicate<Stamp> more) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      long at = FILE_HEADER_BYTES;
+      for (long next = endOfRecord(file, at); next > 0; next = endOfRecord(file, at)) {
+        ByteBuffer stamp = read(file, at + STAMP_AT, 2 * Long.BYTES);
+        if (!more.test(new Stamp(stamp.getLong(), stamp.getLong()))) {
+          return;
+        }
+        at = next;
+      }
     }
   }
 

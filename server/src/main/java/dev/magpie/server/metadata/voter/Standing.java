@@ -85,6 +85,20 @@ record Standing(
           clusterId, List.of(), 0, List.of(), history, 0, List.of(), Attendance.Notes.NONE, null);
     }
 
+    /** From a node that only wants to know whether it gets an answer. */
+    static Ask onlyIntroducing(Introduction asker, long recordedHandover) {
+      return new Ask(
+          null,
+          List.of(),
+          recordedHandover,
+          List.of(),
+          History.EMPTY,
+          0,
+          List.of(),
+          Attendance.Notes.NONE,
+          asker);
+    }
+
     @Override
     public boolean crossesClusters() {
       return clusterId != null;

@@ -9,6 +9,7 @@ import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -157,6 +158,15 @@ public final class Voter implements AutoCloseable {
     return vouchFor(voter -> voters.size() == 1 || !voter.id().equals(missing), voters, peers);
   }
 
+  /** The same in a copy of the cluster, which must vouch only for the voters that it lists. */
+  public static CompletableFuture<List<String>> goOnInACopyWithout(
+      String missing, Seating seating, Peers peers) {
+    return vouchFor(
+        voter -> !voter.id().equals(missing) && seating.isListed(voter.peerAddress()),
+        seating.holders(),
+        peers);
+  }
+
   /**
    * Makes every voter that answers trust its disk, so that a bare quorum can go on. If one of those
    * disks is old, metadata may be lost. Works from any node, and needs no quorum.
@@ -195,6 +205,25 @@ public final class Voter implements AutoCloseable {
             Standing.Ask.tellingNothing(null, History.EMPTY),
             OtherVoters.ASK_MS)
         .handle((its, silent) -> its != null && its.loaded());
+  }
+
+  /** Whether that voter takes this node for part of a copy of its cluster. Changes nothing. */
+  public static CompletableFuture<Boolean> takesUsForACopy(
+      Endpoint voter, Seating seating, Peers peers) {
+    Standing.Introduction introduction = seating.introductionTo(voter.peerAddress());
+    if (introduction == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return peers
+        .ask(
+            voter.peerAddress(),
+            Standing.Ask.onlyIntroducing(introduction, seating.recordedHandover()),
+            OtherVoters.ASK_MS)
+        .handle(
+            (its, failure) ->
+                failure != null
+                    && Loop.cause(failure) instanceof Refusal refusal
+                    && refusal.status() == Refusal.FORBIDDEN);
   }
 
   /** For an operator: why this voter does not serve. Empty when it does. */
@@ -331,9 +360,10 @@ public final class Voter implements AutoCloseable {
   /**
    * If the other voters were told our new address by their configurations, none has seen us move. A
    * node that only has another name for our host reaches us as it lists us, without introduction.
+   * One that searches for us sends no roster, whether it has a seat or not.
    */
   private void recordUnseenMove(Standing.Ask ask) {
-    if (ask.number() == 0 && ask.introduction() != null && waitingFor().isEmpty()) {
+    if (ask.roster().isEmpty() && ask.introduction() != null && waitingFor().isEmpty()) {
       otherVoters.seating().claimAddress(ask.seats());
     }
   }
@@ -514,6 +544,13 @@ public final class Voter implements AutoCloseable {
       database.close();
       throw new Damaged(holes ? "its log has holes" : "its epoch is not that of its data", null);
     }
+    // A single voter must start, so that its node is told whose data it has.
+    if (database.hasForeignFiles(otherVoters.none() ? null : otherVoters.clusterId())) {
+      database.close();
+      throw new Damaged(
+          "it has files of another cluster or of a restore drill; restore into an empty folder",
+          null);
+    }
   }
 
   private IOException watch(
@@ -529,6 +566,7 @@ public final class Voter implements AutoCloseable {
       if (running.serving() && !otherVoters.none()) {
         database.files().checkStillThere();
       }
+      database.replaceDeletedFiles();
       database.saveCommitted();
       otherVoters.attendance().save();
       noteMembership();

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage that a voter meets while it runs, or that a power cut leaves on every voter at once. */
 class DatabaseTest {
@@ -32,6 +33,7 @@ class DatabaseTest {
   private final List<IOException> failures = new ArrayList<>();
   @TempDir private Path dir;
   private Database database;
+  private long timeMs;
 
   /** Writes 1 to 10 are in one log and epoch, and 11 to 20 in the next. */
   @BeforeEach
@@ -246,6 +248,51 @@ class DatabaseTest {
     assertThat(database.hasHoles()).isTrue();
   }
 
+  @Test
+  void aWriteThatIsLoggedTwiceIsNotForeign() throws IOException {
+    database.rollLog();
+    log(20);
+    snapshot();
+    reopen();
+    assertThat(database.hasForeignFiles(null)).isFalse();
+  }
+
+  @Test
+  void aLogThatHasOtherWritesAtTheSamePositionsIsForeign() throws IOException {
+    database.rollLog();
+    timeMs = 1;
+    log(20);
+    log(21);
+    reopen();
+    assertThat(database.hasForeignFiles(null)).isTrue();
+  }
+
+  @Test
+  void soIsASnapshotWhoseEntriesOtherWritesHaveMade() throws IOException {
+    leaveASnapshotOfADrillWithTheWrites(15, 30);
+    assertThat(database.hasForeignFiles(null)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing in a snapshot says of which history it is, if no log has any of its writes",
+      withExceptions = AssertionError.class)
+  void soIsOneWhoseEntriesAreAllNewerThanTheLogs() throws IOException {
+    leaveASnapshotOfADrillWithTheWrites(25, 30);
+    assertThat(database.hasHoles() || database.hasForeignFiles(null)).isTrue();
+  }
+
+  private void leaveASnapshotOfADrillWithTheWrites(int... numbers) throws IOException {
+    DataTree tree = new DataTree();
+    for (int number : numbers) {
+      tree.processTxn(
+          new TxnHeader(1, number, zxidOf(number), 1, ZooDefs.OpCode.create),
+          new CreateTxn(pathOf(number), new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, number));
+    }
+    database.files().save(tree, database.getSessionWithTimeOuts(), false);
+    reopen();
+  }
+
   private Path snapshot() throws IOException {
     return database
         .files()
@@ -265,7 +312,7 @@ class DatabaseTest {
     byte[] value = new byte[4 * SECTOR];
     Arrays.fill(value, (byte) 'v');
     int type = ZooDefs.OpCode.create;
-    TxnHeader header = new TxnHeader(1, number, zxidOf(number), 0, type);
+    TxnHeader header = new TxnHeader(1, number, zxidOf(number), timeMs, type);
     CreateTxn create =
         new CreateTxn(pathOf(number), value, ZooDefs.Ids.OPEN_ACL_UNSAFE, false, number);
     Request request = new Request(1, number, type, header, create, header.getZxid());

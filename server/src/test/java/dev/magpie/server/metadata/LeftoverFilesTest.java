@@ -1,0 +1,67 @@
+package dev.magpie.server.metadata;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import dev.magpie.server.Folders;
+import dev.magpie.server.cluster.Documents;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The files of v0 are copied over a folder in which another history has gone further. */
+@Timeout(180)
+@Tag("slow")
+class LeftoverFilesTest {
+  private static final String[] ALL = {"v0", "v1", "v2"};
+
+  @TempDir Path dir;
+
+  @Test
+  void anotherClustersSnapshotDoesNotPassAsOurs() throws Exception {
+    try (VoterCluster real = new VoterCluster(dir.resolve("real"), 3).found();
+        VoterCluster trial = new VoterCluster(dir.resolve("trial"), 3).found()) {
+      assertLeftoversDoNoHarm(real, trial);
+    }
+  }
+
+  @Test
+  void norDoesThatOfADrill() throws Exception {
+    try (VoterCluster real = new VoterCluster(dir.resolve("real"), 3).found();
+        VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      real.stopAll();
+      for (String voter : ALL) {
+        Rig.copy(real.dataDir(voter), drill.dataDir(voter));
+      }
+      drill.restart(ALL);
+      real.restart(ALL);
+      assertLeftoversDoNoHarm(real, drill);
+    }
+  }
+
+  private static void assertLeftoversDoNoHarm(VoterCluster real, VoterCluster other)
+      throws Exception {
+    // A voter that has missed over 500 writes is sent a snapshot.
+    other.stop("v0");
+    for (int i = 0; i < 600; i++) {
+      other.node("v1").join().documents().write("entry-" + i, new byte[1], Documents.ABSENT).get();
+    }
+    other.start("v0");
+    other.awaitServing(ALL);
+    other.stopAll();
+    real.write("v0", 20);
+    real.stopAll();
+    for (Path file : Folders.walk(real.dataDir("v0"))) {
+      if (Files.isRegularFile(file)) {
+        Path copy = other.dataDir("v0").resolve(real.dataDir("v0").relativize(file));
+        Files.copy(file, copy, REPLACE_EXISTING);
+      }
+    }
+    Rig.copy(other.dataDir("v0"), real.dataDir("v0"));
+
+    real.start(ALL);
+    real.assertNothingLost(ALL);
+  }
+}
