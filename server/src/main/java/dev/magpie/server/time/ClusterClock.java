@@ -105,6 +105,9 @@ public final class ClusterClock implements TimeOfDay {
   /** Asks that voter to put the time of a coming leap on its disk. */
   record LeapNotice(String voter, long timeMs) implements Peers.Request<Noted> {}
 
+  /** Tells a voter that most voters have that time on their disks, so that it may leap. */
+  record LeapDecision(Voter from, long timeMs) implements Peers.Request<Noted> {}
+
   record Noted() {}
 
   /** How far the voters' clocks were ahead of the cluster's time when the order was carried out. */
@@ -220,6 +223,8 @@ public final class ClusterClock implements TimeOfDay {
             notice.voter().equals(self.id()) && peers.hasCluster()
                 ? remember.apply(notice.timeMs()).thenApply(done -> new Noted())
                 : CompletableFuture.failedFuture(Refusal.unavailable("this is not that voter")));
+    peers.serve(
+        LeapDecision.class, decision -> CompletableFuture.supplyAsync(() -> heed(decision), loop));
     loop.repeat(
         POLL_MS,
         () -> {
@@ -718,7 +723,8 @@ public final class ClusterClock implements TimeOfDay {
 
   /**
    * Groups seal by the new time at once. So a quorum of the voters must have it on their disks
-   * before, or a crash of all could start the cluster far behind its own seals.
+   * before, or a crash of all could start the cluster far behind its own seals. And this voter
+   * leaps last, or the others would not learn of the leap if it crashed before their next poll.
    */
   private CompletableFuture<Void> leapTo(long clock, Poll poll) {
     if (aheadMs(clock) <= TOLERANCE_MS) {
@@ -728,7 +734,7 @@ public final class ClusterClock implements TimeOfDay {
     long gapsMs = stopwatch.read().gapsMs();
     long timeMs = loop.nowMs() + clock;
     return Futures.valuesOf(poll.replies().stream().map(voter -> announce(voter, timeMs)).toList())
-        .thenAcceptAsync(
+        .thenComposeAsync(
             noted -> {
               if (Collections.frequency(noted, true) <= poll.voters() / 2) {
                 throw Refusal.unavailable("too few voters can put the new time on their disks");
@@ -736,7 +742,15 @@ public final class ClusterClock implements TimeOfDay {
               if (!isUnbrokenSince(gapsMs)) {
                 throw noQuorum();
               }
-              // Another voter may have leapt meanwhile.
+              return tellOthersToLeap(poll, loop.nowMs() + clock);
+            },
+            loop)
+        .thenRunAsync(
+            () -> {
+              if (!isUnbrokenSince(gapsMs)) {
+                throw noQuorum();
+              }
+              // It may have followed another voter meanwhile.
               if (aheadMs(clock) > TOLERANCE_MS) {
                 leapBy(aheadMs(clock));
               }
@@ -748,6 +762,31 @@ public final class ClusterClock implements TimeOfDay {
     return peers
         .ask(voter.address(), new LeapNotice(voter.times().node(), timeMs), NOTICE_MS)
         .handle((noted, failure) -> failure == null);
+  }
+
+  /** Never fails. */
+  private CompletableFuture<?> tellOthersToLeap(Poll poll, long timeMs) {
+    LeapDecision decision = new LeapDecision(new Voter(self.id(), self.peerAddress()), timeMs);
+    return Futures.valuesOf(
+        poll.replies().stream()
+            .filter(voter -> !voter.times().node().equals(self.id()))
+            .map(
+                voter ->
+                    peers
+                        .ask(voter.address(), decision, MAX_ROUND_TRIP_MS)
+                        .handle((noted, failure) -> failure == null))
+            .toList());
+  }
+
+  /** A voter that does not leap here follows at its next poll. */
+  private Noted heed(LeapDecision decision) {
+    if (kept != null
+        && voters.get().contains(decision.from())
+        && isUnbrokenSince(kept().polled().gapsMs())
+        && decision.timeMs() > timeMs() + TOLERANCE_MS) {
+      begin(decision.timeMs(), false);
+    }
+    return new Noted();
   }
 
   private void leapBy(long ms) {

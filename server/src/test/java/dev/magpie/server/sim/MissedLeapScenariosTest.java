@@ -70,6 +70,30 @@ class MissedLeapScenariosTest {
     assertThat(four.clocks.leadsMs()).hasSize(4).allMatch(ms -> ms > LEAP_MS - 1000);
   }
 
+  /**
+   * Its groups seal by the new time at once, and the others ask for it only four times a second.
+   */
+  @Test
+  void aLeapOutlivesTheFirstVoterThatHasIt() {
+    world.model.allowLead(LEAP_MS);
+    world.clocks.setError(LEAP_MS);
+    world.scheduler.runFor(2000);
+    world.clocks.order(MAX_LEAP_WINDOWS);
+    for (int ms = 0; world.hosts.stream().noneMatch(this::hasLeapt); ms++) {
+      assertThat(ms).isLessThan(5000);
+      world.scheduler.runFor(1);
+    }
+    world.hosts.stream().filter(this::hasLeapt).findFirst().orElseThrow().crash();
+    world.scheduler.runFor(10_000);
+
+    assertThat(world.clocks.leadsMs()).hasSize(2).allMatch(ms -> Math.abs(ms - LEAP_MS) < 200);
+  }
+
+  private boolean hasLeapt(Host host) {
+    long timeMs = requireNonNull(Clocks.clockOf(host)).timeMs();
+    return timeMs > world.scheduler.timeOfDayMs() + LEAP_MS / 2;
+  }
+
   /** As after a leap that failed. The third voter is silent at first, and then denies it. */
   @Test
   void oneVotersMemoryIsNoLeap() {
