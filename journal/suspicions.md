@@ -2,7 +2,6 @@
 
 Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading, or saw them in single runs that nobody traced. None has a test. Each needs to be shown and fixed, or refuted.
 
-
 ## Seen, but not traced
 
 - After a crash of all five nodes, [a check](../audit/checks/2027-01-06-repeated.md) found the cluster well only after 90.1 s, where P59 allows 90 (seed 9204, not repeated). Results had caught up after 46 s, and then stayed 3 to 6 s late.

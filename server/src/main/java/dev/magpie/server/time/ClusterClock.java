@@ -689,6 +689,8 @@ public final class ClusterClock implements TimeOfDay {
       // Counted in polls, so that no time passes for it while this node is paused or cut off.
       long forMs = heardDissent.getAndSet(false) ? 1 : agreedForMs + pauseMs;
       agreedForMs = forMs;
+      // A step of about the tolerance must restart the wait now or never, not minutes later.
+      agreedClock = clock.getAsLong();
       // Another voter may hear one that this one does not. Two quorums always share a voter.
       if (voter
           && !leaping

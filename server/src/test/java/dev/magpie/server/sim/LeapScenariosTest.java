@@ -96,6 +96,18 @@ class LeapScenariosTest {
     assertCompleteFor(world, MINUTE_MS, PROMPT_MS);
   }
 
+  /** Neither step is over a second, but their sum is. */
+  @RepeatedTest(1)
+  void butNotWhenTheyCreep() {
+    Simulation world = cluster(3);
+    world.model.allowLead(MINUTE_MS + 1400);
+    for (long errorMs : new long[] {MINUTE_MS, MINUTE_MS + 700, MINUTE_MS + 1400}) {
+      world.clocks.setError(errorMs);
+      world.scheduler.runFor(AGREEMENT_MS / 3 + 5000);
+    }
+    assertTimeLeadsBy(world, MINUTE_MS + 1400);
+  }
+
   @RepeatedTest(2)
   void aVoterThatIsCutOffDoesNotLeapAlone() {
     Simulation world = cluster(3);

@@ -366,11 +366,16 @@ final class Database extends ZKDatabase {
   /**
    * Whether a write is missing from those that were loaded. ZooKeeper takes zeros in a log for its
    * end and goes on with the next, so the voter would have a late position without the data.
+   *
+   * <p>Where logs overlap, it applies old writes over newer ones. All the newer ones must then
+   * follow again, or they are missing too.
    */
   boolean hasHoles() throws IOException {
     History chain = history();
     SnapshotInfo loaded = snapLog.getLastSnapshotInfo();
-    long previous = loaded == null ? 0 : loaded.zxid;
+    long start = loaded == null ? 0 : loaded.zxid;
+    long previous = start;
+    long highest = start;
     try (TxnIterator log = snapLog.readTxnLog(previous + 1)) {
       for (boolean more = log.getHeader() != null; more; more = log.next()) {
         long zxid = log.getHeader().getZxid();
@@ -378,10 +383,11 @@ final class Database extends ZKDatabase {
             && (!chain.isNext(previous, zxid) || hidesAHole(chain, previous, zxid))) {
           return true;
         }
-        previous = Math.max(previous, zxid);
+        highest = Math.max(highest, zxid);
+        previous = highest == start ? start : zxid;
       }
     }
-    return previous < chain.leastEnd();
+    return previous < Math.max(highest, chain.leastEnd());
   }
 
   /**

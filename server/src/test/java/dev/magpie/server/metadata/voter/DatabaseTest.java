@@ -248,6 +248,33 @@ class DatabaseTest {
     assertThat(database.hasHoles()).isTrue();
   }
 
+  /** As when another voter's folder was copied over this one's, whose logs began elsewhere. */
+  @Test
+  void aLogThatLiesInsideAnotherUndoesTheWritesAfterIt() throws IOException {
+    logAgain(13, 14);
+    assertThat(database.hasHoles()).isTrue();
+  }
+
+  @Test
+  void soItDoesIfOnlySomeOfThemFollowAgain() throws IOException {
+    logAgain(13, 14, 19, 20);
+    assertThat(database.hasHoles()).isTrue();
+  }
+
+  @Test
+  void butNotIfAllOfThemDo() throws IOException {
+    logAgain(18, 19, 20, 21);
+    assertThat(database.hasHoles()).isFalse();
+  }
+
+  private void logAgain(int... numbers) throws IOException {
+    database.rollLog();
+    for (int number : numbers) {
+      log(number);
+    }
+    reopen();
+  }
+
   @Test
   void aWriteThatIsLoggedTwiceIsNotForeign() throws IOException {
     database.rollLog();
