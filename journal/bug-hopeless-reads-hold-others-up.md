@@ -24,4 +24,4 @@ Four reads of the results log can run at once, where two could before. Reads tha
 
 ## Test
 
-`NoQuorumReadsTest.readsThatNeedTheVotersHoldNoOtherUp` and `UnreachableResultsTest.theirReadersHoldNoOtherUp` both fail without the fix.
+`NoQuorumReadsTest.readsThatNeedTheVotersHoldNoOtherUp` and `UnreachableResultsTest.theirReadersHoldNoOtherUp` both fail without the fix. In the tester's case on real nodes, the earlier result now came at once.

@@ -29,3 +29,4 @@ The answers to `Follow` and to the two confirmations have a map of marks in plac
 ## Test
 
 In `NoQuorumReadsTest`, `everyNodeDoesIfItIsNotTheFirstSuchResult` and `everyNodeThatStoresDoesEvenThen` fail without the fix. `everyNodeReadsAResultThatIsTooLargeForItsEntry` shows what remains, and is expected to fail.
+In the tester's case, all three real nodes now served the result of 4.3 MB without a quorum.

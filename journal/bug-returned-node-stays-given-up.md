@@ -19,8 +19,8 @@ In the same way, a last entry that a returned node has not taken a copy of no lo
 
 ## Cost
 
-If a node returns and then goes away for good, the operator has to give it up a second time. A node whose storage runs, but cannot be reached, ends its own write-off at once, so it has to be stopped first. `status` names the node in both cases.
+If a node returns and then goes away for good, the operator has to give it up a second time. A node whose storage runs, but cannot be reached, ends its own write-off at once, so it has to be stopped first.
 
 ## Test
 
-`BadDiskTest.aNodeThatHasReturnedSinceItWasGivenUpIsAwaitedAgain` fails without the fix.
+`BadDiskTest.aNodeThatHasReturnedSinceItWasGivenUpIsAwaitedAgain` fails without the fix. In the tester's case on real nodes, the logs now waited for the paused node, and nothing was lost.

@@ -150,6 +150,21 @@ class DrainTest extends StorageFixture {
     written.check(client.store, 0);
   }
 
+  @Test
+  void whatWasWrittenWhileAZoneWasAwayGetsACopyThereToo() throws Exception {
+    cluster.zones.putAll(Map.of("a", "x", "b", "x", "c", "y", "d", "z"));
+    cluster.add("d");
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    written.append(writeToThree(client, 1), 50);
+
+    cluster.start("d");
+
+    StorageCluster.await(
+        () -> client.manifest(LOG).segments().stream().allMatch(each -> zonesOf(each) == 3));
+    checkHeldBy("d", written);
+  }
+
   private static long idsTaken(Client client) {
     return ((OwnFleet) client.store.fleet()).ids().read(true).join().next();
   }
