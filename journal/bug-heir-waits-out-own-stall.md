@@ -16,8 +16,10 @@ By reading, a longer stall makes the result later still.
 
 ## Fix
 
-None yet, and none was tried. The heir could keep the deadline whatever came before the window's end. But P36 promises the senders of the first fault that very time, so it would [cut more backlogs short](bug-deadline-cuts-backlog.md).
-It would have to tell which of the two faults a sender is catching up with.
+None yet. We let the heir keep the deadline whatever came before the window's end, and the failing test passed. But P36 promises the senders of the first fault that very time, so it [cuts more backlogs short](bug-deadline-cuts-backlog.md).
+With senders that were held up from the first fault on, the result came 0.3 s sooner and about 70 more events were redated, in each of three seeds. That breaks one promise to keep another, so we took it back.
+
+The heir would have to tell which of the two faults a sender is catching up with. A watermark shows how far a sender has come, but the log does not keep whether it was on time in between.
 
 ## Cost
 

@@ -15,8 +15,12 @@ Any owner may hold a window for 3 s beyond its grace, and a result needs up to a
 
 ## Fix
 
-None yet, and none was tried. With a grace of 11 s or more none is possible, since a window must wait that long for a sender that is not done (P34).
+None yet. With a grace of 11 s or more none is possible, since a window must wait that long for a sender that is not done (P34).
 Below that, a standby would have to take the log during those 3 s or even during the grace, when an owner that seals nothing may be quite well. That risks the fight that P61 forbids.
+
+We tried that for graces below 9 s. A standby took the log from an owner that had stalled 9 s after the window's end, and sealed a second later. The failing test then passed.
+But the time is taken from the senders. With senders that the same fault held up, the result came after 10.5 s instead of 11.05 s, and about 440 events were redated instead of 320, in each of three seeds.
+That extends [another open bug](bug-deadline-cuts-backlog.md) to these graces, and a redated event stays so while a late result is only late. So we took it back.
 
 ## Cost
 

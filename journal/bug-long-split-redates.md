@@ -24,6 +24,10 @@ Another attempt awaited a punctual sender without watermarks that had not been h
 Results came a second late after a mere planned move, and three scenarios of one dead node missed their limits. When only faults of over 2 s counted, one of twelve seeds of a failover on full processors still took over 3 s.
 That breaks no promise, so this may be the way. It was taken back because it had not been tested enough.
 
+A third attempt awaited such a sender only if it was busy: the group usually gets at least eight of its events in the time from its newest one to the window's end. With senders of 100 events a second, three seeds of the slow takeover then redated nothing.
+With the failing test's 20 a second, they still redated 112 to 121 events, and even with a limit of three events 3 to 34.
+By reading, a sender that comes in bursts or has just ended looks the same as one that is held up. On busy processors it would hold windows for 3 s more, where results are [late already](bug-old-outage-holds-later-windows.md). So it was taken back.
+
 ## Why no fix is possible
 
 This covers only a sender that sends nothing until it has its receipt, while the results log is in reach. A healthy group must seal within 3 s of the deadline, or the partial result is late (P62), or lacks a group that is making progress (P53).

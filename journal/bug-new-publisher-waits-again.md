@@ -17,7 +17,11 @@ None yet. We tried to treat every takeover as [a long outage of the results log]
 But a restart of all nodes is a takeover too, and then the groups are silent only because they are still opening their logs. Of 20 such restarts with slow takeovers and windows of 1 s, two now had partial results, against none before.
 A partial result stays partial for ever, while this bug only delays one. So we took the change back.
 
-The nodes would have to tell a new publisher for how long each group has been silent. That needs a new message, and has not been tried.
+A second attempt put into the offer of the results log for how long each group had been silent. The new publisher went on counting from there, and gave each group at least 2.5 s. The failing test passed, and a restart of all nodes makes no offers.
+But a group that is only slow is silent too, and a new publisher has to ask for its part all over again. We made every fold take 750 or 900 ms for some seconds, and stopped the publisher meanwhile.
+In eight such runs the first result lacked all 32 shards each time, where four of them had lacked only 2 to 14 before. In one run a second result, which had been complete, was partial. So we took that back too.
+
+To be safe, the count could go on only for groups whose logs nobody has opened. The owners' replies would have to say so, which changes a second message. A publisher that dies would still tell nothing.
 
 ## Cost
 

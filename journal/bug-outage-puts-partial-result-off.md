@@ -21,6 +21,9 @@ After an outage of up to 2.5 s the deadline stands, and groups get just 2.5 s fr
 We tried to end that second wait 2 s after the first deadline that could still be kept, and after 2.5 s at the earliest. That kept the promise, but [left results empty that would have been complete](bug-short-allowance-empties-results.md), so we took it back.
 When the log returns, the publisher cannot tell a group that is dead from one that shared the outage and needs a few seconds more. A result that gives the second up lacks it for good, which is worse than one that is five seconds late.
 
+We weighed two signs that might tell them apart, and built neither. A dead owner's port is closed, but its heir may only be waiting for the voters, which were the last to return in the runs below.
+And other groups may deliver during the outage, but that does not show that the silent one was spared. Two storage machines can take the results log and only some of the groups with them.
+
 ## Cost
 
 After a short outage, a group that has been silent for the whole wait has 2.5 s to show itself, instead of 8.

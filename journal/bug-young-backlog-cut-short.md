@@ -16,6 +16,10 @@ Without a watermark, nothing shows that more is to come. So a backlog counts as 
 ## Fix
 
 None yet. We tried to let the gap grow from the window's end. Every backlog is then followed by a longer wait for nothing, and the result after an ordinary failover took over the 3 s that the scenarios allow. So we took that back.
+
+A second attempt took the time of a sender's newest event for its watermark, if the group usually gets at least eight of its events in the time from there to the window's end.
+[It helps only busy senders, and has costs](bug-long-split-redates.md#fix), so we took it back too.
+
 A sender avoids this by sending watermarks.
 
 ## Cost

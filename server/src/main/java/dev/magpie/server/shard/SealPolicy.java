@@ -244,7 +244,11 @@ final class SealPolicy {
    * Once it is done with a window that began after the outage, later stragglers have other causes.
    */
   void noteSeal(long window, long nowMs) {
-    if (layout.startOf(window) > resumedMs && nowMs < layout.endOf(window + 1) + graceMs) {
+    if (nowMs >= layout.endOf(window + 1) + graceMs) {
+      return;
+    }
+    longOutages.removeIf(outage -> layout.startOf(window) > outage.endMs());
+    if (layout.startOf(window) > resumedMs) {
       catchUpEndMs = Math.min(catchUpEndMs, nowMs);
     }
   }
@@ -348,7 +352,7 @@ final class SealPolicy {
   /** Until when this outage may hold the window, whatever arrives. */
   private long limitMs(Outage outage, long window) {
     long endMs = layout.endOf(window);
-    long caughtUpMs = outage.caughtUpMs(endMs + graceMs);
+    long caughtUpMs = Math.min(outage.caughtUpMs(endMs + graceMs), outage.endMs() + maxWaitMs);
     return outage.elsewhere() ? Math.min(caughtUpMs, endMs + elsewhereLimitMs()) : caughtUpMs;
   }
 

@@ -38,6 +38,29 @@ class SealPolicyTest {
     assertThat(waitWithOutagesOf(100, END_MS + 9000)).isEqualTo(4000 + 4 * 5000);
   }
 
+  /** By its length alone, senders could be catching up with it for two minutes. */
+  @Test
+  void shortOutagesDoNotStretchThatTimeBeyondTheLongestWait() {
+    SealPolicy restarted = restartedAfter(30_000, END_MS - 52_000);
+    assertThat(waitWithOutagesOf(restarted, 100, END_MS - 2000)).isEqualTo(60_000 - 52_000);
+  }
+
+  @Test
+  void norDoTheyBringItBackOnceTheGroupHasCaughtUp() {
+    SealPolicy restarted = restartedAfter(30_000, END_MS - 25_000);
+    long sealedMs = LAYOUT.endOf(WINDOW - 1) + 500;
+    restarted.noteOutage(sealedMs - 1100, sealedMs - 1000);
+    restarted.noteSeal(WINDOW - 1, sealedMs);
+    assertThat(waitWithOutagesOf(restarted, 100, END_MS - 2000)).isEqualTo(500 + 3000);
+  }
+
+  @Test
+  void aPromptSealOfAWindowThatTheOutageReachedIntoEndsNoCatchingUp() {
+    SealPolicy restarted = restartedAfter(30_000, END_MS - 15_000);
+    restarted.noteSeal(WINDOW - 1, LAYOUT.endOf(WINDOW - 1) + 500);
+    assertThat(waitWithOutagesOf(restarted, 100, END_MS - 2000)).isEqualTo(60_000 - 15_000);
+  }
+
   /** Batches pile up during a pause, and a group that wakes may first see that it refused some. */
   @Test
   void refusalsThatAreNoticedFirstDoNotHideAPause() {
@@ -166,6 +189,12 @@ class SealPolicyTest {
     }
   }
 
+  private static SealPolicy restartedAfter(long outageMs, long resumedMs) {
+    ClusterSettings settings = new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000);
+    long crashMs = resumedMs - outageMs;
+    return new SealPolicy(settings, LAYOUT.windowOf(crashMs), crashMs, resumedMs);
+  }
+
   /** From the window's end to its seal, if the sender never comes. */
   private long waitForAPunctualSender(boolean batchesAreHeld, boolean aNodeIsSilent) {
     for (long nowMs = END_MS + 500; ; nowMs += 100) {
@@ -181,6 +210,10 @@ class SealPolicyTest {
 
   /** From the window's end to its seal, while a backlog keeps arriving. */
   private long waitWithOutagesOf(long lengthMs, long fromMs) {
+    return waitWithOutagesOf(policy, lengthMs, fromMs);
+  }
+
+  private static long waitWithOutagesOf(SealPolicy policy, long lengthMs, long fromMs) {
     for (long nowMs = fromMs; ; nowMs += lengthMs) {
       policy.noteOutage(nowMs - lengthMs, nowMs);
       policy.noteCatchingUp(WINDOW, WINDOW, nowMs);

@@ -12,17 +12,15 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A sender counts as punctual, although its events come a second late from some time on. */
+/** A sender counts as punctual, although its events come late from some time on. */
 @Tag("slow")
 class LateSenderScenariosTest {
+  private final AtomicLong lateMs = new AtomicLong();
+
   @Test
   void itsEventsPassForABacklogOnlyWhileSendersMayBeCatchingUp() {
     Simulation world = settled(1, Plan.of(3, 500, 8000));
-    Source sender = new Source(world, "late", "late", 0);
-    AtomicLong lateMs = new AtomicLong();
-    world.scheduler.every(
-        100, () -> sender.send(List.of(new Event(sender.clockMs() - lateMs.get(), "m", "eu", 1))));
-    world.scheduler.runFor(3000);
+    addPunctualSender(world);
     world.hosts.forEach(host -> host.paused.lastFor(5000));
     lateMs.set(1000);
     world.scheduler.runFor(5000 + 8000);
@@ -32,5 +30,29 @@ class LateSenderScenariosTest {
         .anyMatch(ms -> ms > 1000)
         .allMatch(ms -> ms < 500 + 3000);
     assertCompleteFor(world, 5000, PROMPT_MS);
+  }
+
+  /** The pauses are those of busy processors. They begin while the sender may be catching up. */
+  @Test
+  void shortPausesDoNotKeepResultsLateFor90SecondsAfterACrashOfAll() {
+    Simulation world = settled(1, Plan.of(3, 1000, 8000));
+    addPunctualSender(world);
+    world.hosts.forEach(Host::crash);
+    lateMs.set(8000);
+    world.scheduler.runFor(30_000);
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(40_000);
+    world.scheduler.every(1000, () -> world.hosts.forEach(host -> host.groupsHang.lastFor(400)));
+    world.scheduler.runFor(40_000);
+
+    // Short pauses may hold a window for 3 s, and its seal, fold and append may each meet one.
+    assertCompleteFor(world, 15_000, PROMPT_MS + 3000 + 3 * 400);
+  }
+
+  private void addPunctualSender(Simulation world) {
+    Source sender = new Source(world, "late", "late", 0);
+    world.scheduler.every(
+        100, () -> sender.send(List.of(new Event(sender.clockMs() - lateMs.get(), "m", "eu", 1))));
+    world.scheduler.runFor(3000);
   }
 }
