@@ -68,6 +68,8 @@ public final class Gathering {
     final List<String> ways = new ArrayList<>();
     // Its owner is there, but the part has to wait until this window is the next.
     boolean deferred;
+    // Its owner has said that the entries of this window have been given up.
+    boolean lost;
     // It has had a turn among the large parts. Only the first earns it more time.
     boolean wasLarge;
   }
@@ -97,7 +99,7 @@ public final class Gathering {
    * Begins to ask at the first {@link #pursue}.
    *
    * @param onArrival is told the groups that have delivered their part, or whose turn has only come
-   * @param onProgress is told those that have come nearer to sealing the window
+   * @param onProgress is told those that have come nearer to sealing the window, or to its part
    */
   public Gathering(
       Context context,
@@ -159,6 +161,11 @@ public final class Gathering {
 
   public Set<Integer> missingGroups() {
     return missing.keySet();
+  }
+
+  /** Whether the group is missing because its owner has said that its entries are lost. */
+  public boolean hasLost(int group) {
+    return searchOf(group).lost;
   }
 
   /**
@@ -294,7 +301,10 @@ public final class Gathering {
           replied.put(errand.node().id(), true);
           askAgainSoon(errand, sentMs, heldMs, true);
           noteAdvancing(reply.advancing());
+          // A standby may be quicker, so this puts no hedge off.
+          onProgress.accept(reply.rebuilding());
           reply.deferred().forEach(group -> searchOf(group).deferred = true);
+          reply.lost().forEach(group -> searchOf(group).lost = true);
           if (reply.summaries() != null) {
             decode(errand, reply);
           } else if (reply.bytes() > 0) {

@@ -4,6 +4,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
+import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
@@ -73,19 +74,27 @@ public final class NodeFold {
    * @param bytes the size of the whole fold
    * @param deferred groups that have no memory for this window until an older one is published
    * @param advancing groups that have not sealed the window, but have made durable progress
+   * @param rebuilding groups that are making sealed parts again from their logs
+   * @param lost groups that are served, but whose entries of this window have been given up
    */
   record Fetched(
-      byte @Nullable [] summaries, int bytes, List<Integer> deferred, List<Integer> advancing) {
+      byte @Nullable [] summaries,
+      int bytes,
+      List<Integer> deferred,
+      List<Integer> advancing,
+      List<Integer> rebuilding,
+      List<Integer> lost) {
     Fetched(byte @Nullable [] summaries, int bytes, List<Integer> deferred) {
-      this(summaries, bytes, deferred, List.of());
+      this(summaries, bytes, deferred, List.of(), List.of(), List.of());
     }
 
-    Fetched withAdvancing(List<Integer> groups) {
-      return new Fetched(summaries, bytes, deferred, groups);
+    Fetched withNews(
+        List<Integer> advancingGroups, List<Integer> rebuildingGroups, List<Integer> lostGroups) {
+      return new Fetched(summaries, bytes, deferred, advancingGroups, rebuildingGroups, lostGroups);
     }
 
     Fetched with(byte @Nullable [] other) {
-      return new Fetched(other, bytes, deferred, advancing);
+      return new Fetched(other, bytes, deferred, advancing, rebuilding, lost);
     }
 
     Optional<WindowPart> decode() {
@@ -219,7 +228,10 @@ public final class NodeFold {
       relayed.add(fetch(context, errand.node(), onward, request.waitMs()));
     }
     return foldWithin(request.waitMs(), request.maxBytes(), request.large(), own, relayed)
-        .thenApply(reply -> reply.withAdvancing(advancing(request, relayed)));
+        .thenApply(
+            reply ->
+                reply.withNews(
+                    advancing(request, relayed), rebuilding(request, relayed), lost(own, relayed)));
   }
 
   private List<Integer> advancing(Fetch request, List<CompletableFuture<Fetched>> relayed) {
@@ -228,6 +240,26 @@ public final class NodeFold {
                 .filter(group -> groups.isAdvancingTo(group, request.window(), request.waitMs())),
             ready(relayed).flatMap(reply -> reply.advancing().stream()))
         .toList();
+  }
+
+  private List<Integer> rebuilding(Fetch request, List<CompletableFuture<Fetched>> relayed) {
+    return Stream.concat(
+            request.groups().stream().filter(group -> groups.isRebuilding(group, request.waitMs())),
+            ready(relayed).flatMap(reply -> reply.rebuilding().stream()))
+        .toList();
+  }
+
+  private static List<Integer> lost(
+      Map<Integer, CompletableFuture<WindowPart>> own, List<CompletableFuture<Fetched>> relayed) {
+    return Stream.concat(
+            own.entrySet().stream().filter(part -> isLost(part.getValue())).map(Map.Entry::getKey),
+            ready(relayed).flatMap(reply -> reply.lost().stream()))
+        .toList();
+  }
+
+  private static boolean isLost(CompletableFuture<WindowPart> part) {
+    return part.handle((made, failure) -> failure != null && LostEntries.in(failure) != null)
+        .getNow(false);
   }
 
   private CompletableFuture<Fetched> standIn(StandIn request) {

@@ -74,6 +74,8 @@ public final class Publisher {
   private final long[] awaitedSinceMs;
   // For each group, when it last showed that it is at work, on that window or a later one.
   private final long[] progressMs;
+  // For each group, when a window was last published whose entries its owner had called lost.
+  private final long[] lossPassedMs;
   private final OutageAllowance allowance;
   private long nextToGather;
   private long gatheredMs;
@@ -102,6 +104,8 @@ public final class Publisher {
             last.stamp().rationed());
     this.awaitedSinceMs = new long[layout.groups()];
     this.progressMs = new long[layout.groups()];
+    this.lossPassedMs = new long[layout.groups()];
+    Arrays.fill(lossPassedMs, Long.MIN_VALUE / 2);
     this.allowance = new OutageAllowance(layout.groups());
   }
 
@@ -212,7 +216,13 @@ public final class Publisher {
     return (!worrying || tenure.tryDisks())
         && (inReachMs == lastTickMs || missing.isEmpty())
         && missing.stream().noneMatch(allowance::isRunning)
+        && missing.stream().noneMatch(group -> mayFollowLoss(group, next, limitMs))
         && missing.stream().allMatch(group -> isOverdue(group, next.window(), limitMs));
+  }
+
+  /** A group that had lost windows was not silent, so it gets the whole wait for the next. */
+  private boolean mayFollowLoss(int group, Gathering next, long partialAfterMs) {
+    return !next.hasLost(group) && loop.nowMs() - lossPassedMs[group] < partialAfterMs;
   }
 
   /**
@@ -273,6 +283,9 @@ public final class Publisher {
     if (!gathering.missingGroups().isEmpty()) {
       LOG.warn("Publishing window {} without groups {}", window, gathering.missingGroups());
     }
+    gathering.missingGroups().stream()
+        .filter(gathering::hasLost)
+        .forEach(group -> lossPassedMs[group] = loop.nowMs());
     folding = true;
     tenure.after(
         CompletableFuture.completedFuture(parts)

@@ -120,6 +120,8 @@ final class GroupOwner {
   private volatile long lastAppendMs;
   // When all that it had appended was last durable, and what is then known to be sealed.
   private volatile long progressMs = Long.MIN_VALUE;
+  // When it last read an entry in order to make a part again.
+  private volatile long rebuiltMs = Long.MIN_VALUE;
   private volatile long sealedBelow = Long.MIN_VALUE;
   private volatile SessionUsage sessionUsage = SessionUsage.NONE;
 
@@ -180,6 +182,10 @@ final class GroupOwner {
   boolean isAdvancingTo(long window, long withinMs) {
     return sealedBelow <= window
         && Math.max(progressMs, follower.replayedMs()) >= loop.nowMs() - withinMs;
+  }
+
+  boolean isRebuilding(long withinMs) {
+    return rebuiltMs >= loop.nowMs() - withinMs;
   }
 
   boolean isServing() {
@@ -361,7 +367,8 @@ final class GroupOwner {
 
     Serving(GroupState state) {
       this.state = state;
-      this.parts = new SealedParts(context, tenure, log, state, memory);
+      this.parts =
+          new SealedParts(context, tenure, log, state, memory, () -> rebuiltMs = loop.nowMs());
       this.admission = new Admission(memory, lease, state, parts::heapBytes);
       this.policy =
           new SealPolicy(

@@ -311,6 +311,12 @@ public final class Groups {
     return owner != null && owner.isAdvancingTo(window, withinMs);
   }
 
+  /** Whether the group has read its log within this time, to make a sealed part again. */
+  public boolean isRebuilding(int group, long withinMs) {
+    GroupOwner owner = owners.get(group);
+    return owner != null && owner.isRebuilding(withinMs);
+  }
+
   /** Whether {@link #partOf} was refused only until an older window is published. */
   public static boolean isDeferred(CompletableFuture<WindowPart> part) {
     return part.handle(

@@ -62,6 +62,7 @@ final class SealedParts {
   private final GroupLog log;
   private final GroupState state;
   private final GroupMemory memory;
+  private final Runnable onRebuilding;
   // Also holds the futures of those who ask for a window before its seal.
   private final NavigableMap<Long, CompletableFuture<WindowPart>> parts = new TreeMap<>();
   // Gives the last run of windows that a rebuild found to be empty.
@@ -81,7 +82,15 @@ final class SealedParts {
   private long sealedBelow;
   private long sealEnd;
 
-  SealedParts(Context context, Tenure tenure, GroupLog log, GroupState state, GroupMemory memory) {
+  /** {@code onRebuilding} runs off the loop, for each entry that is read to make a part again. */
+  SealedParts(
+      Context context,
+      Tenure tenure,
+      GroupLog log,
+      GroupState state,
+      GroupMemory memory,
+      Runnable onRebuilding) {
+    this.onRebuilding = onRebuilding;
     this.memory = memory;
     this.context = context;
     this.tenure = tenure;
@@ -286,6 +295,7 @@ final class SealedParts {
     AtomicLong sealed = new AtomicLong(window);
     Consumer<GroupEntry> record =
         entry -> {
+          onRebuilding.run();
           reached.accumulateAndGet(entry.reached(), Math::max);
           long oldest = Math.max(sealed.get(), entry.open().oldest());
           noteSeal(recorders.subMap(sealed.getAndSet(oldest), oldest), entry.behind());

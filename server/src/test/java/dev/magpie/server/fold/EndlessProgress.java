@@ -29,7 +29,9 @@ public final class EndlessProgress {
               new Fetch(asked.window(), others, asked.waitMs(), asked.maxBytes(), asked.large());
           return others.equals(asked.groups())
               ? honest.apply(asked)
-              : honest.apply(rest).thenApply(reply -> ((Fetched) reply).withAdvancing(List.of(0)));
+              : honest
+                  .apply(rest)
+                  .thenApply(reply -> ((Fetched) reply).withNews(List.of(0), List.of(), List.of()));
         });
   }
 }

@@ -108,7 +108,8 @@ class FollowerTest {
     Tenure tenure = new Tenure("group-0", 4, new DirectLoop());
     tenure.takeOver(log, () -> {});
     GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
-    SealedParts parts = new SealedParts(context, tenure, new GroupLog(context, 0), state, memory);
+    SealedParts parts =
+        new SealedParts(context, tenure, new GroupLog(context, 0), state, memory, () -> {});
     CompletableFuture<WindowPart> askedEarly = parts.partOf(0);
 
     state
@@ -174,7 +175,8 @@ class FollowerTest {
     Tenure tenure = new Tenure("group-0", 4, new DirectLoop());
     tenure.takeOver(log, () -> {});
     GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
-    SealedParts parts = new SealedParts(context, tenure, new GroupLog(context, 0), state, memory);
+    SealedParts parts =
+        new SealedParts(context, tenure, new GroupLog(context, 0), state, memory, () -> {});
     state.sealBelow(99, log.start(), true, Long.MAX_VALUE).forEach(e -> log.append(e.toBytes()));
     parts.sealBelow(99, log.start());
 

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.runtime.Retry;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What readers are told about windows whose entries an operator has given up. */
 class GivenUpScenariosTest {
@@ -46,6 +50,37 @@ class GivenUpScenariosTest {
     world.await("the rollup is made", 10_000, rollup::isDone);
 
     assertThat(rollup.join().missing().get(0).reason()).isEqualTo(Rollup.Missing.LOST);
+  }
+
+  /**
+   * More windows are lost than the publisher gathers at once, and a backlog lies behind them. With
+   * the slower reads, the other groups need longer than the deadline to make their parts again.
+   */
+  @Tag("slow")
+  @ParameterizedTest
+  @ValueSource(longs = {2, 10})
+  void theWindowsBehindLostOnesLackNoGroup(long msPerEntry) {
+    String log = Context.groupLog(0);
+    world.hosts.forEach(host -> host.cannotOpen = Context.RESULTS_LOG::equals);
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(15_000);
+    long end = world.logs.checker.committedIn(log);
+    long whole = world.plan.layout().windowOf(world.scheduler.timeOfDayMs()) + 2;
+    world.scheduler.runFor(20_000);
+    world.calls.mute();
+    world.logs.givenUpBelow.put(log, end);
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(host -> host.cannotOpen = any -> false);
+    world.hosts.forEach(host -> host.workTakes(msPerEntry, 0));
+    world.hosts.forEach(world::start);
+
+    assertThat(Scenario.resultsWithin(world, 40_000))
+        .extracting(Model.Published::result)
+        .anyMatch(result -> !result.complete())
+        .filteredOn(result -> result.window() >= whole)
+        .hasSizeGreaterThan(30)
+        .allMatch(WindowResult::complete);
   }
 
   /** Returns a window that is lost with it. Newer entries follow, which are not. */

@@ -1,0 +1,31 @@
+# Results of a backlog lacked groups that were at work
+
+Status: fixed.
+
+Found by a tester of the operator's tasks. The simulation then showed a second way, which that tester had suspected.
+
+## How it showed
+
+All three storage machines of a real cluster were lost and given up, while `partial_after` was `never`. Half a minute later the operator set it to 8 s, as the runbook says.
+The lost windows were rightly published without their groups. But so were the next 13 to 15, within two seconds, although those groups were served and had all the events (P53). Such a result stays partial for good.
+
+In the simulation, with a backlog of 35 s and slow reads, results also lacked groups that had lost nothing.
+
+## Cause
+
+The publisher knew only two signs of progress: a part that arrives, and a group that is on its way to a seal.
+A group whose windows are lost gives neither. So its wait had run out before the first whole window was asked for, and that window was published as soon as its turn came.
+A group that makes a sealed part again from its log gave no sign either, however hard it worked.
+
+## Fix
+
+An owner's reply now names the groups that are reading their logs to make parts again, and that counts as progress. Unlike progress towards a seal, it does not keep the publisher from asking a standby too.
+The reply also names the groups whose entries of that window are lost. After such a window, the group gets the whole of `partial_after` for one that is not lost. Both changes can only make the publisher wait longer.
+
+## Cost
+
+The reply has two more lists. A group that keeps reading its log and never delivers puts a partial result off by up to `max_wait`, as other progress does.
+
+## Test
+
+`GivenUpScenariosTest.theWindowsBehindLostOnesLackNoGroup`. With quick reads it needs the second change, and with slow ones the first too.
