@@ -28,4 +28,4 @@ The reply has two more lists. A group that keeps reading its log and never deliv
 
 ## Test
 
-`GivenUpScenariosTest.theWindowsBehindLostOnesLackNoGroup`. With quick reads it needs the second change, and with slow ones the first too.
+`GivenUpScenariosTest.theWindowsBehindLostOnesLackNoGroup`. With its slow reads it fails if either change is taken out. The case on real nodes has not been run again.

@@ -25,7 +25,7 @@ On processors that are so full that senders still lag by over 3 s a minute after
 
 ## Test
 
-`LateSenderScenariosTest.shortPausesDoNotKeepResultsLateFor90SecondsAfterACrashOfAll` had results that took 11 s without the fix. In `SealPolicyTest`, `shortOutagesDoNotStretchThatTimeBeyondTheLongestWait` and `norDoTheyBringItBackOnceTheGroupHasCaughtUp` each held a window for 58 s.
+`LateSenderScenariosTest.shortPausesDoNotKeepResultsLateFor90SecondsAfterACrashOfAll` had results that took 11 s without the fix. In `SealPolicyTest`, `shortOutagesDoNotStretchThatTimeBeyondTheLongestWait` and `norDoTheyBringItBackOnceTheGroupHasCaughtUp` each held a window for 58 s. The case on real nodes has not been run again.
 
 ## Had an earlier fix lengthened the waits?
 
