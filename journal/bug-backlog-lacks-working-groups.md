@@ -28,4 +28,4 @@ The reply has two more lists. A group that keeps reading its log and never deliv
 
 ## Test
 
-`GivenUpScenariosTest.theWindowsBehindLostOnesLackNoGroup`. With its slow reads it fails if either change is taken out. The case on real nodes has not been run again.
+`GivenUpScenariosTest.theWindowsBehindLostOnesLackNoGroup`. With its slow reads it fails if either change is taken out. The tester's case on real nodes was run once more: three lost windows were partial, and none of the 41 after the loss.
