@@ -1,6 +1,6 @@
 # One bad link stops the exports that would have to cross it
 
-Status: open.
+Status: fixed.
 
 Found by a tester of the fixes to the clients.
 
@@ -13,17 +13,22 @@ That happened in both runs, and with the earlier build 1011ca5a too. Without the
 
 ## Cause
 
-`Courier` sends a piece to its group's owner only directly, and one bad link rightly moves no log. [An earlier fix](bug-bad-link-stops-all-exports.md) takes only the decision on the spans' attributes round such a link.
+`Courier` sent a piece to its group's owner only directly, and one bad link rightly moves no log. [An earlier fix](bug-bad-link-stops-all-exports.md) took only the decision on the spans' attributes round such a link.
 A sender that turns to another node gets through, but an exporter knows only one address.
 
 ## Fix
 
-None has been tried. After a failed try, `Courier` could pass its message through a third node, as `AttributeDecider` does. The group recognises retries, so that would be safe.
+`OwnerRoutes` now carries all that a batch needs from an owner: its pieces, and the questions whether it is too large and whether it is saved. When an owner gives no answer, the node sends small probes to it, directly and through up to three other nodes.
+If only a relayed probe passes, requests go through that relay. The probes are repeated until a direct one passes, or none does. A relay asks only directly, so no request can go in a circle, and the group recognises a piece that comes both ways.
+
+The first idea was to send every second try through a third node, as `AttributeDecider` does. But an owner that gives no answer is usually down. All that waits for its takeover would then be copied to a third node, many times a second, so that was not built.
 
 ## Cost
 
-None.
+The nodes have five new requests: `Probe`, `RelayProbe`, `RelayForward`, `RelayLimitQuery` and `RelaySavedQuery`. While an owner does not answer, each node that has batches for it sends up to 16 probes of 1.5 KB a second.
+Over a bad link, the pieces cross the network twice. A link that falls silent is noticed only after up to three seconds, so the batches that are under way then can get one 503.
 
 ## Test
 
-`SpanAttributeScenariosTest.aNodeThatIsCutOffFromTheOwnerOfAnExportsGroupStillTakesIt` is expected to fail.
+`SpanAttributeScenariosTest.aNodeThatIsCutOffFromTheOwnerOfAnExportsGroupStillTakesIt` failed before the fix, and so do eight of the nine cases of `BadLinkScenariosTest` without a relay. The ninth checks that no piece is relayed to an owner that is down.
+On three real nodes, all 27 requests of the case that showed the bug are now saved, within about two seconds.

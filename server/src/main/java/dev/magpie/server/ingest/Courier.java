@@ -21,9 +21,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Sending twice is harmless: the group recognises retries.
  */
 final class Courier {
+  static final long PATIENCE_MS = 3000;
+
   private static final long TICK_MS = 5;
   private static final long RETRY_PAUSE_MS = 50;
-  private static final long PATIENCE_MS = 3000;
   private static final int MESSAGE_BYTES = 1 << 20;
 
   private record Parcel(Batch batch, long deadlineMs, CompletableFuture<OpenWindows> answer) {}
@@ -40,6 +41,7 @@ final class Courier {
   }
 
   private final Context context;
+  private final OwnerRoutes routes;
   private final Loop loop;
   private final int group;
   private final String log;
@@ -49,8 +51,9 @@ final class Courier {
   private long failedEpoch = -1;
   private long pauseEndMs;
 
-  Courier(Context context, Loop loop, int group) {
+  Courier(Context context, OwnerRoutes routes, Loop loop, int group) {
     this.context = context;
+    this.routes = routes;
     this.loop = loop;
     this.group = group;
     this.log = Context.groupLog(group);
@@ -110,7 +113,7 @@ final class Courier {
     trips.add(trip);
     Forward forward = Forward.of(group, trip.parcels.stream().map(Parcel::batch).toList());
     loop.after(
-        context.askOwner(log, forward, PATIENCE_MS),
+        routes.ask(forward, PATIENCE_MS),
         outcomes -> settle(trip, outcomes),
         failure ->
             fail(trip, "the owner of " + log + " does not answer: " + Retry.reasonOf(failure)));

@@ -43,6 +43,7 @@ public final class Ingest {
   private final Layout layout;
   private final Groups groups;
   private final RegionRegistry regions;
+  private final OwnerRoutes routes;
   private final List<Courier> couriers;
   private final SizeCheck sizes;
   private final InFlight inFlight;
@@ -59,11 +60,12 @@ public final class Ingest {
     this.groups = groups;
     this.regions = regions;
     this.inFlight = new InFlight(layout, loops.get(0), loops.size(), maxUnansweredBytes);
-    this.sizes = new SizeCheck(context);
+    this.routes = new OwnerRoutes(context, loops.get(0));
+    this.sizes = new SizeCheck(context, routes);
     this.ingestNodes = IngestNodes.of(context.directory().view());
     this.couriers =
         IntStream.range(0, layout.groups())
-            .mapToObj(group -> new Courier(context, loops.get(group % loops.size()), group))
+            .mapToObj(group -> new Courier(context, routes, loops.get(group % loops.size()), group))
             .toList();
     context.peers().serve(Forward.class, forward -> forward.saveIn(groups));
     groups.rollCall().serve(inFlight::heldAgoMs);
@@ -408,7 +410,7 @@ public final class Ingest {
       Groups.SavedQuery query =
           new Groups.SavedQuery(
               piece.group(), piece.batch().id(), label, piece.batch().spans().bytes());
-      answers.add(context.askOwner(Context.groupLog(piece.group()), query, ASK_TIMEOUT_MS));
+      answers.add(routes.ask(query, ASK_TIMEOUT_MS));
     }
     return Futures.valuesOf(answers);
   }

@@ -18,10 +18,12 @@ final class SizeCheck {
   private static final long PRESUMED_LIMIT_BYTES = 256 << 10;
 
   private final Context context;
+  private final OwnerRoutes routes;
   private final AtomicLongArray limits;
 
-  SizeCheck(Context context) {
+  SizeCheck(Context context, OwnerRoutes routes) {
     this.context = context;
+    this.routes = routes;
     this.limits = new AtomicLongArray(context.layout().groups());
     forgetLimits();
   }
@@ -45,8 +47,8 @@ final class SizeCheck {
 
   private CompletableFuture<Void> askOwner(Piece piece) {
     int group = piece.group();
-    return context
-        .askOwner(Context.groupLog(group), new Groups.LimitQuery(group), Ingest.ASK_TIMEOUT_MS)
+    return routes
+        .ask(new Groups.LimitQuery(group), Ingest.ASK_TIMEOUT_MS)
         .thenAccept(
             limit -> {
               limits.set(group, limit.batchBytes());

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator changes the attribute that names a span's source, and with it the span's group. */
 @Tag("slow")
@@ -228,9 +227,6 @@ class SpanAttributeScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A batch goes to its group's owner only directly",
-      withExceptions = AssertionError.class)
   void aNodeThatIsCutOffFromTheOwnerOfAnExportsGroupStillTakesIt() {
     Simulation world = started(1);
     Layout layout = world.plan.layout();
