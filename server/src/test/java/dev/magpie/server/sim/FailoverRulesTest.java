@@ -418,7 +418,7 @@ class FailoverRulesTest {
             "false && target.availability()"),
         new Rule(
             "an offer is tried with a read",
-            "Failure.aSlowNodeGivesUpItsLogs",
+            "Failure.aNodeWhoseLogsAreSlow",
             CONTROLLER,
             "loop.nowMs() - beganMs <= settings.timeoutMs()",
             "true"),

@@ -138,6 +138,21 @@ class FailureScenariosTest {
     assertThat(world.metadata.claims() - claims).isLessThan(40);
   }
 
+  @RepeatedTest(SEEDS_IF_SLOW)
+  @Tag("slow")
+  void aNodeWhoseLogsAreSlowTakesNoneBack() {
+    Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
+    Host host = victim(world);
+    host.logDelayMs = 1500;
+    host.slowLogs.lastFor(130_000);
+    world.scheduler.runFor(20_000);
+    assertThat(world.logsServedBy(host)).isZero();
+
+    long claims = world.metadata.claims();
+    world.scheduler.runFor(100_000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
+  }
+
   @RepeatedTest(SEEDS)
   @Tag("slow")
   void unreachableShardsAreListedByTheDeadline() {
