@@ -23,3 +23,5 @@ Deleting the file no longer keeps a running process from using its token. Revoki
 ## Test
 
 `CredentialsTest.aTokensFileThatIsBeingRewrittenCountsAsItWasLastRead` failed before the fix.
+In the tester's case, `top` now goes on. The bridge outlasts the empty file, but exited in that case all the same: it showed the new token before the nodes had read it, and it stops when its token is refused.
+So keep [the documented order](../docs/security.md#rotating), in which the nodes get a token before the senders do.
