@@ -227,6 +227,30 @@ class DashboardIT {
   }
 
   @Test
+  void anotherClusterAtThePagesAddressIsShownOnlyAfterAReload() throws Exception {
+    try (Rig rig = new Rig(1, 16);
+        Browser page = new Browser(rig.node(1).url())) {
+      rig.cluster.start();
+      page.open("");
+      page.awaitWindowAfter(rig.now());
+
+      rig.cluster.kill();
+      page.await("#connection", "Disconnected");
+      long last = page.window();
+      rig.node(1).wipe();
+      rig.cluster.start();
+      rig.awaitPublished(rig.now());
+
+      page.await("#outage", "reload");
+      assertThat(page.text("#connection")).isEqualTo("Disconnected");
+      assertThat(page.window()).isEqualTo(last);
+      page.open("");
+      page.awaitWindowAfter(last);
+      page.await("#connection", "Live");
+    }
+  }
+
+  @Test
   void aSecuredClusterGetsItsTokenFromAFormAndNeverFromALink() throws Exception {
     try (Rig rig = new Rig(1, 16)) {
       rig.cluster.secure();

@@ -106,7 +106,7 @@ public final class Router {
     if (isPreflight(request)) {
       return completedFuture(
           Response.of(200, "text/plain", new byte[0])
-              .with("Access-Control-Allow-Headers", "Authorization")
+              .with("Access-Control-Allow-Headers", "Authorization, " + Headers.CLUSTER)
               .with("Access-Control-Max-Age", "600"));
     }
     String method = methodOf(request);

@@ -1,6 +1,7 @@
 import { byId } from "./dom.js";
 
 const TOKEN = "magpie.token";
+const CLUSTER = "Magpie-Cluster";
 const RETRY_MS = 5_000;
 const TIMEOUT_MS = 30_000;
 
@@ -14,6 +15,8 @@ export const jittered = (ms) => ms * (0.75 + Math.random() / 2);
 let asking = null;
 /** The URL of the node that is read. Empty for the one that served the page. */
 let base = "";
+/** The cluster that answered first. Requests name it, so that a node of any other refuses them. */
+let cluster = null;
 
 export const readFrom = (url) => (base = url);
 
@@ -39,7 +42,10 @@ function askForToken(refusedOne) {
 
 const storedToken = () => sessionStorage.getItem(TOKEN) ?? localStorage.getItem(TOKEN);
 
-const headers = () => (storedToken() ? { Authorization: `Bearer ${storedToken()}` } : {});
+const headers = () => ({
+  ...(storedToken() && { Authorization: `Bearer ${storedToken()}` }),
+  ...(cluster && { [CLUSTER]: cluster }),
+});
 
 /** Whether the node at this URL gives that window's result in time. */
 export const hasResult = (url, window, timeoutMs) =>
@@ -65,7 +71,10 @@ class Refusal extends Error {
 export async function request(path, newSignal = () => AbortSignal.timeout(TIMEOUT_MS)) {
   const token = storedToken();
   const response = await fetch(base + path, { headers: headers(), signal: newSignal() });
-  if (response.ok) return response;
+  if (response.ok) {
+    cluster ??= response.headers.get(CLUSTER);
+    return response;
+  }
   if (response.status === 401 || response.status === 403) {
     if (token === storedToken()) await askForToken(token !== null);
     return request(path, newSignal);
@@ -74,8 +83,12 @@ export async function request(path, newSignal = () => AbortSignal.timeout(TIMEOU
   throw new Refusal(response.status, problem.detail);
 }
 
-export const reasonOf = (error) =>
-  error instanceof Refusal ? error.message : "the node does not answer";
+export function reasonOf(error) {
+  if (!(error instanceof Refusal)) return "the node does not answer";
+  return error.message.endsWith("the cluster that the request names")
+    ? "the node has not joined the cluster that this page shows (reload if that was replaced)"
+    : error.message;
+}
 
 /** Holds the answer to one question at a time, and has at most one request under way. */
 export class Remote {
