@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by a tester of the commands.
+Found by a tester of the commands, and independently by a tester of operations.
 
 ## How it showed
 
@@ -23,3 +23,5 @@ None.
 ## Test
 
 `VerifyCommandTest.aFollowerEndsOnceItsOutputCannotBeWritten` ran into its time limit before the fix.
+
+In the second tester's case, on a real node, the command now exits with 1 both on a full device and after its reader has left.

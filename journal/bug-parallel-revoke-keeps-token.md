@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by a tester of the clients.
+Found by a tester of the clients, and independently by a tester of operations.
 
 ## How it showed
 
@@ -25,3 +25,5 @@ A command that is killed in the moment in which it holds the lock leaves it behi
 ## Test
 
 `SecretsTest.aChangeToTheTokenFileUndoesNoneThatIsMadeAtTheSameTime` failed before the fix.
+
+The second tester's case revokes four tokens at once, in three rounds. Before the fix 8 of the 12 stayed valid, and with it a real node refused all 12.

@@ -2,6 +2,7 @@ package dev.magpie.cli.lab;
 
 import dev.magpie.cli.read.ResultView;
 import dev.magpie.cli.terminal.Activity;
+import dev.magpie.cli.terminal.StandardOutput;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.load.Load;
@@ -20,6 +21,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -77,10 +79,13 @@ public final class DemoCommand implements Callable<Integer> {
     spec.commandLine().getErr().println("Starting three nodes...");
     try (TemporaryCluster temporary = TemporaryCluster.create(3, SETTINGS)) {
       LocalCluster cluster = temporary.cluster();
+      // Otherwise the launcher would leave an archive of classes in the user's cache.
+      List<String> javaOptions = new ArrayList<>(List.of("-Xshare:auto"));
       if (CORES <= FEW_CORES) {
         // The optimising compilers of three JVMs would take these cores for the first minute.
-        cluster.setJavaOptions(List.of("-XX:TieredStopAtLevel=1"));
+        javaOptions.add("-XX:TieredStopAtLevel=1");
       }
+      cluster.setJavaOptions(javaOptions);
       try (Activity activity = new Activity("Starting")) {
         cluster.start(reason -> activity.update("Starting: " + reason));
       }
@@ -127,6 +132,7 @@ public final class DemoCommand implements Callable<Integer> {
             return false;
           }
         }
+        StandardOutput.requireWritten(out);
         if (load.isDone() && result.window() >= load.get().lastWindow()) {
           return true;
         }

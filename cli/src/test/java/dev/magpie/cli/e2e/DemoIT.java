@@ -72,11 +72,32 @@ class DemoIT {
     eventually(this::assertNothingIsLeft);
   }
 
+  @Test
+  void endsOnceItsOutputCannotBeWritten() throws Exception {
+    Process demo = command().redirectError(output.toFile()).start();
+    try {
+      demo.getInputStream().close();
+      awaitNodes(demo);
+      assertThat(demo.waitFor(Eventually.LIMIT_MS, TimeUnit.MILLISECONDS)).isTrue();
+      assertThat(demo.exitValue()).as(Files.readString(output)).isEqualTo(1);
+      assertNothingIsLeft();
+    } finally {
+      demo.destroyForcibly();
+    }
+  }
+
   private Process start(String... options) throws IOException {
+    return command(options).redirectErrorStream(true).redirectOutput(output.toFile()).start();
+  }
+
+  /** The temporary folder and the user's cache are both {@code scratch}. */
+  private ProcessBuilder command(String... options) throws IOException {
     ProcessBuilder demo =
         Cli.command(List.of("-Djava.io.tmpdir=" + scratch), "demo", "--rate", "5k");
     demo.command().addAll(List.of(options));
-    return demo.redirectErrorStream(true).redirectOutput(output.toFile()).start();
+    demo.environment().remove("CACHE_DIRECTORY");
+    demo.environment().put("XDG_CACHE_HOME", scratch.toString());
+    return demo;
   }
 
   /** Three nodes, and the process that cleans up. */
