@@ -62,6 +62,33 @@ class ResultsTest extends ServedApi {
   }
 
   @Test
+  void aRangeIsCutFurtherIfItsFirstResultExpiresWhileItIsAskedFor() throws Exception {
+    backend.results =
+        window -> {
+          if (window % 10 == 0) {
+            backend.publish(window + 1, window + 5);
+            throw new Refusal(Refusal.EXPIRED, null, "the result has expired");
+          }
+          return resultOf(window).getBytes(UTF_8);
+        };
+    backend.publish(100, 105);
+    assertThat(get("/v1/windows?from=0&to=102").body().lines())
+        .containsExactly(resultOf(101), resultOf(102));
+
+    backend.publish(110, 115);
+    assertThat(get("/v1/windows?from=0&to=110").body()).isEmpty();
+
+    backend.publish(120, 125);
+    String lines =
+        LongStream.rangeClosed(121, 125)
+            .mapToObj(w -> resultOf(w) + "\n")
+            .reduce("", String::concat);
+    assertThat(readToEnd(connectAndSay("GET /v1/windows?from=0&to=125 HTTP/1.0\r\n\r\n")))
+        .containsIgnoringCase("Content-Length: " + lines.length() + "\r\n")
+        .endsWith("\r\n\r\n" + lines);
+  }
+
+  @Test
   void aLaggingNodeCatchesUpBeforeItAnswers() throws Exception {
     backend.publish(100, 100);
     backend.truth = completedFuture(new Published(100, 101));

@@ -175,6 +175,9 @@ final class ResultReads {
 
     private final long last;
     private long next;
+    private boolean begun;
+    // Kept from the measuring, since it may expire before it is sent.
+    private @Nullable List<byte[]> firstPage;
     private volatile boolean closed;
 
     Lines(long first, long last) {
@@ -184,23 +187,49 @@ final class ResultReads {
 
     @Override
     public CompletableFuture<List<byte[]>> next() {
+      return (firstPage == null ? nextPage() : completedFuture(firstPage))
+          .thenApply(
+              page -> {
+                begun = true;
+                firstPage = null;
+                next += page.size();
+                return page.stream().flatMap(json -> Stream.of(json, NEWLINE)).toList();
+              });
+    }
+
+    /** Until a result was sent, the range is cut further if its beginning has expired meanwhile. */
+    private CompletableFuture<List<byte[]>> nextPage() {
       if (next > last) {
         return completedFuture(List.of());
       }
-      return page(next, last)
-          .thenApply(
-              page -> {
-                next += page.size();
-                return page.stream().flatMap(json -> Stream.of(json, NEWLINE)).toList();
+      return completedFuture(next)
+          .thenCompose(from -> page(from, last))
+          .exceptionallyCompose(
+              failure -> {
+                long oldest = backend.known().first();
+                if (begun || oldest <= next) {
+                  return CompletableFuture.failedFuture(failure);
+                }
+                next = oldest;
+                return nextPage();
               });
     }
 
     /** Results never change, so they can be read once to measure them and again to send them. */
     @Override
     public CompletableFuture<OptionalLong> lengthWithoutChunks() {
-      CompletableFuture<OptionalLong> length = new CompletableFuture<>();
-      measure(next, 0, length);
-      return length;
+      return nextPage()
+          .thenCompose(
+              page -> {
+                firstPage = page;
+                CompletableFuture<OptionalLong> length = new CompletableFuture<>();
+                measure(next + page.size(), bytesOf(page), length);
+                return length;
+              });
+    }
+
+    private static long bytesOf(List<byte[]> page) {
+      return page.stream().mapToLong(json -> json.length + NEWLINE.length).sum();
     }
 
     private void measure(long from, long bytesBefore, CompletableFuture<OptionalLong> length) {
@@ -212,11 +241,7 @@ final class ResultReads {
         completedFuture(from)
             .thenCompose(first -> page(first, last))
             .thenAcceptAsync(
-                page -> {
-                  long bytes = page.stream().mapToLong(json -> json.length + NEWLINE.length).sum();
-                  measure(from + page.size(), bytesBefore + bytes, length);
-                },
-                workers)
+                page -> measure(from + page.size(), bytesBefore + bytesOf(page), length), workers)
             .exceptionally(
                 failure -> {
                   length.completeExceptionally(failure);

@@ -1,0 +1,24 @@
+# A range of results was refused if its first result expired just as it was asked for
+
+Status: fixed.
+
+## How it showed
+
+Found by a tester of the clients. With results kept for 20 s, one of about 73,000 ranges from window 0 got 410, although a range is cut to the windows that are kept (P45).
+
+## Cause
+
+The node cut the range to the oldest result that it kept, and read that result a moment later. If it had expired in between, its refusal became the answer to the whole range.
+
+## Fix
+
+If the first read fails and the oldest kept result has moved on, the range begins there instead. Over HTTP/1.0, where a range is read twice, the first page is kept from the first reading.
+A result that is lost still fails its range, and one that expires after the first was sent still breaks the transfer off.
+
+## Cost
+
+None.
+
+## Test
+
+`ResultsTest.aRangeIsCutFurtherIfItsFirstResultExpiresWhileItIsAskedFor` failed before the fix. The tester's case meets the race too seldom to prove anything.
