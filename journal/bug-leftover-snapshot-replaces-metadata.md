@@ -1,6 +1,6 @@
 # A snapshot that another history left in a voter's folder replaced the metadata
 
-Status: open, and narrowed.
+Status: fixed.
 
 ## How it showed
 
@@ -11,7 +11,7 @@ They were of the same epoch, and further on in it. That voter won the election a
 
 Nothing tied ZooKeeper's snapshots and logs to the file `history`. A voter checked only their positions, which are the same numbers in all clusters, and then told the others its real history and its real cluster's id.
 
-## Fix
+## First attempt
 
 A voter that starts now counts as damaged if its files contradict each other. It then copies the data from the others, and keeps its files in `voter.damaged-N`. There are two checks:
 
@@ -21,17 +21,28 @@ A voter that starts now counts as damaged if its files contradict each other. It
 
 Neither check can object to files of one history. We did not use the digests that ZooKeeper keeps of its tree, since we could not show that they never give a false alarm, and one on all voters would stop the cluster.
 
-## What is left
+That left a hole. A drill's files passed if they contradicted nothing, as when the voter's real logs held no position at which the drill had written an entry. So did a foreign log that began exactly where the real ones ended.
 
-A drill's files still pass if they contradict nothing. The drill must be in an epoch whose number the real cluster has used too, and none of its entries may have been written at a position that the voter's real logs hold.
-That can be so if the voter has caught up by a snapshot in that epoch, or has purged the logs of its beginning. A foreign log that begins exactly where the real ones end passes too.
+## Fix
 
-A whole fix would list in `history` the snapshots and logs that the voter has written. That changes what nodes store and the order of their writes, and was not tried. Until then, restore a node only into an empty folder.
+A voter keeps a file `inventory`, which lists each of its snapshots and logs by its name and a mark of its content: the checksum of a snapshot, or the time of a log's first write.
+A backup that is copied over a folder brings its own inventory along, so the leftovers are not listed. A voter that has loaded a file which is not listed counts as damaged.
+
+An alarm on all voters at once would stop the cluster, so the check is built to raise no false one:
+
+- A file is listed, and the list is synced, before the file gets its name. A crash in between leaves a listed file that does not exist, which means nothing. If a file replaces one of the same name, both are listed.
+- If the list cannot be written, as on a full disk, the file is not made, and the voter stops as after any failed write.
+- Only the files that were loaded are checked. A purged one may return, after a power cut or from a backup that only ever adds files.
+- A voter whose list is missing or damaged takes the files that it finds for its own. The two checks of the first attempt still hold then.
+
+We considered writing the epoch's mark into the files themselves. But a log spans epochs, and a voter's chain drops old epochs and those that came to nothing, so a true file could have seemed foreign.
 
 ## Cost
 
-A voter reads all its logs once more as it starts. If leftovers are in the folders of more than one voter, the voters wait until those are restored again, even if the leftovers would not have been loaded.
+Each snapshot and each new log costs one more small file, and two more syncs. An election or a start makes up to two such files on a voter. A voter reads all its logs and its newest snapshot once more as it starts.
+If leftovers are in the folders of more than one voter, the voters wait until those are restored again.
 
 ## Test
 
-Both tests of `LeftoverFilesTest` fail without the fix. `DatabaseTest` has an overlapping log, and a write that is rightly logged twice. `DatabaseTest.soIsOneWhoseEntriesAreAllNewerThanTheLogs` is expected to fail.
+`LeftoverFilesTest.anotherClustersSnapshotDoesNotPassAsOurs` and `norDoesThatOfADrill` fail without the first attempt. `DatabaseTest.soIsOneWhoseEntriesAreAllNewerThanTheLogs` was expected to fail after it.
+The tests that follow it in that class have a foreign log, crashes before a listed file is made, a list that cannot be written, and a lost one.

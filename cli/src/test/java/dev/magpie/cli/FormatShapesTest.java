@@ -34,6 +34,7 @@ class FormatShapesTest {
           "Fleet$Report",
           "Guidance",
           "History",
+          "Inventory$Item",
           "LedgerIds$Counter",
           "Manifest",
           "Manifests$Paging",

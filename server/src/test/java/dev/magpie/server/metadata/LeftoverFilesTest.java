@@ -6,12 +6,13 @@ import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.Documents;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The files of v0 are copied over a folder in which another history has gone further. */
+/** The folder of v0 holds files that it has not written, as when it is copied over another. */
 @Timeout(180)
 @Tag("slow")
 class LeftoverFilesTest {
@@ -41,15 +42,40 @@ class LeftoverFilesTest {
     }
   }
 
+  @Test
+  void norDoesOurOwnUnderALaterName() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      sendASnapshotToV0(cluster);
+      cluster.write("v0", 40);
+      cluster.stopAll();
+      List<Path> snapshots = cluster.files("v0", "snapshot.");
+      Path newest = snapshots.get(snapshots.size() - 1);
+      long zxid = Long.parseLong(newest.getFileName().toString().replace("snapshot.", ""), 16);
+      Files.move(newest, newest.resolveSibling("snapshot." + Long.toHexString(zxid + 20)));
+
+      cluster.start(ALL);
+      cluster.assertNothingLost(ALL);
+    }
+  }
+
+  /** A voter that has missed over 500 writes is sent one. */
+  private static void sendASnapshotToV0(VoterCluster cluster) throws Exception {
+    cluster.stop("v0");
+    for (int i = 0; i < 600; i++) {
+      cluster
+          .node("v1")
+          .join()
+          .documents()
+          .write("entry-" + i, new byte[1], Documents.ABSENT)
+          .get();
+    }
+    cluster.start("v0");
+    cluster.awaitServing(ALL);
+  }
+
   private static void assertLeftoversDoNoHarm(VoterCluster real, VoterCluster other)
       throws Exception {
-    // A voter that has missed over 500 writes is sent a snapshot.
-    other.stop("v0");
-    for (int i = 0; i < 600; i++) {
-      other.node("v1").join().documents().write("entry-" + i, new byte[1], Documents.ABSENT).get();
-    }
-    other.start("v0");
-    other.awaitServing(ALL);
+    sendASnapshotToV0(other);
     other.stopAll();
     real.write("v0", 20);
     real.stopAll();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two voters leap without the third, and then crash and start again. */
 @Tag("slow")
@@ -124,6 +125,19 @@ class MissedLeapScenariosTest {
     startAndGiveTheThirdUp(alone);
 
     assertThat(world.clocks.leadsMs()).hasSize(2).allMatch(ms -> Math.abs(ms) < 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One voter's memory, which no clock bears out, looks like that of a leap that failed",
+      withExceptions = AssertionError.class)
+  void aLeapOutlivesOneOfItsTwoWitnessesThoughTheClocksAreRightAgain() {
+    world.cutFromPeers(absent, 12_000);
+    leapAndCrashTheOthers(world);
+    world.clocks.setError(0);
+    startAndGiveTheThirdUp(world.hosts.get(0));
+
+    assertThat(world.clocks.leadsMs()).hasSize(2).allMatch(ms -> ms > LEAP_MS - 5000);
   }
 
   private void startAndGiveTheThirdUp(Host voter) {

@@ -53,7 +53,7 @@ final class Database extends ZKDatabase {
   private static final Pattern NUMBERED =
       Pattern.compile("(?:(?:new\\.|damaged\\.)?snapshot|log)\\.([0-9a-f]+)");
   // A snapshot ends with the checksum of all that precedes it, and the string "/".
-  private static final int SEAL_BYTES = Long.BYTES + Integer.BYTES + 1;
+  static final int SEAL_BYTES = Long.BYTES + Integer.BYTES + 1;
   private static final int KEPT_SNAPSHOTS = 3;
   private static final int LEAST_ROOM_BYTES = 256 * 1024;
   // On a disk with less room, the log is kept short. At its usual length it swings by up to 24 MB.
@@ -416,6 +416,23 @@ final class Database extends ZKDatabase {
                 .filter(file -> file.getName().startsWith("log."))
                 .map(File::toPath)
                 .toList());
+  }
+
+  /**
+   * The names of the files that were loaded, but that this voter did not write. Call before the
+   * server starts. Older files do not count: a purged one may return, after a power cut or from a
+   * backup that only ever adds files.
+   */
+  List<String> unlistedFiles() throws IOException {
+    List<File> loaded = new ArrayList<>(soundSnapshots(1));
+    loaded.addAll(List.of(snapLog.getSnapshotLogs(loaded.isEmpty() ? 0 : zxidOf(loaded.get(0)))));
+    List<String> unlisted = new ArrayList<>();
+    for (File file : loaded) {
+      if (files.inventory().lacks(file.toPath())) {
+        unlisted.add(file.getName());
+      }
+    }
+    return unlisted;
   }
 
   private File[] allFiles() {

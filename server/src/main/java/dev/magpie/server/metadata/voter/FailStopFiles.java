@@ -14,6 +14,7 @@ import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.txn.TxnHeader;
 
 /**
  * ZooKeeper's log and snapshots, which take no more writes once one has failed.
@@ -28,6 +29,7 @@ final class FailStopFiles extends FileTxnSnapLog {
   }
 
   private final Consumer<IOException> writeFailed;
+  private final Inventory inventory;
   private final AtomicReference<IOException> failure = new AtomicReference<>();
   private final Object snapshotLock = new Object();
   private volatile boolean retired;
@@ -37,6 +39,11 @@ final class FailStopFiles extends FileTxnSnapLog {
   FailStopFiles(Path dir, Consumer<IOException> writeFailed) throws IOException {
     super(dir.toFile(), dir.toFile());
     this.writeFailed = writeFailed;
+    inventory = new Inventory(getSnapDir().toPath());
+  }
+
+  Inventory inventory() {
+    return inventory;
   }
 
   /** Every change to the voter's folder goes through here. */
@@ -82,9 +89,13 @@ final class FailStopFiles extends FileTxnSnapLog {
 
   @Override
   public boolean append(Request request) throws IOException {
+    TxnHeader header = request.getHdr();
+    if (header != null && !logOpen) {
+      write(() -> inventory.addLog(Util.makeLogName(header.getZxid()), header.getTime()));
+    }
     write(() -> super.append(request));
     // Reads pass through here too. They have no header, and are not logged.
-    if (request.getHdr() == null) {
+    if (header == null) {
       return false;
     }
     namesUnsynced |= !logOpen;
@@ -118,9 +129,13 @@ final class FailStopFiles extends FileTxnSnapLog {
   @Override
   public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean needed)
       throws IOException {
-    Path snapshot = folder().resolve(Util.makeSnapshotName(tree.lastProcessedZxid));
+    String name = Util.makeSnapshotName(tree.lastProcessedZxid);
+    Path snapshot = folder().resolve(name);
     DurableFiles.Content content =
-        draft -> new FileSnap(getSnapDir()).serialize(tree, sessions, draft.toFile(), false);
+        draft -> {
+          new FileSnap(getSnapDir()).serialize(tree, sessions, draft.toFile(), false);
+          inventory.addSnapshot(name, draft);
+        };
     synchronized (snapshotLock) {
       write(
           needed

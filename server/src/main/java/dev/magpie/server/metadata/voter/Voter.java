@@ -551,6 +551,13 @@ public final class Voter implements AutoCloseable {
           "it has files of another cluster or of a restore drill; restore into an empty folder",
           null);
     }
+    List<String> unlisted = database.unlistedFiles();
+    if (!unlisted.isEmpty()) {
+      database.close();
+      throw new Damaged(
+          "it did not write " + String.join(", ", unlisted) + "; restore into an empty folder",
+          null);
+    }
   }
 
   private IOException watch(

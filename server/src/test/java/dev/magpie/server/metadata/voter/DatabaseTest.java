@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage that a voter meets while it runs, or that a power cut leaves on every voter at once. */
 class DatabaseTest {
@@ -301,15 +300,112 @@ class DatabaseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing in a snapshot says of which history it is, if no log has any of its writes",
-      withExceptions = AssertionError.class)
   void soIsOneWhoseEntriesAreAllNewerThanTheLogs() throws IOException {
     leaveASnapshotOfADrillWithTheWrites(25, 30);
-    assertThat(database.hasHoles() || database.hasForeignFiles(null)).isTrue();
+    assertThat(database.unlistedFiles()).containsExactly("snapshot.200000014");
+  }
+
+  @Test
+  void andALogThatBeginsWhereOursEnd() throws IOException {
+    byte[] backedUp = Files.readAllBytes(inventory());
+    database.rollLog();
+    log(21);
+    Files.write(inventory(), backedUp);
+    reopen();
+    assertThat(database.unlistedFiles()).containsExactly("log.20000000b");
+  }
+
+  @Test
+  void evenIfThisVoterWasAboutToBeginALogOfThatName() throws IOException {
+    database.files().inventory().addLog("log.20000000b", 1);
+    andALogThatBeginsWhereOursEnd();
+  }
+
+  @Test
+  void aSnapshotUnderAnotherNameIsNotTheVoters() throws IOException {
+    Path snapshot = snapshot();
+    log(21);
+    log(22);
+    Files.move(snapshot, snapshot.resolveSibling("snapshot.20000000b"));
+    reopen();
+    assertThat(database.unlistedFiles()).containsExactly("snapshot.20000000b");
+  }
+
+  @Test
+  void norIsOneInThePlaceOfAnother() throws IOException {
+    Path earlier = snapshot();
+    apply(21);
+    Files.write(snapshot(), Files.readAllBytes(earlier));
+    reopen();
+    assertThat(database.unlistedFiles()).containsExactly("snapshot.20000000b");
+  }
+
+  @Test
+  void aCrashBeforeAListedFileGetsItsNameRaisesNoAlarm() throws IOException {
+    Path snapshot = snapshot();
+    byte[] earlier = Files.readAllBytes(snapshot);
+    database.getSessionWithTimeOuts().put(7L, 6000);
+    Files.write(snapshot(), earlier);
+    database.rollLog();
+    log(21);
+    Files.delete(logFrom(21));
+    reopen();
+    assertThat(database.unlistedFiles()).isEmpty();
+  }
+
+  @Test
+  void norDoesALogThatFollowsACut() throws IOException {
+    database.truncateLog(zxidOf(15));
+    log(16);
+    reopen();
+    assertThat(database.unlistedFiles()).isEmpty();
+  }
+
+  @Test
+  void norAPurgedLogThatReturns() throws IOException {
+    byte[] purged = Files.readAllBytes(logFrom(1));
+    for (int number = 21; number <= 24; number++) {
+      database.purge();
+      database.rollLog();
+      apply(number);
+      snapshot();
+    }
+    assertThat(inventory()).content(ISO_8859_1).doesNotContain("log.100000001");
+    Files.write(logFrom(1), purged);
+    reopen();
+    assertThat(database.unlistedFiles()).isEmpty();
+  }
+
+  @Test
+  void norALostInventory() throws IOException {
+    Files.delete(inventory());
+    reopen();
+    assertThat(database.unlistedFiles()).isEmpty();
+    log(21);
+    reopen();
+    assertThat(database.unlistedFiles()).isEmpty();
+  }
+
+  @Test
+  void aFileThatCannotBeListedIsNotMade() throws IOException {
+    Files.createDirectory(dir.resolve("version-2/new.inventory"));
+    database.rollLog();
+    assertThatIOException().isThrownBy(() -> log(21));
+    assertThat(failures).hasSize(1);
+    assertThat(logFrom(21)).doesNotExist();
+  }
+
+  private Path inventory() {
+    return dir.resolve("version-2/inventory");
+  }
+
+  private void apply(int number) throws IOException {
+    Request request = log(number);
+    database.processTxn(request.getHdr(), request.getTxn(), null);
   }
 
   private void leaveASnapshotOfADrillWithTheWrites(int... numbers) throws IOException {
+    byte[] backedUp = Files.readAllBytes(inventory());
     DataTree tree = new DataTree();
     for (int number : numbers) {
       tree.processTxn(
@@ -317,6 +413,7 @@ class DatabaseTest {
           new CreateTxn(pathOf(number), new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, number));
     }
     database.files().save(tree, database.getSessionWithTimeOuts(), false);
+    Files.write(inventory(), backedUp);
     reopen();
   }
 
