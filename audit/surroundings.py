@@ -173,6 +173,9 @@ def certificates(stage):
                 got = knock(address_of(node)[key], stage.dir / name / "n3.pem", stage.dir / name / "n3.key")
                 stage.expect("P83", got != "kept", f"an inner port kept a caller whose certificate is {name}", node, key)
 
+    def is_on_time():
+        return ((stage.status("n1") or {}).get("latest_window") or 0) >= traffic.now_ms() // WINDOW_MS - 3
+
     def roll():
         with stage.unharmed("P69", "a rolling restart"):
             for node in stage.nodes:
@@ -209,6 +212,7 @@ def certificates(stage):
     (secrets / "ca.pem").write_text((new / "ca.pem").read_text() + (secrets / "ca.pem").read_text())
     shutil.copy(new / "ca.key", secrets)
     use_secrets(secrets)
+    stage.until(is_on_time, "results to catch up")  # The backlog of the outage above is no fault of a rolling restart.
     roll()
     magpie("secrets", "--dir", secrets, *(f"{node}=127.0.0.1" for node in stage.nodes))
     roll()

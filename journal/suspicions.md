@@ -4,6 +4,8 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 
 ## Seen, but not traced
 
+- In one run of the drill `certificates` on crowded cores, results stopped for 15 s after the clean stop of the node that led the metadata, where the check of P69 allows 11.
+  An election interrupted the handover of five groups, but all were served again after 4 s. Receipts went on, and one window stayed open for the whole time. No result was partial. A run alone on its cores passed.
 - With two of five nodes paused, a partial result took 11.2 s, where P62 allows 11.
 - On a link of 25 kbit/s, the Java client had receipts for 12,000 events in a run in which it had 16,550 before [its timeout was capped](bug-client-waits-ten-seconds.md). At 10, 50 and 100 kbit/s the two were about equal.
 - The servers take [17% more CPU](cost-of-the-fixes.md#after-the-fixes-of-format-7) than before the fixes, which an earlier measurement did not show.
