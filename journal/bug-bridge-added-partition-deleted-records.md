@@ -23,3 +23,8 @@ A bridge without `--since` also reads all of the group's offsets at each rebalan
 ## Test
 
 `BeginningTest.anAddedPartitionIsNotBegunBehindRecordsThatWereDeleted` failed before the fix, with and without `--since`.
+
+## Review
+
+A tester who did not write the fix repeated the case on a real broker, also with marks of the build before the fix. The bridge stopped and named the partition. Once that offset was set, it saved the other 40 records, and none twice.
+If the group's offsets had been reset before the partition was added, the fix as it was reviewed still saved 40 of 100 and said nothing, in both runs.

@@ -32,3 +32,9 @@ An operator who sets only some partitions' offsets of a new group must now set t
 `BeginningTest.aPartitionThatWasAddedAfterAResetIsNotPassedOverInSilence` failed before the fix.
 `anOffsetThatWasSetFromOutsideBringsNoHistoryIn` expected a bridge to begin at `--since` in this very state. It now expects a refusal that commits nothing, and that no history is read once the other offset is set.
 On a real broker, the case that showed the bug is refused with `now` and with a time, and all 20 records are saved after one start without `--since`.
+
+## Review
+
+A tester who did not write the fix repeated the case on a real broker and three nodes. The bridge exited with 2, both with `now` and with a time. One start without `--since` saved the 20 records. A partition that was added after that was read whole with `--since now`, and no history came in.
+
+The changed `anOffsetThatWasSetFromOutsideBringsNoHistoryIn` is as strict as before. It no longer allows a start in that state, and it also checks that nothing is committed. It fails if the bridge reads such a partition whole instead.

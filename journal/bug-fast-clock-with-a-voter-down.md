@@ -47,3 +47,5 @@ A slow clock source was not tried on real nodes. By reading, the test with exact
 A second tester measured both versions of that test, for 20 seeds. The old one failed in 30 of 40 runs, because its machines gained only 9.1 to 9.7 s, and each another amount. The new one passed all 40, losing 0.7 s at most, and fails if the nodes follow the earliest time.
 It is looser in one respect: it allows the whole second that its limit means, where the old one left 0.1 to 0.7 s by chance.
 So it has since gained a second check: a second after the two machines have stopped gaining, every machine must be within 0.1 s of them.
+
+A third tester, who did not write that check, read and ran the test with and without it, and found it no less strict. The first ten seconds and their limit are unchanged. Both versions pass, and both fail in both cases if the nodes follow the earliest time.

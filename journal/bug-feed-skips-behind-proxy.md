@@ -23,3 +23,7 @@ None. Nodes have always understood `from`.
 ## Test
 
 `ClusterApiTest.aFeedSkipsNothingBehindAProxyThatDropsLastEventId` failed before the fix. No real proxy was tried.
+
+## Review
+
+A tester who did not write the fix put a proxy that drops the header before three real nodes, cut it four times for 4 s, and killed one node. `top` showed 43 results without a gap, while the build before the fix skipped 13 beside it. `verify --follow` ran on through all cuts.

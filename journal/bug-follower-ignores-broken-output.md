@@ -25,3 +25,7 @@ None.
 `VerifyCommandTest.aFollowerEndsOnceItsOutputCannotBeWritten` ran into its time limit before the fix.
 
 In the second tester's case, on a real node, the command now exits with 1 both on a full device and after its reader has left.
+
+## Review
+
+A tester who did not write the fix ran `verify --follow` against real nodes with a full device, also with `--json`, with a closed output, and into `head -1`. Each time it exited with 1 within 7 s of its start.

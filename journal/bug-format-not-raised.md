@@ -30,3 +30,6 @@ There is no upgrade in place from builds with format 6.
 
 A tester who did not write the fix restarted one of three real nodes of format 6 with this build, three times. It exited with 1 and the reason, and every file of its folder was unchanged. With its old build it was well again within 6 s.
 The first case passes too, if the machine is not busy: it allows 6 s for the exit, which took 7.7 s once beside another cluster. An empty node that joins a cluster of format 6 was not tried.
+
+Another tester, who did not write it, checked the addition to `FormatShapesTest`. It adds one line to the comparison and removes none, so the test is no less strict. It passes, and fails if the roll-overs are read from another place in the key.
+It does not call `Addressee.withRollOvers`, so it still passes if only the place at which they are written moves.

@@ -27,3 +27,8 @@ A command that is killed in the moment in which it holds the lock leaves it behi
 `SecretsTest.aChangeToTheTokenFileUndoesNoneThatIsMadeAtTheSameTime` failed before the fix.
 
 The second tester's case revokes four tokens at once, in three rounds. Before the fix 8 of the 12 stayed valid, and with it a real node refused all 12.
+
+## Review
+
+A tester who did not write the fix twice ran five revocations and five additions at once, beside a real node. Every revoked token got 401 and every new one 200. A lock that was left behind made the command exit with 1 and name it, and commands that failed left no lock.
+An older fault showed in the build that was reviewed: if `--file` named a symbolic link, the command replaced the link and exited with 0, and the node still accepted the token.

@@ -27,3 +27,7 @@ In the tester's case, `top` now goes on. The bridge outlasts the empty file, but
 So keep [the documented order](../docs/security.md#rotating), in which the nodes get a token before the senders do.
 That exit breaks no promise. A node must refuse a token that it does not know yet (P82), and the rotation without a restart is described only for that order.
 The bridge cannot tell such a token from a revoked one, so it ends with the reason, as it does for a token without the scope. Its records stay in Kafka for its next start.
+
+## Review
+
+A tester who did not write the fix revoked the token of a running `top`. Its file was then in turn empty, missing, not UTF-8, and cut short. `top` got no result meanwhile, and went on without a gap once the file held a valid token. The bridge was not tried.
