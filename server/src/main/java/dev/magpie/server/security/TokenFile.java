@@ -75,12 +75,13 @@ public final class TokenFile {
   }
 
   /** The same, with a change to the default limits that holds from the token's first moment. */
-  public static String add(Path file, String name, Set<Scope> scopes, UnaryOperator<Entry> limit)
+  public static String add(Path path, String name, Set<Scope> scopes, UnaryOperator<Entry> limit)
       throws IOException {
     byte[] secret = new byte[32];
     RANDOM.nextBytes(secret);
     // The prefix lets secret scanners recognise one.
     String token = "magpie_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+    Path file = targetOf(path);
     try (EditLock lock = EditLock.on(file)) {
       List<Entry> entries = Files.exists(file) ? read(file) : new ArrayList<>();
       if (entries.stream().anyMatch(entry -> entry.name.equals(name))) {
@@ -93,8 +94,9 @@ public final class TokenFile {
     return token;
   }
 
-  public static void change(Path file, String name, UnaryOperator<Entry> change)
+  public static void change(Path path, String name, UnaryOperator<Entry> change)
       throws IOException {
+    Path file = targetOf(path);
     try (EditLock lock = EditLock.on(file)) {
       List<Entry> entries = read(file);
       int index = indexOf(name, entries, file);
@@ -103,12 +105,18 @@ public final class TokenFile {
     }
   }
 
-  public static void revoke(Path file, String name) throws IOException {
+  public static void revoke(Path path, String name) throws IOException {
+    Path file = targetOf(path);
     try (EditLock lock = EditLock.on(file)) {
       List<Entry> entries = read(file);
       entries.remove(indexOf(name, entries, file));
       write(file, entries);
     }
+  }
+
+  /** A change renames a new file into place, which would replace a link and not its target. */
+  private static Path targetOf(Path path) throws IOException {
+    return Files.isSymbolicLink(path) ? path.toRealPath() : path;
   }
 
   private static int indexOf(String name, List<Entry> entries, Path file) {

@@ -118,6 +118,21 @@ class SecretsTest {
     assertThat(dir.toFile().list()).containsExactly("tokens.toml");
   }
 
+  @Test
+  void aChangeThroughALinkReachesTheFileThatItNames(@TempDir Path dir) throws Exception {
+    Path file = dir.resolve("tokens.toml");
+    TokenFile.add(file, "old", Set.of(Scope.READ));
+    Path link = Files.createSymbolicLink(dir.resolve("link"), file.getFileName());
+
+    TokenFile.add(link, "new", Set.of(Scope.READ));
+    TokenFile.change(link, "new", entry -> entry.limitedTo(List.of("shop"), entry.limits()));
+    TokenFile.revoke(link, "old");
+
+    assertThat(TokenFile.read(file)).extracting(TokenFile.Entry::name).containsExactly("new");
+    assertThat(TokenFile.read(file).get(0).sources()).containsExactly("shop");
+    assertThat(link).isSymbolicLink();
+  }
+
   static final class Revoke {
     private Revoke() {}
 
