@@ -23,3 +23,10 @@ The replaced copies take their room until the segments are trimmed.
 ## Test
 
 `DrainTest.whatWasWrittenWhileAZoneWasAwayGetsACopyThereToo` fails without the fix. The checker's case and the audit's drill `copies` then passed once each on real nodes.
+
+## Review
+
+A tester who did not write the fix ran five real nodes in three zones through 89 steps of faults and healing, and none of 31,058 events was lost or doubled. A node that joined in a third zone fetched the old segments within seconds.
+
+If that node was smaller than what the cluster kept, the moves filled it, in both of two runs. It then had no room for new events, and showed two or three short segments for as long as it was watched, which was up to 75 s.
+Nothing was lost. That did not happen before the fix, or if the node joined a zone that had copies already.

@@ -23,3 +23,8 @@ Giving up a running node that has no storage reads every log's manifest. The wri
 
 `WaitingIT.soCanOneThatComesBackWithoutTheRoleStorage` was written for it. In its first form, with three nodes, it failed without the fix at the refusal of `give-up`. It has since gained a fourth node, so that three storage machines remain.
 In the tester's case on real nodes, `give-up` now worked while the node ran, and every receipted event was in the replay.
+
+## Review
+
+A tester who did not write the fix looked for false alarms on real nodes. A healthy node that had never stored, and a healthy voter without storage, were still refused with 409.
+The first was then killed, given up, and started with the role `storage`. It became ready with no short segments, and was refused again. The first case was not repeated.

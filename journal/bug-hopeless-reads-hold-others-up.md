@@ -25,3 +25,8 @@ Four reads of the results log can run at once, where two could before. Reads tha
 ## Test
 
 `NoQuorumReadsTest.readsThatNeedTheVotersHoldNoOtherUp` and `UnreachableResultsTest.theirReadersHoldNoOtherUp` both fail without the fix. In the tester's case on real nodes, the earlier result now came at once.
+
+## Review
+
+A tester who did not write the fix cut a real node without storage off from the only voter, and restarted the publisher. Up to 160 readers then kept asking that node for results that it could not find.
+Older results, a range of them and a rollup still came within 0.1 s, with the same bytes as from another node. Results whose storage nodes are all away were not tried. The later change to `UnreachableResultsTest` concerns only its setup.

@@ -30,3 +30,8 @@ The answers to `Follow` and to the two confirmations have a map of marks in plac
 
 In `NoQuorumReadsTest`, `everyNodeDoesIfItIsNotTheFirstSuchResult` and `everyNodeThatStoresDoesEvenThen` fail without the fix. `everyNodeReadsAResultThatIsTooLargeForItsEntry` shows what remains, and is expected to fail.
 In the tester's case, all three real nodes now served the result of 4.3 MB without a quorum.
+
+## Review
+
+A tester who did not write the fix had results of 3.6 MB published on five real nodes. One came while the only voter was down, after a change of the publisher. Three storage nodes and one without storage all served the same bytes.
+The case that remains was not tried. Its test does and demands what it did before.

@@ -25,3 +25,7 @@ None.
 
 The first case was run again on real nodes, before and after the fix, and the data was checked window by window. In the second run, the nine windows up to a little after the last backup had their old results, and replays that held every receipted event.
 The next 24 answered 410, two were partial, and all later ones were complete and agreed with their replays. Results were on time again within 30 s of the second `give-up`.
+
+## Review
+
+A tester who did not write the fix read the change, and found no fault. On real nodes, `latest` gave complete results again after all members of the results log had been given up. The answers in between were not recorded.

@@ -23,3 +23,10 @@ The mark is stored with each block, so an answer does not depend on whether its 
 
 `GivenUpScenariosTest.aRollupDoesNotSayThatALostWindowHasAResult` failed before the fix, and now demands the new reason. `RangeSummaryTest.lostWindowsStayApartFromThoseThatHadNoSummary` covers the stored form.
 On three real nodes that were restored from backups of different times, of which two were then given up, the rollup and the series called just those 24 windows `lost` whose results answered 410.
+
+## Review
+
+A tester who did not write the fix gave up all three members of closed segments on seven real nodes. A rollup called the windows `lost` while the first of them answered 410. The changed test is stricter than before.
+
+Two of the members then returned with their disks, and the results came back. But a node that had been asked meanwhile went on calling those windows `lost`, while another gave their figures (P48, P49), in both of two runs.
+Before the fix that was so only for the very question that had been asked. The fix widened it to other questions, because the node then also cached the summary that stands for a lost window.

@@ -22,3 +22,8 @@ None.
 ## Test
 
 `ResultsTest.aRangeIsCutFurtherIfItsFirstResultExpiresWhileItIsAskedFor` failed before the fix. The tester's case meets the race too seldom to prove anything.
+
+## Review
+
+A tester who did not write the fix asked real nodes that kept results for 20 s for about 84,000 ranges from window 0. Over HTTP/1.1 none got 410. Over HTTP/1.0 one of about 11,000 did while nodes were paused and restarted, and none of 48,000 without faults.
+By reading, that happens if a result after the first page expires while the range is measured. In the run with faults, the answers were also checked for gaps and for their length, and all were right.

@@ -24,3 +24,8 @@ If a node returns and then goes away for good, the operator has to give it up a 
 ## Test
 
 `BadDiskTest.aNodeThatHasReturnedSinceItWasGivenUpIsAwaitedAgain` fails without the fix. In the tester's case on real nodes, the logs now waited for the paused node, and nothing was lost.
+
+## Review
+
+A tester who did not write the fix ran five real nodes through 89 steps of faults and healing: give-ups, kills, power cuts, pauses, cuts, drains and bad disks. The cluster was well within 25 s after each burst, and none of 31,058 events was lost or doubled.
+In four further runs a node with an emptied disk was given up while it ran, together with two that were away, and the logs went on. The first case was not repeated, and reading the change showed no fault.

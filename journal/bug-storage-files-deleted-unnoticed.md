@@ -31,3 +31,11 @@ A file that is changed or cut short, and not deleted, is still found only by rea
 
 `DeletedLedgerTest`, and `DeletedFilesTest` in the package `bookie`, fail without the fix.
 On real nodes under load, the node whose entries were deleted said so after 2 s and was whole after 4 s. With the journals of all three deleted at once, all were well after 4 s. Each run ended with a crash of all nodes, and no receipted event was lost.
+
+## Review
+
+A tester who did not write the fix deleted files 26 times on three real nodes under load: entries, indexes, tails, the ledgers' folder, and the journals of one node or of all. All nodes then crashed in 11 of those cases. None of about 61,000 events was lost or doubled.
+The watch spoke within 3 s in 23 cases. In the three in which the ledgers' folder was deleted, storage started again without its message.
+
+There was no false alarm on four nodes that deleted over 7,000 of their own files, with a retention of 8 s and a cap on their size, while they were stopped, paused and drained.
+By reading, a node that is stopped in the three seconds after its journal was deleted makes no last checkpoint. That was not tried.
