@@ -20,7 +20,7 @@ A running node followed the voters to an older timeline as well.
 
 A voter that starts, and remembers a time over two seconds after the kept one, now counts the starting voters that remember so too.
 
-- If most voters answer and do not, there was no leap, and it follows them.
+- If most voters answer and do not, there was no leap, and it follows them. [A later fix](bug-bad-disk-undoes-missed-leap.md) lets all clocks together overrule that.
 - Otherwise, if there are at least two, they ignore the kept time and start as after a crash of all. The voter that missed the leap follows their new timeline.
 - If it is the only one, it waits for the silent voters. Its memory may be that of a leap which failed, or of a clock source that ran fast while it was cut off.
   If the cluster goes on without them, after `give-up` or after 30 s with an external ZooKeeper, it believes its memory only if most clocks have reached that time.

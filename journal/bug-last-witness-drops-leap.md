@@ -5,7 +5,7 @@ Status: open.
 ## How it showed
 
 Found by the author, by reading, while fixing [the leap that one voter misses](bug-cut-off-voter-undoes-leap.md), and shown in the simulation. One voter is cut off, all clocks are a minute fast, and the other two voters leap and then crash.
-The clocks are put right, the cut ends, and only one of the two starts again. Once the other is given up, the cluster's time goes back by the minute (P58). By reading, it does so too if the other returns with an empty disk.
+The clocks are put right, the cut ends, and only one of the two starts again. Once the other is given up, the cluster's time goes back by the minute (P58). By reading, it does so too if the other returns with an empty or old disk, and then even one clock that disagrees is enough.
 The groups have sealed ahead, so as in that bug, events are redated ahead, and the results until then are complete but empty (P21).
 
 ## Cause

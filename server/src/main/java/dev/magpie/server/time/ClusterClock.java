@@ -553,15 +553,22 @@ public final class ClusterClock implements TimeOfDay {
    *
    * <p>They do so too if those that have kept the time have missed a leap. One voter's memory does
    * not show that, since its leap may have failed or its clock source may have run fast. So that
-   * voter waits for the silent ones, and if the cluster does without them, the clocks decide.
+   * voter waits for the silent ones, and if the cluster does without them, the clocks decide. If
+   * most voters deny the leap, one of them may have lost its memory, so all clocks together still
+   * outweigh them.
    */
   private void start(Poll poll) {
     long waitedMs = loop.nowMs() - startMs;
     long witnesses = witnessesOfAMissedLeap(poll);
+    if (witnesses == 0 && allClocksBearOutADeniedLeap(poll)) {
+      long clockMs = loop.nowMs() + poll.unanimousClock().orElseThrow();
+      begin(timeAfterOutage(poll, clockMs, Objects.requireNonNull(rememberedMs)), false);
+      return;
+    }
     if (witnesses == 1 && !doesWithoutTheSilent(waitedMs)) {
       return;
     }
-    if (witnesses == 0 || (witnesses == 1 && !clocksHaveReachedMemory(poll))) {
+    if (witnesses == 0 || (witnesses == 1 && !hasReachedMemory(poll.majorityClock()))) {
       follow(poll);
     }
     OptionalLong clock = clockToStartFrom(poll, waitedMs);
@@ -589,9 +596,13 @@ public final class ClusterClock implements TimeOfDay {
         : waitedMs >= DEPUTIES_PATIENCE_MS && !deputies.get().isEmpty();
   }
 
-  private boolean clocksHaveReachedMemory(Poll poll) {
-    return poll.majorityClock().stream()
-        .anyMatch(clock -> !remembersAfter(loop.nowMs() + clock + TOLERANCE_MS));
+  private boolean allClocksBearOutADeniedLeap(Poll poll) {
+    return poll.rememberingMoreThanIsKept(loop.nowMs()).contains(self.id())
+        && hasReachedMemory(poll.unanimousClock());
+  }
+
+  private boolean hasReachedMemory(OptionalLong clock) {
+    return clock.isPresent() && !remembersAfter(loop.nowMs() + clock.getAsLong() + TOLERANCE_MS);
   }
 
   /** A single node may be all the deputies, so the store's clock counts too. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -50,6 +51,28 @@ class MissedLeapScenariosTest {
     world.start(world.hosts.get(0));
     world.scheduler.runFor(10_000);
     world.start(world.hosts.get(1));
+
+    assertTheLeapIsKept();
+  }
+
+  @Test
+  void norIfOneOfThemHasLostItsMemory() {
+    assertTheLeapIsKeptIfOneRemembers(null);
+  }
+
+  @Test
+  void norIfItsMemoryIsOld() {
+    assertTheLeapIsKeptIfOneRemembers(world.scheduler.timeOfDayMs());
+  }
+
+  /** That one starts first, and has taken the old time when the other comes. */
+  private void assertTheLeapIsKeptIfOneRemembers(@Nullable Long timeMs) {
+    world.cutFromPeers(absent, 12_000);
+    leapAndCrashTheOthers(world);
+    world.hosts.get(1).rememberedMs = timeMs;
+    world.start(world.hosts.get(1));
+    world.scheduler.runFor(2000);
+    world.start(world.hosts.get(0));
 
     assertTheLeapIsKept();
   }
@@ -100,6 +123,19 @@ class MissedLeapScenariosTest {
   void oneVotersMemoryIsNoLeap() {
     Host alone = world.hosts.get(0);
     world.cutFromPeers(absent, 10_000);
+    alone.crash();
+    alone.rememberedMs = world.scheduler.timeOfDayMs() + LEAP_MS;
+    world.start(alone);
+    world.scheduler.runFor(20_000);
+
+    assertThat(world.clocks.leadsMs()).hasSize(3).allMatch(ms -> Math.abs(ms) < 200);
+  }
+
+  @Test
+  void norIsItBesideOnlyMostClocks() {
+    Host alone = world.hosts.get(0);
+    world.clocks.setError(LEAP_MS);
+    absent.commonErrorMs = 0;
     alone.crash();
     alone.rememberedMs = world.scheduler.timeOfDayMs() + LEAP_MS;
     world.start(alone);
