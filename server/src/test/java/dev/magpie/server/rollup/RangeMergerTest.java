@@ -10,9 +10,12 @@ import dev.magpie.server.Context;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardRecorder;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RangeMergerTest {
   private final ClusterSettings settings =
@@ -49,6 +52,28 @@ class RangeMergerTest {
     assertThat(block.toBytes().length).isBetween(3 << 20, 15 << 18);
 
     assertThat(Archivist.storedFormOf(block).length).isEqualTo(block.toBytes().length);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "the eight parts of a block are folded at once, and may weigh only 64 MiB",
+      withExceptions = Refusal.class)
+  void aBlockOfFarFewerRegionsThanTheLimitCanBeMade() {
+    List<RangeSummary> eight = LongStream.range(0, 8).mapToObj(this::widelySpread).toList();
+
+    assertThat(RangeMerger.fold(eight, context).regionCount()).isEqualTo(4096);
+  }
+
+  private RangeSummary widelySpread(long window) {
+    ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
+    for (int region = 0; region < 4096; region++) {
+      String name = "r" + region;
+      for (double latencyUs = 1000; latencyUs < 1e12; latencyUs *= 1.008) {
+        shard.add("m", name, (long) latencyUs);
+      }
+    }
+    return RangeSummary.of(shard.seal(window).withoutRanks(), 0);
   }
 
   private RangeSummary fold(long windows, LongUnaryOperator listOf) {
