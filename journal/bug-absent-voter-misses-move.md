@@ -32,3 +32,7 @@ None.
 ## Test
 
 `FormerVotersTest.aVoterThatWasDownLearnsAnAddressThatTheOthersHaveFromTheirConfigurations` fails without the fix. `soItDoesIfBothOthersHaveMoved` is expected to fail.
+
+## Review
+
+A tester who did not write the fix only read it, and found no fault. A move while all other voters ran still worked on real nodes.

@@ -33,3 +33,7 @@ Each connection between peers carries one more small frame. Until the name leads
 ## Test
 
 `MovedNodesTest.aNodeIsReachedAgainAfterAnotherHasTakenItsAddress` covers the links between peers, and `WrongBookieTest` both connections to a bookie. All three tests fail without the fix.
+
+## Review
+
+A tester who did not write the fix read it, and ran the case that first showed the bug once on real nodes. All were well 20 s after the second node started at the other's address. TLS and a name server that gives wrong answers were not tried.

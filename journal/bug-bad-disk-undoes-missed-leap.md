@@ -26,3 +26,7 @@ If the clocks were put right, or do not all agree, [the leap is still lost](bug-
 ## Test
 
 `MissedLeapScenariosTest.norIfOneOfThemHasLostItsMemory` and `norIfItsMemoryIsOld` fail without the fix. `oneVotersMemoryIsNoLeap` and `norIsItBesideOnlyMostClocks` check that less than that moves nothing.
+
+## Review
+
+A tester who did not write the fix read it, and ran the case that first showed the bug on real nodes, once with an empty folder. The leap was kept. Nothing else was tried.

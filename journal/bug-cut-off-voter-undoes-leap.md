@@ -37,3 +37,9 @@ The leap is [still lost](bug-last-witness-drops-leap.md) if the clocks are put r
 
 `MissedLeapScenariosTest.norDoesOneThatWasCutOff` fails without the fix, and so do its variants with mended clocks, with voters that return one by one, with a fourth node and with `give-up`.
 `oneVotersMemoryIsNoLeap` and `andOtherClocksDoNot` check that one voter's memory moves nothing.
+
+## Review
+
+A tester who did not write the fix ran seven leaps on three real voters and a fourth node, one of them backwards. In six a voter was cut off, paused or down, and straight after each, two to four nodes crashed. Every leap was kept.
+The last restart took almost 100 s, on cores that were so crowded that one start of Java took 30 s. It was not traced.
+The tester found that [one bad disk still undid such a leap](bug-bad-disk-undoes-missed-leap.md), as it did before this fix. Five voters, `give-up` and an external ZooKeeper were only read. The changed test is as strict as before.

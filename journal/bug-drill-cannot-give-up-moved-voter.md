@@ -27,3 +27,7 @@ Through a real node that is rebuffed, a mistyped name now ends in a timeout afte
 ## Test
 
 `GiveUpTest.soItMayIfThatVoterHasEverMoved` fails without the fix. `aRealNodeThatListsNoneOfTodaysVotersOverrulesNone` and `aNodeThatListsTheHealthyVoterIsRefused` check that a slip still overrules nobody.
+
+## Review
+
+A tester who did not write the fix moved a real voter, and gave it up in a drill that left it out. The drill became ready. The real cluster went on, survived a crash of all afterwards, and lost nothing. A mistyped name was only read.

@@ -21,3 +21,8 @@ A second node that is started from a copy of a running node's folder is refused 
 ## Test
 
 `BranchTest.aDrillStartsFromASnapshotOfRunningNodes` fails without the fix. `MetadataTest.aTwinIsRefused` covers the refusal.
+
+## Review
+
+A tester who did not write the fix started two drills from snapshots of running real nodes. Both became ready, and the real cluster lost nothing.
+A twin with a copied folder, once of the leader and once of a follower, was refused within 30 s of its start. Receipts never paused for more than 0.3 s meanwhile. `MetadataTest` is as strict as before.

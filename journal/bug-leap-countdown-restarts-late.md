@@ -22,3 +22,7 @@ Clocks that all creep together, by under a second between two polls, now count a
 ## Test
 
 `LeapScenariosTest.butNotWhenTheyCreep` fails without the fix. `theMinutesBeginAgainWhenTheClocksMoveAgain` checks that a larger step still restarts the wait.
+
+## Review
+
+A tester who did not write the fix only read it, and found no fault. No unaided leap was run on real nodes.

@@ -23,3 +23,7 @@ There is one new message, `LeapDecision`, and a leap takes one round trip longer
 ## Test
 
 `MissedLeapScenariosTest.aLeapOutlivesTheFirstVoterThatHasIt` fails without the fix.
+
+## Review
+
+A tester who did not write the fix killed two to four of four real nodes as soon as `leap` had answered, seven times, and every leap was kept. A crash between the decision and the answer, and a decision that arrives late, were only read.

@@ -23,3 +23,9 @@ None.
 ## Test
 
 `DatabaseTest.aLogThatLiesInsideAnotherUndoesTheWritesAfterIt` and `soItDoesIfOnlySomeOfThemFollowAgain` fail without the fix. `butNotIfAllOfThemDo` is the harmless overlap.
+
+## Review
+
+A tester who did not write the fix looked for false alarms, of this check and of the one for foreign files. Three real voters under load were set to take a snapshot after at most 20 writes, and met 90 kills, stops, pauses, cuts, broken connections and crashes of all.
+No voter called itself damaged, and all 13,879 events with receipts were replayed once. Some 35 more faults included old and empty folders, a backup that was copied over the voter's own later files, and old logs that were cut short.
+None led to a false alarm either. Most of those runs were stopped before their replay. Three handovers, each followed by a crash of all, held too, and `PowerCutIT` and `FullVotersIT` passed.

@@ -23,3 +23,7 @@ A voter that has moved may ask each of the others one more question as it joins.
 ## Test
 
 `FormerVotersTest.aVoterThatMovesAndHasOtherNamesForTheRestBeginsNoCopy` fails without the fix.
+
+## Review
+
+A tester who did not write the fix only read it, and found no fault.
