@@ -29,3 +29,11 @@ The reply has two more lists. A group that keeps reading its log and never deliv
 ## Test
 
 `GivenUpScenariosTest.theWindowsBehindLostOnesLackNoGroup`. With its slow reads it fails if either change is taken out. The tester's case on real nodes was run once more: three lost windows were partial, and none of the 41 after the loss.
+
+## Review
+
+A tester who did not write the fix found on real nodes, at `bbf4a015`, that it made some results a minute later. All nodes crashed in the middle of a window, and two of five storage machines were given up, so some groups had the window's first entries but not its last.
+The partial result came 61 to 67 s after all groups served in three of four runs, and held up all later ones, while `status` said that nothing was awaited. Before the fix it took 7.9 s, in one run.
+By reading, each request for the lost window begins a rebuild that reads the intact entries and then fails, and that counted as progress until `max_wait` had passed.
+
+The case that first showed the bug was not rerun for this review. The changes to `EndlessProgress` and `FollowerTest` only follow new signatures, so those tests are as strict as before.

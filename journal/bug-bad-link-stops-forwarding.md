@@ -32,3 +32,11 @@ Over a bad link, the pieces cross the network twice. A link that falls silent is
 
 `SpanAttributeScenariosTest.aNodeThatIsCutOffFromTheOwnerOfAnExportsGroupStillTakesIt` failed before the fix, and so do eight of the nine cases of `BadLinkScenariosTest` without a relay. The ninth checks that no piece is relayed to an owner that is down.
 On three real nodes, all 27 requests of the case that showed the bug are now saved, within about two seconds.
+
+## Review
+
+A tester who did not write the fix tried it on real nodes, at `bbf4a015`, and found no fault in it. With two links of three nodes cut in turn for 11 s each, HTTP senders had no failed try, where 24 failed before the fix. They had 60 events redated instead of 140, and every result was complete within 1.1 s. That is one run of each build.
+A small node relayed a flood of large batches while the owner was paused five times, and its memory peaked at 154 MB. By reading, relayed batches have no share of the heap, but each connection queues at most 32 MB. A relay between many pairs of nodes was not tried.
+
+The outside checker found nothing lost, doubled or partial in 1.1 million events under five faults of links and one pause. It could not judge the timing, since other programs had about half of the cores: in the first fault a receipt took 13.5 s, and 15% of the events were redated.
+The one existing test that changed only lost its mark as expected to fail.

@@ -44,3 +44,10 @@ So few runs cannot rule out a small difference, but they show none of the size t
 
 By reading, of the changes between those commits only [the fix for paced backlogs](bug-paced-backlog-cut-short.md) lengthens a group's wait, by up to 2.5 s. We took it out in the simulation, with nodes that paused for up to 350 ms every second or two and were down for 26 s.
 Over five seeds the latest result while catching up took 3.7 to 4.0 s without it, and 3.7 to 3.8 s with it. So it stays.
+
+## Review
+
+A tester who did not write the fix reran the case on five real nodes and four cores, at `9e7b8e97`. It still broke P59: the cluster was well only 110 s after the restart. A second crash took 155 s, but other programs then had a quarter of the cores, and they may have disturbed the first too.
+The late peaks that the fix aims at were gone. But the first result came only 40 s after the restart, results then stayed about 33 s late for 20 s, and after catching up they stayed 4 s late, as before the crash. Nothing was partial or wrong.
+
+By reading, the fix changes a wait only where a later pause follows a long outage. How many more events it redates there was not measured. It changes no existing check of a test.
