@@ -29,4 +29,4 @@ If the clocks were put right, or do not all agree, [the leap is still lost](bug-
 
 ## Review
 
-A tester who did not write the fix read it, and ran the case that first showed the bug on real nodes, once with an empty folder. The leap was kept. Nothing else was tried.
+A tester who did not write the fix read it, and ran the case that first showed the bug on real nodes, once with an empty folder and once with an old one. The leap was kept. Nothing else was tried.
