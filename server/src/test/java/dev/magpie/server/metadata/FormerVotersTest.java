@@ -616,6 +616,33 @@ class FormerVotersTest {
     Rig.copy(lagging, cluster.dataDir("v0"));
   }
 
+  @Test
+  void anEarlierClustersNoteKeepsNoVoterOut() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.handOver("v0", "x");
+      Path note = cluster.retirement("v0");
+      Rig.await("v0 has its note", () -> Files.exists(note));
+      cluster.stopAll();
+      Path spare = Files.move(note, dir.resolve("spare"));
+      for (String node : List.of("v0", "v1", "v2", "x")) {
+        Rig.delete(cluster.dataDir(node));
+      }
+      cluster.found();
+      cluster.stop("v0");
+      Rig.delete(cluster.dataDir("v0"));
+      Files.move(spare, note);
+
+      cluster.start("v0");
+      cluster.node("v0").join();
+      Path epoch = cluster.dataDir("v0").resolve("voter/version-2/currentEpoch");
+      Rig.await("v0 has a database", () -> Files.exists(epoch));
+      cluster.awaitServing("v0", "v1", "v2");
+      cluster.restart("v0", "v1", "v2");
+      cluster.stop("v1");
+      cluster.write("v2", 5);
+    }
+  }
+
   private static void retireTheFounders(VoterCluster cluster) throws Exception {
     for (int seat = 0; seat < FOUNDERS.length; seat++) {
       cluster.handOver(FOUNDERS[seat], HEIRS[seat]);

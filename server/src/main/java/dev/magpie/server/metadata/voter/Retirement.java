@@ -6,6 +6,7 @@ import dev.magpie.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's note that its seat has passed on. It lies beside the data folder, so that it outlasts
@@ -14,22 +15,28 @@ import java.util.List;
  * @param configured the voters in its configuration; with others, it is meant for another cluster
  *     or knows better
  * @param seats as they were just after the handover
+ * @param clusterId that of the cluster in which it took place, if the node knew it
  */
-record Retirement(List<Endpoint> configured, List<Seat> seats) {
+record Retirement(List<Endpoint> configured, List<Seat> seats, @Nullable String clusterId) {
   static Path fileOf(NodeConfig config) {
     return Path.of(config.dataDir() + ".retired");
   }
 
-  /** None if there is no note, or if it was made under another configuration. */
-  static List<Seat> read(NodeConfig config) throws IOException {
+  /** Without seats if there is no note, or if it was made under another configuration. */
+  static Retirement read(NodeConfig config) throws IOException {
     return ListFile.read(fileOf(config), Retirement[].class).stream()
         .filter(note -> note.configured().equals(config.voters()))
-        .map(Retirement::seats)
         .findAny()
-        .orElse(List.of());
+        .orElse(new Retirement(config.voters(), List.of(), null));
   }
 
-  static void write(NodeConfig config, List<Seat> seats) throws IOException {
-    ListFile.writeInPlace(fileOf(config), List.of(new Retirement(config.voters(), seats)));
+  boolean isOfAnotherClusterThan(@Nullable String id) {
+    return OtherVoters.isStranger(id, clusterId);
+  }
+
+  static void write(NodeConfig config, List<Seat> seats, @Nullable String clusterId)
+      throws IOException {
+    ListFile.writeInPlace(
+        fileOf(config), List.of(new Retirement(config.voters(), seats, clusterId)));
   }
 }

@@ -71,6 +71,7 @@ public final class SeatKeeper implements AutoCloseable {
   private volatile @Nullable Voter voter;
   private volatile @Nullable Metadata metadata;
   private volatile @Nullable String clusterId;
+  private boolean noteChecked;
   private CompletableFuture<?> telling = completedFuture(null);
   // Set from giving up a seat until its next holder has served.
   private Seating.@Nullable Place left;
@@ -189,6 +190,11 @@ public final class SeatKeeper implements AutoCloseable {
         Thread.sleep(TICK_MS);
         Metadata member = metadata;
         if (member != null && member.connected()) {
+          if (!noteChecked) {
+            seating.forgetForeignNote(
+                member.clusterId(), member.directory().view().guidance().seats());
+            noteChecked = true;
+          }
           exchangeWith(member.directory());
           remindFormerVoters(member.directory().view());
           if (tick % TICKS_BETWEEN_SEARCHES == 0 && mayHaveMissedAMove(member.directory().view())) {
@@ -340,7 +346,7 @@ public final class SeatKeeper implements AutoCloseable {
     List<Seat> seats = seating.seats();
     try {
       if (Seating.lastHandover(seats) > 0 && Seating.indexOf(config.id(), seats) < 0) {
-        Retirement.write(config, seats);
+        Retirement.write(config, seats, clusterId);
       }
     } catch (IOException e) {
       LOG.warn(

@@ -3,6 +3,7 @@ package dev.magpie.server.metadata.voter;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.metadata.KeptFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,6 +49,7 @@ public final class Seating {
   private final Set<String> listed = ConcurrentHashMap.newKeySet();
   // Empty if the disk knew the seats.
   private final List<Seat> configured;
+  private final Retirement note;
   private final boolean unseatedByNote;
   private volatile List<Seat> seats;
   private List<Seat> saved;
@@ -63,7 +65,7 @@ public final class Seating {
     Path path = config.dataDir().resolve("voters");
     file = new KeptFile(path);
     config.voters().forEach(voter -> listed.add(voter.peerAddress()));
-    seats = config.voters().stream().map(voter -> voter.inSeat(0, 0)).toList();
+    seats = firstSeatsOf(config.voters());
     List<Seat> kept = ListFile.read(path, Seat[].class);
     if (!seats.isEmpty() && !kept.isEmpty()) {
       if (seats.size() != kept.size()) {
@@ -77,7 +79,11 @@ public final class Seating {
     saved = kept;
     configured = kept.isEmpty() ? seats : List.of();
     boolean seated = isVoter(self.id());
-    learn(Retirement.read(config), true);
+    note = Retirement.read(config);
+    if (!note.isOfAnotherClusterThan(
+        Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null))) {
+      learn(note.seats(), true);
+    }
     unseatedByNote = seated && !isVoter(self.id());
     claimAddress(seats);
   }
@@ -126,6 +132,24 @@ public final class Seating {
   /** Whether only the {@link Retirement} kept this node from taking a seat as it started. */
   boolean wasUnseatedByNote() {
     return unseatedByNote;
+  }
+
+  /**
+   * A node with an empty folder believes its {@link Retirement} until it has joined. If that turns
+   * out to be of another cluster, its handovers must not outrank the real seats.
+   *
+   * @param told the seats in the guidance of the cluster that this node has joined
+   */
+  synchronized void forgetForeignNote(String clusterId, List<Seat> told) {
+    if (note.isOfAnotherClusterThan(clusterId)
+        && !isVoter(self.id())
+        && hasHandoversOf(seats, note.seats())) {
+      yieldTo(told.isEmpty() ? firstSeatsOf(note.configured()) : told);
+    }
+  }
+
+  private static List<Seat> firstSeatsOf(List<Endpoint> voters) {
+    return voters.stream().map(voter -> voter.inSeat(0, 0)).toList();
   }
 
   @Nullable Place place() {
