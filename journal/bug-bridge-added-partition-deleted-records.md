@@ -18,7 +18,7 @@ The group's beginning always holds the number of partitions, and a later partiti
 
 ## Cost
 
-A bridge without `--since` also reads all of the group's offsets at each rebalance. The marks of 0.2 and a reset of all offsets name no number, so a partition that was added before the next bridge's start still begins with what it has.
+A bridge without `--since` also reads all of the group's offsets at each rebalance. The marks of 0.2 and a reset of all offsets name no number, which took [another fix](bug-bridge-purge-after-reset.md).
 
 ## Test
 

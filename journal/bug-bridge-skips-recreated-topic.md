@@ -36,4 +36,4 @@ The tester's two cases now save 150 of 150 and 20,000 of 20,000 records.
 A tester who did not write the fix made a topic anew on a real broker while its bridge was paused at offset 100. With 150 new records, all were saved, also with `--since now` and more partitions. Bridges of this build and of the one before took turns on one group, and saved each record once.
 On three brokers with SASL, two bridges that had only the right to read saved 32,040 records exactly once, through three pauses and three kills of brokers and three kills of a bridge. The topic was not made anew there, and the cost in throughput was not measured.
 
-The fix as it was reviewed missed two cases, because it looked the id up only for a commit. With 30 new records, the bridge exited, saying that Kafka no longer had offset 100, and a restart saved all 30. With exactly 100, it saved none until another record came, and then all.
+The fix as it was reviewed missed two cases, because it looked the id up only for a commit. With 30 new records, the bridge exited, saying that Kafka no longer had offset 100, and a restart saved all 30. With exactly 100, it saved none until another record came, and then all. [Both are fixed](bug-bridge-misses-smaller-recreated-topic.md).

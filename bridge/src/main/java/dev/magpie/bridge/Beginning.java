@@ -9,8 +9,8 @@ package dev.magpie.bridge;
  *     times of its records are their producers', and may be older than the partition itself
  */
 record Beginning(long timeMs, int partitions) {
-  /** With however many partitions another beginning names. */
-  static final Beginning TOPIC_START = new Beginning(0, Integer.MAX_VALUE);
+  /** Of a group that has offsets but no note of it. Any other partition may have been added. */
+  static final Beginning UNKNOWN = new Beginning(0, 0);
 
   /** Passes over only what both pass over. */
   Beginning earliest(Beginning other) {

@@ -87,6 +87,8 @@ public final class KafkaBridge {
       member.step(true);
       if (System.nanoTime() - reportedNanos > REPORT_NANOS) {
         reporter.report(member.counts());
+        // Nothing else shows a new topic that ends just where the old one did.
+        member.requireSameTopic();
         reportedNanos = System.nanoTime();
       }
     }

@@ -83,7 +83,7 @@ record Mark(
     boolean fromOutside = committed.metadata().isEmpty();
     return fromOutside
         ? Optional.empty()
-        : Optional.of(requireNonNullElse(of(committed).beginning, Beginning.TOPIC_START));
+        : Optional.of(requireNonNullElse(of(committed).beginning, Beginning.UNKNOWN));
   }
 
   OffsetAndMetadata toCommit() {

@@ -25,6 +25,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
@@ -83,7 +84,7 @@ final class Membership implements AutoCloseable {
 
   /** Does what is due, within a moment. After an exception, it may only be closed. */
   void step(boolean mayPlan) throws InterruptedException {
-    ConsumerRecords<byte[], byte[]> records = consumer.poll(isAtRest() ? IDLE_POLL : BUSY_POLL);
+    ConsumerRecords<byte[], byte[]> records = poll();
     // An offset can move without records, over the markers of transactions.
     records
         .nextOffsets()
@@ -107,6 +108,28 @@ final class Membership implements AutoCloseable {
       } else {
         consumer.resume(List.of(lane.partition()));
       }
+    }
+  }
+
+  private ConsumerRecords<byte[], byte[]> poll() throws InterruptedException {
+    try {
+      return consumer.poll(isAtRest() ? IDLE_POLL : BUSY_POLL);
+    } catch (OffsetOutOfRangeException gone) {
+      requireSameTopic();
+      throw gone;
+    }
+  }
+
+  /** Ends the spell if the lanes are those of a topic that has been made anew. */
+  void requireSameTopic() throws InterruptedException {
+    if (lanes.isEmpty()) {
+      return;
+    }
+    String id = topicId.lookUp();
+    if (lanes.values().stream().anyMatch(lane -> lane.mark().isOfOtherTopicThan(id))) {
+      // It is retriable, so the bridge joins afresh. Kafka has dropped the old offsets.
+      throw new UnknownTopicIdException(
+          settings.topic() + " was deleted with what was still unsaved, and made anew");
     }
   }
 
@@ -177,8 +200,14 @@ final class Membership implements AutoCloseable {
             .filter(Objects::nonNull)
             .flatMap(committed -> Mark.beginningIn(committed).stream())
             .toList();
-    if (toldMs != null && noted.isEmpty()) {
-      requireAllOffsetsOrNone(partitions, offsets);
+    List<Integer> unset =
+        partitions.stream()
+            .filter(partition -> offsets.get(partition) == null)
+            .map(TopicPartition::partition)
+            .sorted()
+            .toList();
+    if (noted.isEmpty() && !unset.isEmpty() && unset.size() < partitions.size()) {
+      return beginningAfterReset(unset);
     }
     Beginning told = new Beginning(toldMs == null ? 0 : toldMs, partitions.size());
     return noted.stream().reduce(told, Beginning::earliest);
@@ -188,21 +217,15 @@ final class Membership implements AutoCloseable {
    * A reset wipes out where the group began. A partition without an offset may then have been added
    * since, and must be read whole, or it may hold a history that the operator does not want.
    */
-  private void requireAllOffsetsOrNone(
-      Set<TopicPartition> partitions, Map<TopicPartition, OffsetAndMetadata> offsets) {
-    List<Integer> unset =
-        partitions.stream()
-            .filter(partition -> offsets.get(partition) == null)
-            .map(TopicPartition::partition)
-            .sorted()
-            .toList();
-    if (!unset.isEmpty() && unset.size() < partitions.size()) {
+  private Beginning beginningAfterReset(List<Integer> unset) {
+    if (settings.sinceMs() != null) {
       throw new IllegalArgumentException(
           ("the offsets of the group %s were set from outside, but not those of the partitions %s,"
                   + " where --since could skip records. Set theirs too, or start once without"
                   + " --since to read them from their start")
               .formatted(settings.group(), unset));
     }
+    return Beginning.UNKNOWN;
   }
 
   private long firstOffsetOf(TopicPartition partition, Beginning beginning) {
@@ -275,12 +298,7 @@ final class Membership implements AutoCloseable {
       }
     }
     if (!marks.isEmpty()) {
-      String id = topicId.lookUp();
-      if (waiting.stream().anyMatch(lane -> lane.mark().isOfOtherTopicThan(id))) {
-        // It is retriable, so the bridge joins afresh. Kafka has dropped the old offsets.
-        throw new UnknownTopicIdException(
-            settings.topic() + " was deleted with what was still unsaved, and made anew");
-      }
+      requireSameTopic();
       consumer.commitAsync(
           marks, (offsets, failure) -> answeredCommits.add(new Commit(waiting, failure)));
     }

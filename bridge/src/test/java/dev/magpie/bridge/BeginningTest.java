@@ -1,5 +1,6 @@
 package dev.magpie.bridge;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -16,11 +17,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
@@ -39,6 +42,10 @@ class BeginningTest {
   private int partitions = 2;
   private long oldestKept;
   private Membership.TopicId topicId = () -> "first";
+
+  private interface Sequel {
+    void run(Kafka kafka, Membership member) throws InterruptedException;
+  }
 
   /** In each partition, a record's offset is its time. */
   private final class Kafka extends MockConsumer<byte[], byte[]> {
@@ -174,10 +181,47 @@ class BeginningTest {
   }
 
   @Test
-  void soDoesOneBesideTheMarkOfAnEarlierBuild() throws Exception {
+  void oneBesideTheMarkOfAnEarlierBuildIsNotBegunBehindDeletedRecords() throws Exception {
     oldestKept = 60;
     offsets.put(FIRST, Mark.startingAt(70).toCommit());
+    assertThat(beginningOf(SECOND, null)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsOneBesideAnOffsetThatWasReset(boolean anotherBridgeCameFirst) throws Exception {
+    oldestKept = 60;
+    offsets.put(FIRST, new OffsetAndMetadata(70));
+    if (anotherBridgeCameFirst) {
+      assertThat(beginningOf(FIRST, null)).isEqualTo(70);
+    }
+    assertThat(beginningOf(SECOND, null)).isZero();
+
+    offsets.put(SECOND, new OffsetAndMetadata(60));
     assertThat(beginningOf(SECOND, null)).isEqualTo(60);
+  }
+
+  @Test
+  void anOffsetThatTheNewTopicLacksMakesTheBridgeJoinAfresh() {
+    assertThatThrownBy(() -> failAFetchFrom("second")).isInstanceOf(RetriableException.class);
+  }
+
+  @Test
+  void anOffsetThatTheSameTopicLacksStopsIt() {
+    assertThatThrownBy(() -> failAFetchFrom("first")).isInstanceOf(OffsetOutOfRangeException.class);
+  }
+
+  private void failAFetchFrom(String currentId) throws Exception {
+    AtomicReference<String> id = new AtomicReference<>("first");
+    topicId = () -> requireNonNull(id.get());
+    beginningOf(
+        FIRST,
+        100L,
+        (kafka, member) -> {
+          id.set(currentId);
+          kafka.setPollException(new OffsetOutOfRangeException(Map.of(FIRST, 100L)));
+          member.step(true);
+        });
   }
 
   @Test
@@ -212,6 +256,11 @@ class BeginningTest {
 
   /** Runs a bridge that has this partition for a moment. */
   private long beginningOf(TopicPartition partition, @Nullable Long sinceMs) throws Exception {
+    return beginningOf(partition, sinceMs, (kafka, member) -> {});
+  }
+
+  private long beginningOf(TopicPartition partition, @Nullable Long sinceMs, Sequel sequel)
+      throws Exception {
     BridgeSettings settings =
         new BridgeSettings(
             "t",
@@ -231,6 +280,7 @@ class BeginningTest {
     try (Membership member = new Membership(kafka, topicId, settings, delivery, senders)) {
       kafka.rebalance(List.of(partition));
       member.step(true);
+      sequel.run(kafka, member);
       return kafka.position(partition);
     } finally {
       senders.shutdownNow();

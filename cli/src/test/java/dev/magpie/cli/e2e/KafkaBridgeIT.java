@@ -291,6 +291,16 @@ class KafkaBridgeIT {
 
   @Test
   void aTopicThatIsMadeAnewWhileTheBridgeIsPausedIsReadFromItsStart() throws Exception {
+    replaceTwentyRecordsWhilePaused(30);
+  }
+
+  /** The bridge then has neither a record to commit nor a fetch that fails. */
+  @Test
+  void soIsANewTopicThatEndsExactlyWhereTheOldOneDid() throws Exception {
+    replaceTwentyRecordsWhilePaused(20);
+  }
+
+  private void replaceTwentyRecordsWhilePaused(int newRecords) throws Exception {
     broker.createTopic(TOPIC, 1, Map.of());
     // It must stay a member throughout, or it would begin afresh anyway.
     Process bridge = bridge("--property", "session.timeout.ms=120000");
@@ -301,10 +311,10 @@ class KafkaBridgeIT {
     broker.admin.deleteTopics(List.of(TOPIC)).all().get();
     eventually(() -> assertThat(marks()).isEmpty());
     broker.createTopic(TOPIC, 1, Map.of());
-    produce("new", 30);
+    produce("new", newRecords);
     signal(bridge, "CONT");
 
-    awaitCounts(new Counts(30, 0, 0));
+    awaitCounts(new Counts(newRecords, 0, 0));
     assertSavedOnce();
   }
 

@@ -1,0 +1,27 @@
+# The bridge did not notice a new topic that was no longer than the old one
+
+Status: fixed.
+
+Found by a tester of [the fix for topics that are made anew](bug-bridge-skips-recreated-topic.md).
+
+## How it showed
+
+A topic on a real broker was made anew while its bridge was paused at offset 100. [The guide](../docs/kafka.md) says that the bridge then joins afresh.
+With 30 new records it exited instead, saying that Kafka no longer had offset 100. With exactly 100 it saved none until another record came. Each happened in both runs, and no record was lost.
+
+## Cause
+
+The bridge looked the topic's id up only when it had a mark to commit. In the first case the fetch failed before that, and in the second there was nothing to fetch.
+
+## Fix
+
+It also looks the id up when a fetch finds its offset missing, and every ten seconds. If the id has changed, it joins afresh. If not, a missing offset stops it as before.
+
+## Cost
+
+Each bridge that has a partition asks Kafka one more question in ten seconds. A new topic that ends exactly where the old one did can wait that long.
+
+## Test
+
+`BeginningTest.anOffsetThatTheNewTopicLacksMakesTheBridgeJoinAfresh` and `KafkaBridgeIT.soIsANewTopicThatEndsExactlyWhereTheOldOneDid` failed before the fix.
+The tester's cases now save 30 of 30 and 100 of 100 records.
