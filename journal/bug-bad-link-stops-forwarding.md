@@ -40,3 +40,6 @@ A small node relayed a flood of large batches while the owner was paused five ti
 
 The outside checker found nothing lost, doubled or partial in 1.1 million events under five faults of links and one pause. It could not judge the timing, since other programs had about half of the cores: in the first fault a receipt took 13.5 s, and 15% of the events were redated.
 The one existing test that changed only lost its mark as expected to fail.
+
+The commit c18bf586 gave the rule that an offer is tried with a read a scenario of its own, `FailureScenariosTest.aNodeWhoseLogsAreSlowTakesNoneBack`, because the earlier one failed without the rule only by chance.
+A tester who did not write the new scenario found that it passes with 3 of 3 seeds with the rule, and fails with 3 of 3 without it.
