@@ -204,6 +204,7 @@ def certificates(stage):
     stage.expect("P83", stage.is_refused("n3"), "a node starts with an expired certificate")
     stage.kill("n3")
     magpie("secrets", "--dir", secrets, "n3=127.0.0.1")
+    renewed = time.monotonic()
     stage.restart("n3")
     stage.hidden.clear()
 
@@ -213,6 +214,8 @@ def certificates(stage):
     shutil.copy(new / "ca.key", secrets)
     use_secrets(secrets)
     stage.until(is_on_time, "results to catch up")  # The backlog of the outage above is no fault of a rolling restart.
+    stage.expect("P59", (took := time.monotonic() - renewed) < 90, "slow to recover", took)
+    stage.note(f"on time again {took:.0f} s after the renewal")
     roll()
     magpie("secrets", "--dir", secrets, *(f"{node}=127.0.0.1" for node in stage.nodes))
     roll()
