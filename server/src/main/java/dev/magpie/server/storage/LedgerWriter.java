@@ -38,6 +38,8 @@ final class LedgerWriter {
   // Counted in ticks, so that a pause of this process is not blamed on the bookies.
   private static final int SLOW_TICKS = 4;
   private static final long TRIAL_PAUSE_MS = 1000;
+  // A little longer than standbys bear a stall that most owners share.
+  private static final long SLOW_SPELL_MS = 15_000;
 
   /** One member's copy. It has synced all entries below {@code synced}. */
   private static final class Copy {
@@ -184,8 +186,14 @@ final class LedgerWriter {
    * a ledger is closed at once, and its successor only if it has had a spell of room.
    */
   boolean isDue(long maxBytes, Duration maxAge) {
-    boolean isOld = isSpent() ? !alwaysSpent : loop.nowMs() - createdMs >= maxAge.toMillis();
+    boolean isOld = isSpent() ? !alwaysSpent : loop.nowMs() - createdMs >= ageLimitMs(maxAge);
     return added > 1 && (bytes >= maxBytes || isOld);
+  }
+
+  /** A roll-over makes pending entries wait again, so it gives a spell of delays time to pass. */
+  private long ageLimitMs(Duration maxAge) {
+    boolean allAreSlow = unansweredMs() >= SLOW_TICKS * Writers.TICK_MS;
+    return maxAge.toMillis() + (allAreSlow ? SLOW_SPELL_MS : 0);
   }
 
   /** A member that has restarted cannot vouch for this ledger in a recovery. */
