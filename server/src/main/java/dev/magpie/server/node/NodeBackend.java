@@ -258,6 +258,7 @@ final class NodeBackend implements Backend {
       waitingFor.add("its compute threads do not get through their work");
     }
     waitingFor.addAll(parts.storage().waitingFor());
+    waitingFor.addAll(parts.core().feed().waitingFor());
     return new StatusSurvey.Report(
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
         parts.storage().storedBytes(),

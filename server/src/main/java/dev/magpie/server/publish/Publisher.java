@@ -1,5 +1,6 @@
 package dev.magpie.server.publish;
 
+import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,6 +131,7 @@ public final class Publisher {
     inReachMs = lastTickMs;
     Arrays.fill(awaitedSinceMs, lastTickMs);
     Arrays.fill(progressMs, lastTickMs);
+    tenure.atEnd(() -> feed.setWaitingFor(List.of()));
     tenure.beginServing();
     tenure.repeat(TICK_MS, this::tick);
     tenure.repeat(feed.expiryPauseMs(), this::trim);
@@ -205,6 +208,22 @@ public final class Publisher {
     // A result is small beside its parts, so a link may carry the one and not the others.
     boolean unheard = gatherings.stream().anyMatch(Gathering::isUnheard);
     tenure.setHindrance(unheard ? "the owners' parts do not arrive" : null);
+    feed.setWaitingFor(gatherings.stream().limit(1).flatMap(this::explainLoss).toList());
+  }
+
+  /** The groups serve, so nothing else shows why results stand still. */
+  private Stream<String> explainLoss(Gathering next) {
+    List<Integer> lost = next.missingGroups().stream().filter(next::hasLost).toList();
+    if (lost.isEmpty()) {
+      return Stream.empty();
+    }
+    String remedy =
+        context.partialAfterMs() >= Durations.FOREVER_MS
+            ? "set a finite partial_after on every node to publish it without them"
+            : "it is published without them when partial_after has passed";
+    return Stream.of(
+        "results wait for window %d, whose entries in groups %s were given up; %s"
+            .formatted(next.window(), lost, remedy));
   }
 
   /** Groups that are silent may be waiting for the very disks that the result would need. */

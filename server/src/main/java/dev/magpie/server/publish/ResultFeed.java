@@ -102,6 +102,7 @@ public final class ResultFeed {
   private volatile OptionalLong freshnessMs = OptionalLong.empty();
   private volatile @Nullable Tenure publisher;
   private volatile @Nullable Overflow overflow;
+  private volatile List<String> waitingFor = List.of();
 
   // These belong to the loop.
   private @Nullable CompletableFuture<Latest> following;
@@ -304,6 +305,15 @@ public final class ResultFeed {
               remember(from, json);
               return List.of(json);
             });
+  }
+
+  /** As the publisher: what holds the next result up, in words, if no log's trouble shows it. */
+  public List<String> waitingFor() {
+    return waitingFor;
+  }
+
+  void setWaitingFor(List<String> reasons) {
+    waitingFor = reasons;
   }
 
   /** This node has become the publisher, and found the log to end with this window. */

@@ -21,10 +21,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The stored summaries of windows and blocks, as one node reads them. All that it caches is
- * immutable, and nothing is kept on its disk. Belongs to its loop, and its futures complete there.
+ * immutable, but for lost windows, which a node that was given up may bring back. Nothing is kept
+ * on its disk. Belongs to its loop, and its futures complete there.
  */
 final class Archive {
   /** Asks how many blocks are known to be durable. */
@@ -34,6 +37,9 @@ final class Archive {
 
   private static final long PATIENCE_MS = 2500;
   private static final long COUNT_TIMEOUT_MS = 300;
+
+  /** A block may have thousands of lost windows, which is more than a question can read. */
+  private static final int MAX_RECHECKS = 8;
 
   private final Context context;
   private final Loop loop;
@@ -103,7 +109,37 @@ final class Archive {
     return keep(block, SummaryWriter.fit(RangeMerger.fold(children, context)));
   }
 
+  /** A block that calls a window lost which has come back must be made again. */
   private CompletableFuture<Optional<RangeSummary>> find(Block block) {
+    return load(block)
+        .thenCompose(
+            found ->
+                block.level() > 0 && found.filter(Archive::hasLoss).isPresent()
+                    ? isLossUnchanged(found.get()).thenApply(same -> found.filter(any -> same))
+                    : completedFuture(found));
+  }
+
+  private CompletableFuture<Boolean> isLossUnchanged(RangeSummary block) {
+    long[] lost =
+        block.gaps().stream()
+            .filter(RangeSummary.Gap::lost)
+            .flatMapToLong(gap -> LongStream.rangeClosed(gap.from(), gap.to()))
+            .toArray();
+    List<Block> evenlySpaced =
+        IntStream.range(0, MAX_RECHECKS)
+            .mapToLong(i -> lost[i * (lost.length - 1) / (MAX_RECHECKS - 1)])
+            .distinct()
+            .mapToObj(window -> new Block(window - context.firstWindow(), 0))
+            .toList();
+    return find(evenlySpaced)
+        .thenApply(found -> found.stream().flatMap(Optional::stream).allMatch(Archive::hasLoss));
+  }
+
+  private static boolean hasLoss(RangeSummary summary) {
+    return summary.gaps().stream().anyMatch(RangeSummary.Gap::lost);
+  }
+
+  private CompletableFuture<Optional<RangeSummary>> load(Block block) {
     RangeSummary cached = cache.getIfPresent(block);
     if (cached != null || !isDurable(block)) {
       return completedFuture(Optional.ofNullable(cached));
@@ -164,7 +200,9 @@ final class Archive {
     if (summary.from() != first + block.start() || summary.to() != first + block.end() - 1) {
       throw new IllegalStateException(summary + " are stored in the place of " + block);
     }
-    cache.put(block, summary);
+    if (block.level() > 0 || !hasLoss(summary)) {
+      cache.put(block, summary);
+    }
     return summary;
   }
 }

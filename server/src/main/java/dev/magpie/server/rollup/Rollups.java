@@ -35,6 +35,11 @@ public final class Rollups {
 
   /** It is encoded once, here, however many readers ask or leave without waiting for it. */
   public record Answer(byte[] json, List<Missing> missing) {
+    /** Lost windows may come back with a node that was given up. */
+    private boolean isFinal() {
+      return missing.stream().noneMatch(run -> run.reason().equals(Missing.LOST));
+    }
+
     private long heapBytes() {
       return 500 + json.length + Span.bytesOf(missing);
     }
@@ -152,7 +157,9 @@ public final class Rollups {
             .thenCompose(begun -> question.answer(context, begun))
             .thenApply(value -> new Answer(Json.toBytes(value), question.missingIn(value))),
         answer -> {
-          answers.put(question, answer);
+          if (answer.isFinal()) {
+            answers.put(question, answer);
+          }
           finish(question);
           outcome.complete(answer);
         },

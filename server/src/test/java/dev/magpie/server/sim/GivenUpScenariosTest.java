@@ -3,16 +3,21 @@ package dev.magpie.server.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
+import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.node.Core;
 import dev.magpie.server.runtime.Retry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What readers are told about windows whose entries an operator has given up. */
 class GivenUpScenariosTest {
@@ -36,20 +41,69 @@ class GivenUpScenariosTest {
   @Test
   void aRollupDoesNotSayThatALostWindowHasAResult() {
     long window = loseAllSoFarOf(Context.RESULTS_LOG);
-    // A new process has nothing in memory.
-    Host reader = world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + 1) % 3);
-    reader.crash();
-    world.start(reader);
-    world.scheduler.runFor(10_000);
 
-    CompletableFuture<Rollup> rollup =
-        requireNonNull(reader.core())
-            .rollups()
-            .rollup(window, window)
-            .thenApply(RangeReaders.as(Rollup.class));
-    world.await("the rollup is made", 10_000, rollup::isDone);
+    Rollup rollup = rollupBy(freshReader(), window, window);
 
-    assertThat(rollup.join().missing().get(0).reason()).isEqualTo(Rollup.Missing.LOST);
+    assertThat(rollup.missing().get(0).reason()).isEqualTo(Rollup.Missing.LOST);
+  }
+
+  /** The blocks are lost too, so the reader makes them of lost windows, and keeps them. */
+  @Test
+  void windowsThatHaveComeBackAreNoLongerCalledLost() {
+    world.scheduler.runFor(8000);
+    long last = loseAllSoFarOf(Context.RESULTS_LOG);
+    world.logs.givenUpBelow.put(Context.BLOCKS_LOG, Long.MAX_VALUE);
+    Core reader = freshReader();
+    long first = reader.context().firstWindow();
+    Preconditions.checkState(rollupBy(reader, first, last).events() == 0);
+
+    world.logs.givenUpBelow.remove(Context.RESULTS_LOG);
+
+    assertThat(rollupBy(reader, first + 1, first + 1).missing()).isEmpty();
+    assertThat(rollupBy(reader, first, last).missing()).isEmpty();
+  }
+
+  @Tag("slow")
+  @Test
+  @ExpectedToFail(
+      value = "Only eight of a block's lost windows are read again",
+      withExceptions = AssertionError.class)
+  void aWindowThatHasComeBackAmidALongLossIsNoLongerCalledLost() {
+    world.scheduler.runFor(64_000);
+    loseAllSoFarOf(Context.RESULTS_LOG);
+    world.logs.givenUpBelow.put(Context.BLOCKS_LOG, Long.MAX_VALUE);
+    Core reader = freshReader();
+    long first = reader.context().firstWindow();
+    Preconditions.checkState(rollupBy(reader, first, first + 63).windows() == 0);
+
+    world.logs.regained.put(Context.RESULTS_LOG, 30L);
+    Preconditions.checkState(rollupBy(reader, first + 30, first + 30).windows() == 1);
+
+    assertThat(rollupBy(reader, first, first + 63).windows()).isEqualTo(1);
+  }
+
+  @Test
+  void thePublisherSaysThatResultsWaitForLostWindows() {
+    Simulation patient = Scenario.settled(1, Plan.of(3, 1000, Durations.FOREVER_MS));
+    String log = Context.groupLog(0);
+    patient.hosts.forEach(host -> host.cannotOpen = Context.RESULTS_LOG::equals);
+    patient.hosts.forEach(Host::crash);
+    patient.hosts.forEach(patient::start);
+    patient.scheduler.runFor(8000);
+    long end = patient.logs.checker.committedIn(log);
+    patient.scheduler.runFor(3000);
+    patient.calls.mute();
+    patient.logs.givenUpBelow.put(log, end);
+    patient.hosts.forEach(Host::crash);
+    patient.hosts.forEach(host -> host.cannotOpen = any -> false);
+    patient.hosts.forEach(patient::start);
+    patient.scheduler.runFor(20_000);
+
+    assertThat(patient.hosts.stream().flatMap(host -> waitsOf(host).stream()))
+        .singleElement()
+        .asString()
+        .contains("window " + (patient.model.latest() + 1), "groups [0]", "finite partial_after");
+    assertThat(world.hosts).allMatch(healthy -> waitsOf(healthy).isEmpty());
   }
 
   /**
@@ -81,6 +135,26 @@ class GivenUpScenariosTest {
         .filteredOn(result -> result.window() >= whole)
         .hasSizeGreaterThan(30)
         .allMatch(WindowResult::complete);
+  }
+
+  private static List<String> waitsOf(Host host) {
+    return requireNonNull(host.core()).feed().waitingFor();
+  }
+
+  /** A new process has nothing in memory. */
+  private Core freshReader() {
+    Host reader = world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + 1) % 3);
+    reader.crash();
+    world.start(reader);
+    world.scheduler.runFor(10_000);
+    return requireNonNull(reader.core());
+  }
+
+  private Rollup rollupBy(Core reader, long from, long to) {
+    CompletableFuture<Rollup> rollup =
+        reader.rollups().rollup(from, to).thenApply(RangeReaders.as(Rollup.class));
+    world.await("the rollup is made", 10_000, rollup::isDone);
+    return rollup.join();
   }
 
   /** Returns a window that is lost with it. Newer entries follow, which are not. */

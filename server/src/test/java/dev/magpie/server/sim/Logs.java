@@ -46,6 +46,9 @@ final class Logs {
   /** By log: readers are told that an operator has given up the entries below this index. */
   final Map<String, Long> givenUpBelow = new HashMap<>();
 
+  /** By log: one of those entries, which has come back. */
+  final Map<String, Long> regained = new HashMap<>();
+
   final LogChecker checker;
   final List<StorageMachine> machines;
 

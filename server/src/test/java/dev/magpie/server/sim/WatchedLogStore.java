@@ -103,7 +103,8 @@ final class WatchedLogStore implements LogStore {
         Promise.NO_SURPRISE,
         () -> log + " has no [" + from + ", " + to + ")");
     long givenUpBelow = logs.givenUpBelow.getOrDefault(log, 0L);
-    if (from < givenUpBelow) {
+    boolean regained = to == from + 1 && logs.regained.getOrDefault(log, -1L) == from;
+    if (from < givenUpBelow && !regained) {
       return CompletableFuture.failedFuture(new LostEntries(log, from, givenUpBelow));
     }
     long end = scheduler.chance(0.5) || to <= from ? to : scheduler.between(from + 1, to);

@@ -1,0 +1,25 @@
+# `status` does not say that results wait for lost windows
+
+Status: fixed.
+
+## How it showed
+
+Found by a tester of the operator's tasks. With `partial_after = "never"`, all storage was lost and given up. The groups served again, but results stood still before the lost windows, as documented.
+`status` showed a lag of 37 to 48 s and an empty `waiting_for` (P66), so nothing told the operator to change the setting.
+
+## Cause
+
+`status` lists the troubles of logs and nodes, and none had any. Only the publisher knew that the owners had called the next window lost.
+
+## Fix
+
+The publisher's node now reports that window and its groups, and whether `partial_after` must be changed.
+The cluster still counts as ready: its nodes can work, and the remedy is a rolling restart, which waits for that.
+
+## Cost
+
+None.
+
+## Test
+
+`GivenUpScenariosTest.thePublisherSaysThatResultsWaitForLostWindows` checks the publisher's words, which did not exist before.
