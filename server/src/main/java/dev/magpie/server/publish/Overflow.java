@@ -41,10 +41,9 @@ final class Overflow {
     this.log = new SideLog(context, tenure, Context.OVERFLOW_LOG, SideLog.PAST_ANY_SEGMENT);
   }
 
-  /** Null while the log has no writer here, or no entry, as in most clusters. Thread-safe. */
+  /** Null while the log has no writer here. Thread-safe. */
   @Nullable DurableMark mark() {
-    DurableMark mark = log.mark();
-    return mark == null || mark.end() == 0 ? null : mark;
+    return log.mark();
   }
 
   /** Runs the task once the chunks are durable, or at once if none are needed. */
