@@ -27,5 +27,5 @@ A range with lost windows is folded for each request, and takes up to eight more
 
 ## Test
 
-`GivenUpScenariosTest.windowsThatHaveComeBackAreNoLongerCalledLost` fails without the fix. `aWindowThatHasComeBackAmidALongLossIsNoLongerCalledLost` shows what remains, and is expected to fail.
+In `GivenUpScenariosTest`, `windowsThatHaveComeBackAreNoLongerCalledLost` and `aBlockThatWasStoredDuringTheLossIsFoldedAnew` fail without the fix. `aWindowThatHasComeBackAmidALongLossIsNoLongerCalledLost` shows what remains, and is expected to fail.
 In the tester's case, run once more on real nodes, all answers now agreed.

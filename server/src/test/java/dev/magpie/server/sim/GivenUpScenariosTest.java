@@ -63,6 +63,20 @@ class GivenUpScenariosTest {
     assertThat(rollupBy(reader, first, last).missing()).isEmpty();
   }
 
+  @Test
+  void aBlockThatWasStoredDuringTheLossIsFoldedAnew() {
+    long first = requireNonNull(world.hosts.get(0).core()).context().firstWindow();
+    world.await("a block is half full", 10_000, () -> (world.model.latest() - first) % 8 == 3);
+    long start = world.model.latest() - 3;
+    world.calls.mute();
+    world.logs.givenUpBelow.put(Context.RESULTS_LOG, start - first + 2);
+    world.scheduler.runFor(8000);
+
+    world.logs.givenUpBelow.clear();
+
+    assertThat(rollupBy(freshReader(), start, start + 7).missing()).isEmpty();
+  }
+
   @Tag("slow")
   @Test
   @ExpectedToFail(
