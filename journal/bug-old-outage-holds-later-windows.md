@@ -1,6 +1,6 @@
 # On busy processors, an outage held windows for minutes after its end
 
-Status: fixed.
+Status: partly fixed.
 
 Found by two testers of the promises, the second of whom named the cause by reading.
 
@@ -19,13 +19,18 @@ So after an outage of 30 s any window of the next two minutes could be held for 
 
 An outage holds no window for longer than `max_wait` after the outage's end. It is also forgotten once a window that began after it has been sealed promptly. Without later pauses, both were so already.
 
+## What remains
+
+An outage may hold windows for `max_wait`, by default 60 s, from when the groups serve again. If the nodes need over 30 s to start, and a punctual sender lags throughout, results are therefore still late 90 s after the restart. The review below saw 110 s on real nodes.
+No fix was tried. To end the wait sooner would redate the backlog that it is there for, and on those processors results were up to 4.2 s late even before the crash.
+
 ## Cost
 
 On processors that are so full that senders still lag by over 3 s a minute after an outage, their events are now redated, as they would be without the outage.
 
 ## Test
 
-`LateSenderScenariosTest.shortPausesDoNotKeepResultsLateFor90SecondsAfterACrashOfAll` had results that took 11 s without the fix. In `SealPolicyTest`, `shortOutagesDoNotStretchThatTimeBeyondTheLongestWait` and `norDoTheyBringItBackOnceTheGroupHasCaughtUp` each held a window for 58 s. The case on real nodes has not been run again.
+`LateSenderScenariosTest.shortPausesDoNotKeepResultsLateFor90SecondsAfterACrashOfAll` had results that took 11 s without the fix. In `SealPolicyTest`, `shortOutagesDoNotStretchThatTimeBeyondTheLongestWait` and `norDoTheyBringItBackOnceTheGroupHasCaughtUp` each held a window for 58 s. `resultsAreOnTime90SecondsAfterASlowRestartOfAll` in the first class shows what remains, and is expected to fail.
 
 ## Had an earlier fix lengthened the waits?
 

@@ -230,13 +230,12 @@ public final class Publisher {
   private boolean hasWaitedEnough(Gathering next) {
     long limitMs = context.partialAfterMs();
     Set<Integer> missing = next.missingGroups();
-    boolean worrying =
-        missing.stream().anyMatch(group -> isOverdue(group, next.window(), limitMs / 4));
+    boolean worrying = missing.stream().anyMatch(group -> isOverdue(group, next, limitMs / 4));
     return (!worrying || tenure.tryDisks())
         && (inReachMs == lastTickMs || missing.isEmpty())
         && missing.stream().noneMatch(allowance::isRunning)
         && missing.stream().noneMatch(group -> mayFollowLoss(group, next, limitMs))
-        && missing.stream().allMatch(group -> isOverdue(group, next.window(), limitMs));
+        && missing.stream().allMatch(group -> isOverdue(group, next, limitMs));
   }
 
   /** A group that had lost windows was not silent, so it gets the whole wait for the next. */
@@ -286,13 +285,14 @@ public final class Publisher {
 
   /**
    * A group that replays its log, or waits for its senders, is reachable. Its progress puts the
-   * deadline off, but by no more than the longest wait.
+   * deadline off, but by no more than the longest wait. No progress brings a lost window back.
    */
-  private boolean isOverdue(int group, long window, long partialAfterMs) {
-    long waitedMs =
-        Math.min(context.timeMs() - layout.endOf(window), loop.nowMs() - awaitedSinceMs[group]);
+  private boolean isOverdue(int group, Gathering next, long partialAfterMs) {
+    long ageMs = context.timeMs() - layout.endOf(next.window());
+    long waitedMs = Math.min(ageMs, loop.nowMs() - awaitedSinceMs[group]);
     return waitedMs >= partialAfterMs
-        && (loop.nowMs() - progressMs[group] >= partialAfterMs
+        && (next.hasLost(group)
+            || loop.nowMs() - progressMs[group] >= partialAfterMs
             || waitedMs - partialAfterMs >= context.maxWaitMs());
   }
 

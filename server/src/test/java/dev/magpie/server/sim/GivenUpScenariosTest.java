@@ -120,6 +120,28 @@ class GivenUpScenariosTest {
     assertThat(world.hosts).allMatch(healthy -> waitsOf(healthy).isEmpty());
   }
 
+  /** Each try to make the part again reads the window's first entries, and then fails. */
+  @Test
+  void aWindowThatIsLostMidwayIsAwaitedOnlyUntilItsDeadline() {
+    String log = Context.groupLog(0);
+    world.hosts.forEach(host -> host.cannotOpen = Context.RESULTS_LOG::equals);
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(8000);
+    long windowMs = world.plan.layout().windowMs();
+    world.scheduler.runFor(windowMs - world.scheduler.timeOfDayMs() % windowMs + 700);
+    long hole = world.logs.checker.committedIn(log);
+    world.scheduler.runFor(3000);
+    world.calls.mute();
+    world.logs.givenUpAt.put(log, hole);
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(host -> host.cannotOpen = any -> false);
+    world.hosts.forEach(world::start);
+
+    assertThat(Scenario.resultsWithin(world, 20_000))
+        .anyMatch(published -> !published.result().complete());
+  }
+
   /**
    * More windows are lost than the publisher gathers at once, and a backlog lies behind them. With
    * the slower reads, the other groups need longer than the deadline to make their parts again.

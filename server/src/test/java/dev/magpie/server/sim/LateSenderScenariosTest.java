@@ -1,5 +1,6 @@
 package dev.magpie.server.sim;
 
+import static dev.magpie.server.sim.Scenario.FRESH_MS;
 import static dev.magpie.server.sim.Scenario.PROMPT_MS;
 import static dev.magpie.server.sim.Scenario.assertCompleteFor;
 import static dev.magpie.server.sim.Scenario.resultsWithin;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender counts as punctual, although its events come late from some time on. */
 @Tag("slow")
@@ -47,6 +49,23 @@ class LateSenderScenariosTest {
 
     // Short pauses may hold a window for 3 s, and its seal, fold and append may each meet one.
     assertCompleteFor(world, 15_000, PROMPT_MS + 3000 + 3 * 400);
+  }
+
+  /** On busy processors, the nodes use 40 of the 90 seconds before they serve. */
+  @Test
+  @ExpectedToFail(
+      value = "The wait of max_wait begins only when the nodes serve",
+      withExceptions = AssertionError.class)
+  void resultsAreOnTime90SecondsAfterASlowRestartOfAll() {
+    Simulation world = settled(1, Plan.of(3, 1000, 8000));
+    addPunctualSender(world);
+    world.hosts.forEach(Host::crash);
+    lateMs.set(8000);
+    world.scheduler.runFor(40_000);
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(50_000);
+
+    assertCompleteFor(world, 5000, FRESH_MS);
   }
 
   private void addPunctualSender(Simulation world) {

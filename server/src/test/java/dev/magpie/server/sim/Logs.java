@@ -46,7 +46,10 @@ final class Logs {
   /** By log: readers are told that an operator has given up the entries below this index. */
   final Map<String, Long> givenUpBelow = new HashMap<>();
 
-  /** By log: one of those entries, which has come back. */
+  /** By log: a single entry that is given up, amid intact ones. */
+  final Map<String, Long> givenUpAt = new HashMap<>();
+
+  /** By log: an entry below {@link #givenUpBelow} that has come back. */
   final Map<String, Long> regained = new HashMap<>();
 
   final LogChecker checker;

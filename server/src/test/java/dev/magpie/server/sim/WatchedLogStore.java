@@ -107,8 +107,12 @@ final class WatchedLogStore implements LogStore {
     if (from < givenUpBelow && !regained) {
       return CompletableFuture.failedFuture(new LostEntries(log, from, givenUpBelow));
     }
+    long hole = logs.givenUpAt.getOrDefault(log, -1L);
+    if (from == hole) {
+      return CompletableFuture.failedFuture(new LostEntries(log, hole, hole + 1));
+    }
     long end = scheduler.chance(0.5) || to <= from ? to : scheduler.between(from + 1, to);
-    return flaky(store.read(log, from, end))
+    return flaky(store.read(log, from, from < hole ? Math.min(end, hole) : end))
         .thenCompose(
             entries ->
                 from < logs.trimOf(log).below
