@@ -33,6 +33,7 @@ An alarm on all voters at once would stop the cluster, so the check is built to 
 - A file is listed, and the list is synced, before the file gets its name. A crash in between leaves a listed file that does not exist, which means nothing. If a file replaces one of the same name, both are listed.
 - If the list cannot be written, as on a full disk, the file is not made, and the voter stops as after any failed write.
 - Only the files that were loaded are checked. A purged one may return, after a power cut or from a backup that only ever adds files.
+  A tester of this fix found that it at first also checked the last log before the snapshot, even if nothing was loaded from it. That kept the voters waiting after such a restore.
 - A voter whose list is missing or damaged takes the files that it finds for its own. The two checks of the first attempt still hold then.
 
 We considered writing the epoch's mark into the files themselves. But a log spans epochs, and a voter's chain drops old epochs and those that came to nothing, so a true file could have seemed foreign.

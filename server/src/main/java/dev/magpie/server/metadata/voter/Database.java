@@ -425,7 +425,12 @@ final class Database extends ZKDatabase {
    */
   List<String> unlistedFiles() throws IOException {
     List<File> loaded = new ArrayList<>(soundSnapshots(1));
-    loaded.addAll(List.of(snapLog.getSnapshotLogs(loaded.isEmpty() ? 0 : zxidOf(loaded.get(0)))));
+    long from = loaded.isEmpty() ? 0 : zxidOf(loaded.get(0));
+    for (File log : snapLog.getSnapshotLogs(from)) {
+      if (zxidOf(log) > from || hasAWriteAfter(from, log)) {
+        loaded.add(log);
+      }
+    }
     List<String> unlisted = new ArrayList<>();
     for (File file : loaded) {
       if (files.inventory().lacks(file.toPath())) {
@@ -433,6 +438,17 @@ final class Database extends ZKDatabase {
       }
     }
     return unlisted;
+  }
+
+  private static boolean hasAWriteAfter(long position, File log) throws IOException {
+    AtomicLong last = new AtomicLong();
+    LogFile.visitWrites(
+        log.toPath(),
+        write -> {
+          last.set(write.zxid());
+          return write.zxid() <= position;
+        });
+    return last.get() > position;
   }
 
   private File[] allFiles() {

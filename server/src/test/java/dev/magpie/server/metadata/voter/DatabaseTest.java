@@ -376,6 +376,19 @@ class DatabaseTest {
     assertThat(database.unlistedFiles()).isEmpty();
   }
 
+  /** As one from before the voter's disk was replaced, in a backup that only ever adds files. */
+  @Test
+  void norAnUnlistedLogThatEndsBeforeTheSnapshot() throws IOException {
+    database.rollLog();
+    byte[] old = Files.readAllBytes(logFrom(11));
+    Files.delete(logFrom(11));
+    snapshot();
+    log(21);
+    Files.write(logFrom(11), old);
+    reopen();
+    assertThat(database.unlistedFiles()).isEmpty();
+  }
+
   @Test
   void norALostInventory() throws IOException {
     Files.delete(inventory());
