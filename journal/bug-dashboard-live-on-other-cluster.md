@@ -28,3 +28,7 @@ since the browser first asks whether it may send the header.
 ## Test
 
 `DashboardIT.anotherClusterAtThePagesAddressIsShownOnlyAfterAReload` failed before the fix. In the tester's case the page now says "Disconnected", and after a reload it marks the stall as "Delayed".
+
+## Review
+
+A tester who did not write the fix read it, and replaced the cluster under an open page in a real browser. The page said "Disconnected" for the 90 s that it was watched. The reload, and the move to another node, were not tried.

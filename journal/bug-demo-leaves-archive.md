@@ -24,3 +24,7 @@ The demo's nodes no longer use an archive that an earlier run has made, so every
 ## Test
 
 `DemoIT` now also looks into the user's cache, and its `showsCheckedAnswersAndEndsByItself` failed before the fix. So did `DemoIT.endsOnceItsOutputCannotBeWritten`. The tester's case now leaves nothing.
+
+## Review
+
+A tester who did not write the fix ran a real demo of 20 s, which left no file in the user's cache and no process that makes an archive. An endless demo whose reader had left exited with 1, and no node listened afterwards.

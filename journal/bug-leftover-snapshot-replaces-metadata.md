@@ -47,3 +47,13 @@ If leftovers are in the folders of more than one voter, the voters wait until th
 
 `LeftoverFilesTest.anotherClustersSnapshotDoesNotPassAsOurs` and `norDoesThatOfADrill` fail without the first attempt. `DatabaseTest.soIsOneWhoseEntriesAreAllNewerThanTheLogs` was expected to fail after it.
 The tests that follow it in that class have a foreign log, crashes before a listed file is made, a list that cannot be written, and a lost one.
+
+## Review
+
+A tester who did not write the fix looked for false alarms on real nodes under load, with three voters and with one. There were 33 power cuts of all nodes, made by shutting ext4 down without a flush,
+and 22 of them were aimed at the writing of an inventory or a snapshot. There were also four kills of all, three times when all voters' disks were full, three handovers with a crash of all after each, and restores of running and of stopped nodes. None raised an alarm or lost an event.
+
+Two other cases kept the whole cluster waiting. One was the backup that only adds files, taken before and after all disks had been replaced, and it passes since the correction above.
+The other remains: an earlier build of format 7 leaves the inventory stale, so all voters object to its files once the newer build runs again. The documents promise no way back to an earlier build.
+
+The tester did not repeat the restore drill itself, and only read the changes to the tests, which are as strict as before.

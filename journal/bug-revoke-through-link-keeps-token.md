@@ -21,3 +21,9 @@ The user must be allowed to write in the target's folder. A hard link is still p
 ## Test
 
 `SecretsTest.aChangeThroughALinkReachesTheFileThatItNames` failed before the fix. In the reviewer's case the node now refuses the token.
+
+## Review
+
+A tester who did not write the fix ran the real commands, without a node, through a relative link and a chain of two, three at a time. Every change reached the target, and the links stayed. A link that leads nowhere or to itself was an error.
+
+The tester also found an older fault, on a real node: the folder was not synced after the rename, so a power cut two seconds after a revocation made the token valid again.

@@ -22,3 +22,8 @@ That of the inventory. A single voter with such a file now waits and names it, w
 ## Test
 
 `LeftoverFilesTest.norDoesOurOwnUnderALaterName` fails without the fix. `DatabaseTest` has a snapshot under another name, and one in the place of another.
+
+## Review
+
+A tester who did not write the fix killed three real nodes under load, and gave one voter's newest snapshot or log a later or an earlier name, or put another voter's snapshot beside it.
+Each time that voter named the file, set its folder aside and caught up. A snapshot whose name no longer ended in a digit did no harm either. No event was lost. The wait of a single voter was not tried.
