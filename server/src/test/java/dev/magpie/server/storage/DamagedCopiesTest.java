@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.log.LostEntries;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.fleet.Bookies;
 import dev.magpie.server.storage.manifest.Manifest;
@@ -208,6 +209,48 @@ class DamagedCopiesTest extends StorageFixture {
       assertThatThrownBy(cluster.client().store.takeOver(LOG, 2)::join)
           .hasMessageContaining("damaged on a, b");
       cluster.stop("a", "b", "c");
+    }
+  }
+
+  @Test
+  void aFormerMemberChecksItsOldCopyBeforeItJoinsAgain() throws Exception {
+    cluster.add("d");
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    written.append(writer, 10);
+    writer.append(LAST.getBytes(ISO_8859_1)).join();
+    writeToThree(client, 2);
+    Segment old = client.manifest(LOG).segments().get(client.manifest(LOG).placeOf(10));
+    awaitRoundOfRepair("a");
+    cluster.node("a").awaitRepair();
+    cluster.start("d");
+    cluster.guidance = cluster.guidance.withDrainOf("a");
+    StorageCluster.await(() -> !isMember("a", 10, client));
+    cluster.guidance = cluster.guidance.withoutDrainOf("a");
+    awaitRoundOfRepair("a");
+    StorageCluster.await(() -> filesWithLastEntry("a").size() >= 2);
+    rot("a");
+
+    cluster.guidance = cluster.guidance.withDrainOf("b");
+    StorageCluster.await(() -> isMember("a", 10, client));
+
+    long entry = old.entryOf(10);
+    assertThat(client.store.fleet().bookies().read("a", old.ledger(), entry, entry + 1).join())
+        .hasSize(1);
+  }
+
+  private static boolean isMember(String node, long index, Client client) {
+    Manifest manifest = client.manifest(LOG);
+    return manifest.segments().get(manifest.placeOf(index)).members().contains(node);
+  }
+
+  /** Each round ends by scrubbing all of so small a store, and the first may have begun earlier. */
+  private void awaitRoundOfRepair(String node) throws Exception {
+    for (int round = 0; round < 2; round++) {
+      long began = System.nanoTime();
+      StorageCluster.await(
+          () -> Futures.millisSince(began) > cluster.node(node).storage().uncheckedMs() + 1);
     }
   }
 

@@ -45,6 +45,18 @@ final class JournalReplay implements Closeable {
     UNREADABLE
   }
 
+  /** What there is of an entry, from worst to best. A replay never puts a worse over a better. */
+  private enum Copy {
+    /** It is missing or damaged. */
+    NONE,
+    TOMBSTONE,
+    ENTRY;
+
+    static Copy ofIntact(ByteBuf entry) {
+      return LedgerEntry.isTombstone(entry) ? TOMBSTONE : ENTRY;
+    }
+  }
+
   /** Where a record lies, with its header. */
   private record Place(long number, Path file, long at, int bytes) {}
 
@@ -206,30 +218,35 @@ final class JournalReplay implements Closeable {
       files.salvage();
     }
     owed.put(record.ledger(), (before == null ? files.rollBack() : before) - record.entryBytes());
-    if (holds(files, record.entryId())) {
+    LedgerFiles.Appender appender = appenders.get(record.ledger());
+    Copy offered = LedgerEntry.isIntact(entry) ? Copy.ofIntact(entry) : Copy.NONE;
+    Copy stored = storedCopy(files, record.entryId());
+    if ((stored != Copy.NONE && stored.compareTo(offered) >= 0)
+        || (offered == Copy.TOMBSTONE && appender != null && appender.has(record.entryId()))) {
       return;
     }
-    LedgerFiles.Appender appender = appenders.get(record.ledger());
     if (appender == null) {
       appender = files.appender();
       appenders.put(record.ledger(), appender);
     }
-    if (LedgerEntry.isIntact(entry)) {
-      appender.append(entry);
-    } else {
+    if (offered == Copy.NONE) {
       appender.markLost(record.entryId());
+    } else {
+      appender.append(entry);
     }
   }
 
-  private static boolean holds(LedgerFiles files, long entryId) throws IOException {
+  private static Copy storedCopy(LedgerFiles files, long entryId) throws IOException {
     try {
       ByteBuf stored = files.read(entryId);
-      if (stored != null) {
-        stored.release();
+      if (stored == null) {
+        return Copy.NONE;
       }
-      return stored != null;
+      Copy copy = Copy.ofIntact(stored);
+      stored.release();
+      return copy;
     } catch (LedgerFiles.DamagedException e) {
-      return false;
+      return Copy.NONE;
     }
   }
 

@@ -99,6 +99,11 @@ record LedgerFiles(Path folder, long ledger) {
       return first;
     }
 
+    /** Whether this has been given the entry intact, or its tombstone. */
+    boolean has(long entryId) {
+      return !slots.getOrDefault(entryId, Slot.LOST).equals(Slot.LOST);
+    }
+
     /** Records that the entry came and is damaged, unless this has been given it intact. */
     void markLost(long entryId) {
       slots.putIfAbsent(entryId, Slot.LOST);

@@ -556,6 +556,8 @@ public final class Repair {
         newMembers.put(orphan, members);
       } else {
         setbacks.remove(orphan.ledger());
+        // Nothing scrubs a former member's copy, so it must be read anew before it counts again.
+        intactBelow.replace(orphan.ledger(), 0L);
       }
     }
     return then(

@@ -3,7 +3,11 @@ package dev.magpie.server.storage.bookie;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.storage.fleet.Bookies.Knows;
+import dev.magpie.server.storage.fleet.LedgerEntry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +22,39 @@ class TombstoneTest {
       assertThat(bookie.add(LEDGER, 0, 100).join()).isTrue();
       assertThat(bookie.addTombstone(LEDGER, 0).join()).isTrue();
       assertThat(bookie.ask(LEDGER, 0, 100)).isEqualTo(Knows.HAS_IT);
+    }
+    try (TestBookie restarted = new TestBookie(folder)) {
+      assertThat(restarted.ask(LEDGER, 0, 100)).isEqualTo(Knows.HAS_IT);
+    }
+  }
+
+  /** Closing leaves the journal as a crash does, and its replay indexes the tombstone. */
+  @Test
+  void aCrashDoesNotBringBackATombstoneThatWasReplaced(@TempDir Path folder) throws Exception {
+    try (TestBookie bookie = new TestBookie(folder)) {
+      assertThat(bookie.addTombstone(LEDGER, 0).join()).isTrue();
+    }
+    try (TestBookie bookie = new TestBookie(folder)) {
+      assertThat(bookie.add(LEDGER, 0, 100).join()).isTrue();
+    }
+    try (TestBookie restarted = new TestBookie(folder)) {
+      assertThat(restarted.ask(LEDGER, 0, 100)).isEqualTo(Knows.HAS_IT);
+      assertThat(restarted.disk.hasSetAside()).isFalse();
+    }
+  }
+
+  /** A bookie takes such a tombstone if the entry has rotted in its ledger's file. */
+  @Test
+  void norDoesAReplayPreferATombstoneThatFollowsItsEntry(@TempDir Path folder) throws Exception {
+    try (TestBookie bookie = new TestBookie(folder)) {
+      bookie.run.close();
+      try (LedgerStore store = new LedgerStore(bookie.disk)) {
+        ByteBuf tombstone = LedgerEntry.tombstone(LEDGER, 0).writeTo(Unpooled.buffer());
+        CompletableFuture<Boolean> synced = new CompletableFuture<>();
+        store.add(TestBookie.entryOf(LEDGER, 0, 100), true, this, ok -> {});
+        store.add(tombstone, true, this, synced::complete);
+        assertThat(synced.join()).isTrue();
+      }
     }
     try (TestBookie restarted = new TestBookie(folder)) {
       assertThat(restarted.ask(LEDGER, 0, 100)).isEqualTo(Knows.HAS_IT);
