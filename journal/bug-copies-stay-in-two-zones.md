@@ -1,6 +1,6 @@
 # Segments that began while a zone was away stayed out of it
 
-Status: fixed.
+Status: open. A fix was tried and undone.
 
 ## How it showed
 
@@ -8,25 +8,15 @@ Found by a checker of the promises, on real nodes in three zones. One zone's onl
 
 ## Cause
 
-Writers moved to a better spread by themselves, but repair replaced a closed segment's member only if that was gone, was draining or shared a machine.
+Writers move to a better spread by themselves, but repair replaces a closed segment's member only if that is gone, is draining or shares a machine.
 
-## Fix
+## What was tried
 
-Repair also replaces one of two members that share a zone, if the node that would take its place lies in a zone without a copy. As in every such move, the new member copies the segment first, and enters the manifest second.
-Each move adds a zone, so they come to an end.
+For a short time, repair also replaced one of two members that shared a zone, if the node that would take its place lay in a zone without a copy. The test below and the checker's case then passed.
+But that [filled a small node in a new zone](bug-zone-move-fills-new-node.md), which left new segments short of a copy. That is worse than three whole copies in two zones, so the change was undone.
 
-## Cost
-
-A zone that returns fetches what was written without it. A cluster that gains a second or third zone moves one copy of all that it keeps there, as far as that zone has room, and shows short segments meanwhile.
-The replaced copies take their room until the segments are trimmed.
+A later fix must leave the new member room for new segments, for instance by moving copies only while half of its space is free. That was not tried.
 
 ## Test
 
-`DrainTest.whatWasWrittenWhileAZoneWasAwayGetsACopyThereToo` fails without the fix. The checker's case and the audit's drill `copies` then passed once each on real nodes.
-
-## Review
-
-A tester who did not write the fix ran five real nodes in three zones through 89 steps of faults and healing, and none of 31,058 events was lost or doubled. A node that joined in a third zone fetched the old segments within seconds.
-
-If that node was smaller than what the cluster kept, the moves filled it, in both of two runs. It then had no room for new events, and showed two or three short segments for as long as it was watched, which was up to 75 s.
-Nothing was lost. That did not happen before the fix, or if the node joined a zone that had copies already.
+`DrainTest.whatWasWrittenWhileAZoneWasAwayGetsACopyThereToo` is expected to fail.
