@@ -27,3 +27,4 @@ A node that joins again reads its old copy once, at up to 64 MB/s. So does one w
 ## Test
 
 `DamagedCopiesTest.aFormerMemberChecksItsOldCopyBeforeItJoinsAgain`, which fails without the fix.
+In the tester's case on real nodes, the node now fetched the damaged entry, and its copy alone gave the whole replay.
