@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`GivenUpScenariosTest.aWindowThatIsLostMidwayIsAwaitedOnlyUntilItsDeadline` fails without the fix.
+`GivenUpScenariosTest.aWindowThatIsLostMidwayIsAwaitedOnlyUntilItsDeadline` fails without the fix. In the tester's case, run once more on real nodes, the partial result came 5.3 s after all groups served.

@@ -1,6 +1,6 @@
 # Without a quorum of voters, a result of over 3 MiB stops the stream
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -13,21 +13,26 @@ Such a result lies in the `overflow` log. The news of a result carries the mark 
 
 ## Fix
 
-The news of each result carries the publisher's mark of the overflow log too. A node then knows how far its manifest holds, and reads that manifest again whenever the mark names a new segment.
+Once the overflow log has an entry, the news of each result carries the publisher's mark of that log too. A node then knows how far its manifest holds, and reads that manifest again whenever the mark names a new segment. A storage node reads all manifests anyway.
 
-At first the mark was sent only once that log had an entry, which left nodes without storage unable to read a cluster's first such result.
-The whole fix changed the course of every simulation, and one scenario then failed for [a reason of its own](bug-roll-over-doubles-stall.md), which had to be mended first.
+## What remains
+
+A node without the role `storage` has never read the manifest if the cluster's very first such result comes while the quorum is away. It answers 503 for that result, and for later ones of that size, until the quorum is back.
+
+To send the mark from the start mends that too, and its test passed. But every node then reads one more manifest, which changes the course of every simulation, and one seed of `OverloadScenariosTest.aStruggleOfMostMachinesMovesEachOfTheirLogsOnce` then had a result after 6.3 s, where 6 s are allowed.
+That scenario went over its limit on 5 of 40 seeds with the change, and on 3 of 40 without it. That had [a cause of its own](bug-roll-over-doubles-stall.md), which is now fixed.
+The change was then made again, and every named scenario passed. But seed 1462 of the 2,000 random runs failed, for [a reason that has nothing to do with large results](suspicions.md) and that could not be settled before the release. So the change was undone.
 
 ## Cost
 
-The answers to `Follow` and to the two confirmations have a map of marks in place of one mark. Every node reads the overflow log's manifest once for each new segment.
+The answers to `Follow` and to the two confirmations have a map of marks in place of one mark. In a cluster that has had such a result, every node reads the overflow log's manifest once for each new segment.
 
 ## Test
 
-In `NoQuorumReadsTest`, `everyNodeReadsAResultThatIsTooLargeForItsEntry`, `everyNodeDoesIfItIsNotTheFirstSuchResult` and `everyNodeThatStoresDoesEvenThen` fail without the fix.
-In the tester's case, all three real nodes served the result of 4.3 MB without a quorum, already with the first form of the fix.
+In `NoQuorumReadsTest`, `everyNodeDoesIfItIsNotTheFirstSuchResult` and `everyNodeThatStoresDoesEvenThen` fail without the fix. `everyNodeReadsAResultThatIsTooLargeForItsEntry` shows what remains, and is expected to fail.
+In the tester's case, all three real nodes now served the result of 4.3 MB without a quorum.
 
 ## Review
 
 A tester who did not write the fix had results of 3.6 MB published on five real nodes. One came while the only voter was down, after a change of the publisher. Three storage nodes and one without storage all served the same bytes.
-That was the first form of the fix. Nobody has tried a cluster's first such result on real nodes without storage.
+The case that remains was not tried. Its test does and demands what it did before.

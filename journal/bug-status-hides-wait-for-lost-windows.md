@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`GivenUpScenariosTest.thePublisherSaysThatResultsWaitForLostWindows` checks the publisher's words, which did not exist before.
+`GivenUpScenariosTest.thePublisherSaysThatResultsWaitForLostWindows` checks the publisher's words, which did not exist before. In the tester's case on real nodes, run as far as that wait, `status` now named the window, its four groups and the setting.

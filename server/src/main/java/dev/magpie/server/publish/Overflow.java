@@ -41,9 +41,10 @@ final class Overflow {
     this.log = new SideLog(context, tenure, Context.OVERFLOW_LOG, SideLog.PAST_ANY_SEGMENT);
   }
 
-  /** Null while the log has no writer here. Thread-safe. */
+  /** Null while the log has no writer here, or no entry, as in most clusters. Thread-safe. */
   @Nullable DurableMark mark() {
-    return log.mark();
+    DurableMark mark = log.mark();
+    return mark == null || mark.end() == 0 ? null : mark;
   }
 
   /** Runs the task once the chunks are durable, or at once if none are needed. */
