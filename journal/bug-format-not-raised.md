@@ -24,7 +24,7 @@ There is no upgrade in place from builds with format 6.
 
 ## Test
 
-`FormatShapesTest` now holds the messages against `format-7.txt`. It saw records only, so it did not notice the changed key. It now holds the layout of that key too, and fails if a field of it moves while the file stays as it is.
+`FormatShapesTest` now holds the messages against a file that is named after the format. It saw records only, so it did not notice the changed key. It now holds the layout of that key too, and fails if a field of it moves while the file stays as it is.
 
 ## Review
 

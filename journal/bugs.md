@@ -7,31 +7,26 @@ The README lists what is still broken, worst first, among its [known issues](../
 ## Open
 
 - [A voter that was down does not learn that another has moved](bug-absent-voter-misses-move.md)
-- [A node stays connected to the wrong member after an address has changed hands](bug-address-passes-to-another-member.md)
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
-- [One bad link stops the exports that would have to cross it](bug-bad-link-stops-forwarding.md)
-- [After a reset of the offsets, `--since now` skips records in an added partition](bug-bridge-reset-skips-added-partition.md)
-- [A voter that has missed a leap takes the time back](bug-cut-off-voter-undoes-leap.md)
+- [Segments that began while a zone was away stayed out of it](bug-copies-stay-in-two-zones.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
-- [A drill cannot give up a voter that has ever moved](bug-drill-cannot-give-up-moved-voter.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
 - [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
 - [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
-- [Reads of results that a node cannot reach hold up those that it can](bug-hopeless-reads-hold-others-up.md)
-- [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
+- [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
 - [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
 - [After an outage of days, results take minutes to catch up](bug-long-outage-slow-catch-up.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
-- [A rollup calls a lost window `not_stored`](bug-lost-window-called-not-stored.md)
 - [A new publisher begins the wait for silent groups again](bug-new-publisher-waits-again.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
 - [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
 - [New ports for all voters cannot be rolled out](bug-port-change-strands-voter.md)
 - [A retry just before a takeover does not end a session's silence](bug-retrying-session-counts-as-silent.md)
 - [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
+- [A rollup of 4,096 regions is refused, although 20,000 are allowed](bug-wide-rollup-refused.md)
 - [After a short outage, a gap ends the wait for a backlog without watermarks](bug-young-backlog-cut-short.md)
 
 ## Partly fixed
@@ -39,11 +34,14 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A copy of the cluster took over the real logs in an external BookKeeper](bug-copy-writes-to-external-bookkeeper.md)
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
+- [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
 - [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
+- [On busy processors, an outage held windows for minutes after its end](bug-old-outage-holds-later-windows.md)
 - [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
 - [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
 - [A writer that was resumed from a snapshot wrote over its own entries](bug-resumed-writer.md)
+- [Ranges go on calling windows lost that have come back](bug-returned-windows-stay-lost.md)
 - [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
 - [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
 - [Storage believed metadata that had gone back in time](bug-second-line.md)
@@ -56,26 +54,36 @@ The README lists what is still broken, worst first, among its [known issues](../
 
 - [Requests whose callers hung up filled a node's heap](bug-abandoned-reads-fill-heap.md)
 - [Senders that gave up during an outage used up a node's connections](bug-abandoned-sends-use-up-slots.md)
+- [A node stays connected to the wrong member after an address has changed hands](bug-address-passes-to-another-member.md)
 - [The audit's judges did not know `not_stored`](bug-audit-not-stored.md)
 - [The audit broke its table, and blamed the cluster for a suspended machine](bug-audit-report.md)
 - [A long backlog of results could fail to shrink](bug-backlog-does-not-shrink.md)
+- [Results of a backlog lacked groups that were at work](bug-backlog-lacks-working-groups.md)
 - [The backlog of a window that was published as partial was redated](bug-backlog-of-partial-window-redated.md)
+- [One bad disk undid a leap that another voter had missed](bug-bad-disk-undoes-missed-leap.md)
 - [One bad link stopped all of a node's exports](bug-bad-link-stops-all-exports.md)
+- [One bad link stops the exports that would have to cross it](bug-bad-link-stops-forwarding.md)
 - [A large disk that another program had filled was rationed at once](bug-ballast-counts-as-spent.md)
 - [Windows that were sealed together miscounted the sources behind them](bug-behind-in-windows-sealed-together.md)
 - [A node whose log output blocked could not take over](bug-blocked-log-output.md)
+- [The bridge passed over deleted records of an added partition in silence](bug-bridge-added-partition-deleted-records.md)
 - [With `--since`, the bridge skipped old timestamps in an added partition](bug-bridge-added-partition-old-timestamps.md)
 - [After a gap of 15 minutes the Kafka bridge stopped, and the way on lost or doubled records](bug-bridge-doubt.md)
 - [A 502 or 504 from a proxy ended the Kafka bridge](bug-bridge-ends-on-502.md)
+- [The bridge did not notice a new topic that was no longer than the old one](bug-bridge-misses-smaller-recreated-topic.md)
 - [Records with odd region names stopped the Kafka bridge at every start](bug-bridge-poison-regions.md)
+- [After a reset of the offsets, the bridge passed over deleted records of an added partition](bug-bridge-purge-after-reset.md)
+- [After a reset of the offsets, `--since now` skips records in an added partition](bug-bridge-reset-skips-added-partition.md)
 - [With `--since now`, a bridge that took over could skip records](bug-bridge-since-now-skips-records.md)
 - [With a wrong clock, --in-doubt skip discarded the whole topic](bug-bridge-skip-discards-all.md)
+- [The bridge skipped the first records of a topic that was made anew](bug-bridge-skips-recreated-topic.md)
 - [The Kafka bridge took any 200 for a receipt](bug-bridge-takes-any-200-as-receipt.md)
 - [After an upgrade, `--since now` skips records in a partition that was added meanwhile](bug-bridge-upgrade-skips-added-partition.md)
 - [In an outage the client's buffer took four times its size](bug-buffer-heap.md)
 - [A sender could hold a window for long by keeping its group's thread busy](bug-busy-thread-earns-long-wait.md)
 - [A voter that stopped as it caught up counted as damaged](bug-catch-up-counts-as-damage.md)
 - [Overdue results took the last room on the disks](bug-catch-up-takes-last-room.md)
+- [The drill of certificates blamed a rolling restart for an earlier backlog](bug-certificates-drill-blames-restart.md)
 - [A storage node that stopped cleanly reported a disk error](bug-clean-stop-reports-disk-error.md)
 - [Behind a very slow link, the Java client got no receipt any more](bug-client-starves-on-slow-link.md)
 - [The client's README gave its timeout as 600 ms](bug-client-timeout-in-readme.md)
@@ -90,10 +98,14 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [All copies of a segment could come to lie on one machine](bug-copies-on-one-machine.md)
 - [A copy of the cluster sent its clients to a real node](bug-copy-names-real-node.md)
 - [A copy of the cluster saved its events in the real one](bug-copy-sends-to-real-nodes.md)
+- [A crash brought back tombstones that had been replaced](bug-crash-restores-tombstones.md)
+- [A voter that has missed a leap takes the time back](bug-cut-off-voter-undoes-leap.md)
 - [The dashboard called a result lost that had only expired](bug-dashboard-calls-expired-lost.md)
 - [The dashboard called the counts of a partial result exact](bug-dashboard-calls-partial-exact.md)
+- [The dashboard took another cluster's results for its own, and said "Live" while they stalled](bug-dashboard-live-on-other-cluster.md)
 - [The dashboard said "Live" while no result came, if its node's clock was behind](bug-dashboard-live-while-stalled.md)
 - [In a large cluster, the roll call can take a dead node for a silent one](bug-dead-relay-counts-as-silent.md)
+- [`magpie demo` left files in the user's cache, and ran on when its output was closed](bug-demo-leaves-archive.md)
 - [A publisher with two bad links lost its log for detours that led nowhere](bug-detour-through-silent-node.md)
 - [A try that may differ could vouch for a retired region](bug-differing-try-vouches-for-region.md)
 - [Different batches had the same digest, and the second got a false receipt](bug-digest-shared-by-construction.md)
@@ -102,7 +114,9 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Draining several nodes at once could move one log more than it had to](bug-drain-moves-a-log-too-many.md)
 - [A drill's metadata was believed once it was 64 runs ahead](bug-drill-ahead-by-many-runs.md)
 - [One disk from a drill won, if the cluster had stood still meanwhile](bug-drill-beside-stopped-cluster.md)
+- [A drill cannot give up a voter that has ever moved](bug-drill-cannot-give-up-moved-voter.md)
 - [A drill's disk served its own entries under the cluster's ledger id](bug-drill-ledger-has-same-id.md)
+- [A drill from a snapshot of running nodes exited](bug-drill-meets-running-original.md)
 - [The drill of a live ZooKeeper restore did not restart nodes](bug-drill-misses-restart.md)
 - [Any node could pass the seats of a restore drill to the real voters](bug-drill-seats-from-another-node.md)
 - [A drill at other addresses took the seats of the running cluster](bug-drill-takes-running-seats.md)
@@ -123,20 +137,25 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Ledgers that an external BookKeeper had moved were reported lost](bug-external-moved-ledgers.md)
 - [An old disk in an external BookKeeper lost acknowledged entries](bug-external-old-disk.md)
 - [A silent bookie turned entries that could be found into a gap](bug-external-search-gives-up.md)
+- [A window that was lost midway held all results for a minute](bug-failing-rebuild-counts-as-progress.md)
 - [A new owner whose takeover kept failing held its log for 12 s](bug-failing-takeover-keeps-log.md)
 - [Without a name server, the cluster could not fail over](bug-failover-needs-name-server.md)
 - [A fast clock source expired data early](bug-fast-clock-expires-early.md)
+- [Behind a proxy that drops `Last-Event-ID`, the feed skipped results](bug-feed-skips-behind-proxy.md)
 - [`top` waited for ever for results that had expired](bug-feed-waits-for-expired-results.md)
 - [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
 - [A node on a flapping link was given logs back](bug-flapping-link.md)
 - [One source's large bodies starved light senders and results](bug-flood-of-large-bodies.md)
 - [Several floods left a lighter source no room to wait](bug-floods-fill-the-waiting-room.md)
 - [After one failed allocation, flush() said that all was saved](bug-flush-says-saved.md)
+- [`verify --follow` ran on although its output could not be written](bug-follower-ignores-broken-output.md)
 - [A voter with another cluster's disk replaced the metadata](bug-foreign-disk-replaces-metadata.md)
 - [A node served the result of another cluster as its own](bug-foreign-node-answers.md)
+- [An earlier cluster's note kept a voter from voting](bug-foreign-note-unseats-voter.md)
 - [A change to appends left the format as it was](bug-format-not-raised.md)
 - [A full manifest ended its log for good](bug-full-manifest.md)
 - [On full processors live owners lost their logs](bug-full-processors.md)
+- [`give-up` did nothing for a node that had dropped the role `storage`](bug-give-up-ignores-former-storage.md)
 - [`give-up` made the damaged voter trust its own disk](bug-give-up-trusts-bad-disk.md)
 - [Giving up a voter could not revive two whose clocks disagreed](bug-give-up-with-clocks-apart.md)
 - [A longer grace put the deadline of a result off](bug-grace-puts-deadline-off.md)
@@ -144,6 +163,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [`replace-voter` took a lagging voter for one that had caught up](bug-handover-drops-needed-copy.md)
 - [A crash of all in the middle of a handover stopped the metadata for good](bug-handover-known-only-to-leaver.md)
 - [A hole in a voter's log went unnoticed after 255 elections](bug-hole-after-many-elections.md)
+- [Reads of results that a node cannot reach hold up those that it can](bug-hopeless-reads-hold-others-up.md)
 - [A host name with _ was accepted by the node, and by no caller](bug-host-with-underscore.md)
 - [A node whose compute threads hung kept its logs, and took more](bug-hung-compute-keeps-logs.md)
 - [After all disks had hung, the senders' backlog was redated](bug-hung-disks-redate-backlog.md)
@@ -158,9 +178,13 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [After a pause of all machines, the last to wake could lose a log](bug-last-to-wake-loses-log.md)
 - [A sender with a slow clock counted as punctual after an outage](bug-late-seeds.md)
 - [`latest` could take over three seconds behind a relay that was cut off](bug-latest-behind-a-cut-relay.md)
+- [`latest` answered 410 after the end of the results log was given up](bug-latest-called-gone.md)
 - [The launcher trusted a cache that other users could fill](bug-launcher-cache.md)
+- [A small step of the clocks could restart the wait for a leap minutes later](bug-leap-countdown-restarts-late.md)
 - [The time leapt against a live voter whose clock was right](bug-leap-despite-live-voter.md)
 - [A crash of all nodes just after a leap took the time back](bug-leap-forgotten-after-crash.md)
+- [A leap was lost if the voter that made it crashed at once](bug-leaper-crashes-first.md)
+- [A snapshot that another history left in a voter's folder replaced the metadata](bug-leftover-snapshot-replaces-metadata.md)
 - [A light sender got 429 while another source flooded its group](bug-light-sender-refused-under-flood.md)
 - [`magpie load` sent most events to another cluster, and counted them as saved](bug-load-sends-to-other-cluster.md)
 - [A node that had just restarted took its logs back while results were late](bug-log-moves-back-too-soon.md)
@@ -168,6 +192,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [After the loss of a node's folder, cluster start turned TLS off and reset the retention](bug-lost-folder-resets-config.md)
 - [A replay of lost events asked to be tried again](bug-lost-replay-retryable.md)
 - [A segment that the metadata has lost was deleted without a sign](bug-lost-segment-deleted-silently.md)
+- [A rollup calls a lost window `not_stored`](bug-lost-window-called-not-stored.md)
 - [Many tokens, or one source, could use up the room for what is dated far ahead](bug-many-tokens-fill-room-ahead.md)
 - [A member at a voter's address counted as that voter's clock](bug-member-counts-as-a-voters-clock.md)
 - [With a long grace, `/metrics` never showed the answer](bug-metrics-hide-answer-with-long-grace.md)
@@ -189,9 +214,11 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A configuration could change the number of voters](bug-one-voter-forks-cluster.md)
 - [A rollup of one window differed from its result](bug-one-window-rollup-differs.md)
 - [Receipts came from a node of another cluster](bug-other-cluster-at-address.md)
+- [A voter whose logs overlapped led with metadata that had gone back](bug-overlapping-voter-logs.md)
 - [A backlog that came in paced steps was taken to have ended](bug-paced-backlog-cut-short.md)
 - [Pacing held up a light sender with several bodies](bug-pacing-refuses-light-sender.md)
 - [One machine could hold most of the failure detector's panel](bug-panel-on-one-machine.md)
+- [A revoked token stayed valid if two commands changed the file at once](bug-parallel-revoke-keeps-token.md)
 - [A batch that was saved in part lost its other events](bug-partly-withdrawn-batch-given-up.md)
 - [One peer's word could make the publisher delete all old results](bug-peer-expiry-trims-results.md)
 - [A read could return an entry of another cluster's log](bug-plain-reads-name-no-addressee.md)
@@ -200,6 +227,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [`latest` gave 503 everywhere although the voters had a quorum](bug-publisher-without-session.md)
 - [A voter's purge could delete the log that it was writing](bug-purge-deletes-open-log.md)
 - [Questions piled up at an owner that could not write](bug-questions-pile-up-at-owner.md)
+- [A range of results was refused if its first result expired just as it was asked for](bug-range-at-expiry-gets-410.md)
 - [status said "ready" while the cluster refused every event](bug-ready-while-full.md)
 - [record(null) threw](bug-record-null.md)
 - [A dead node counted as silent where errors are not in English](bug-refusal-in-another-language.md)
@@ -208,6 +236,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Each batch with a refused region cost the voters a vote](bug-refused-region-floods-voters.md)
 - [A retry could save events in any region](bug-region-limit-bypass.md)
 - [Replacing the list of regions froze their limit](bug-regions-pin-limit.md)
+- [A former member joined a segment again without reading its old copy](bug-rejoined-copy-unchecked.md)
 - [A voter whose host got another name was taken for a copy](bug-renamed-voter-taken-for-copy.md)
 - [An owner that had to open its log again escaped the deadline of a result](bug-reopened-log-escapes-deadline.md)
 - [The status called a disk repaired while its voter was still empty](bug-repaired-before-voter.md)
@@ -226,12 +255,16 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [More regions could be retired in a window's life than a result has room for](bug-retiring-limit-by-own-file.md)
 - [A sender that tried the failed node again missed its window](bug-retry-after-failover-redated.md)
 - [A very old retry in the other protocol counted twice](bug-retry-in-other-protocol-counts-twice.md)
+- [A node that had returned since it was given up was still not waited for](bug-returned-node-stays-given-up.md)
+- [A token that was revoked through a symbolic link stayed valid](bug-revoke-through-link-keeps-token.md)
 - [A revoked token still saved batches on an open connection](bug-revoked-token-still-saves.md)
 - [In a large cluster, the roll call made a node talk to all others](bug-roll-call-asks-every-node.md)
 - [Healthy groups that waited for senders made a partial result late](bug-roll-call-delays-partial-result.md)
+- [A segment that comes of age during a stall makes results later still](bug-roll-over-doubles-stall.md)
 - [A rollup got 410 if its window expired while it was read](bug-rollup-refused-as-it-expires.md)
 - [A page on another port of the same host could administer a cluster](bug-same-site-page-administers.md)
 - [A second hang of the compute threads was found late](bug-second-hang-found-late.md)
+- [A voter that moved took the cluster for a copy if it knew the others by second names](bug-second-name-looks-like-copy.md)
 - [A second pause of all nodes used up the wait for the senders](bug-second-pause-ends-wait.md)
 - [A sender could put off a change of the span attributes for ever](bug-sender-freezes-span-attributes.md)
 - [A removed host was installed again, with its old tokens](bug-setup-keeps-removed-host.md)
@@ -246,6 +279,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A small node could be given a vote](bug-small-node-takes-seat.md)
 - [One window with many regions ended small publishers](bug-small-publisher-out-of-memory.md)
 - [One flipped bit in a voter's snapshot lost committed metadata](bug-snapshot-fallback-hole.md)
+- [A snapshot under a wrong name made a voter skip writes](bug-snapshot-name-skips-writes.md)
 - [Some checks had been loosened since 0.2.0](bug-softened-checks.md)
 - [The number of sources that were behind was wrong](bug-sources-behind-miscounted.md)
 - [Two sources could count as one](bug-sources-reporting-not-exact.md)
@@ -259,8 +293,10 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Just after many claims, the standbys of a log could all leave the first place to another](bug-standbys-leave-first-place-empty.md)
 - [magpie status always exited with 0](bug-status-exit-code.md)
 - [`status` showed no short segments while nodes gave up the role storage](bug-status-hides-dropped-storage.md)
+- [`status` does not say that results wait for lost windows](bug-status-hides-wait-for-lost-windows.md)
 - [A store that stopped on a full disk never deleted what had expired](bug-stopped-store-keeps-garbage.md)
 - [A node that was stopping sealed windows that its senders could no longer reach](bug-stopping-node-seals.md)
+- [A storage node did not notice that some of its files were deleted](bug-storage-files-deleted-unnoticed.md)
 - [Senders that were slow to leave an isolated node missed their window](bug-stranded-senders-redated.md)
 - [Clients moved to another cluster, and counted their events as saved](bug-strays-to-other-cluster.md)
 - [A stream never got past a result that was given up](bug-stream-stops-at-lost-result.md)
@@ -276,6 +312,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [With BoringSSL, the client did not say that a certificate was the trouble](bug-tls-error-message.md)
 - [With TLS, build() crashed under older versions of Netty](bug-tls-older-netty.md)
 - [A token file that was cut short was believed](bug-token-file-cut-short.md)
+- [A token's file that was empty for a moment stopped `top` and the bridge](bug-token-file-rewrite-kills-feed.md)
 - [One token could use up the room for batches that are dated ahead](bug-token-fills-room-for-batches-ahead.md)
 - [A token could run far ahead of its rate](bug-token-runs-ahead-of-rate.md)
 - [Tombstones hid the entries of a node that returned](bug-tombstone-hides-entry.md)
@@ -298,7 +335,9 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [One bad block kept a voter from serving](bug-voter-file-unreadable.md)
 - [A voter went on voting into a log that was deleted](bug-voter-files-deleted-unnoticed.md)
 - [The voters' own log took the last room of full disks](bug-voter-log-takes-last-room.md)
+- [A running voter did not notice that some of its files were deleted](bug-voter-loses-some-files.md)
 - [On busy processors the voters kept deposing their leader](bug-voters-churn-under-load.md)
 - [A new node was refused if it listed the voters under other names](bug-voters-listed-under-other-names.md)
 - [`give-up` could make another cluster's voter trust its disk](bug-vouch-reaches-other-cluster.md)
 - [A flood that waited for its turn kept out the other sources at its address](bug-waiting-flood-fills-the-port.md)
+- [Old segments filled a small node in a new zone](bug-zone-move-fills-new-node.md)
