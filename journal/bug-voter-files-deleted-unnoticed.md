@@ -20,6 +20,7 @@ A single voter goes on, since its memory is the last copy.
 
 One listing of a small folder twice a second. If the folders of all voters are emptied at once, the metadata is now lost at once, and not at their next start.
 The check does not find the loss of only some logs or of the snapshots. [A later fix](bug-voter-loses-some-files.md) does.
+Since [another](bug-all-voter-logs-deleted.md), a voter that has lost all its logs but not the file of its epoch takes a snapshot, and no longer starts again.
 
 ## Test
 

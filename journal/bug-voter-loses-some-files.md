@@ -28,3 +28,4 @@ One or two more listings of a small folder twice a second. A file that is delete
 
 A tester who did not write the fix deleted the snapshots, the open log, or all but the open log on three real voters at once, and crashed all a few seconds later. They came back each time. A single voter also survived the loss of all its logs.
 The tester found a gap, which the code before the fix had too. If no log at all is left, the older check in `FailStopFiles.checkStillThere` restarts the voter before it can take a snapshot. On all three voters at once that lost the metadata, in all three runs.
+That has [been fixed since](bug-all-voter-logs-deleted.md).

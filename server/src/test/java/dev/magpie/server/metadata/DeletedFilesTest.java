@@ -53,6 +53,20 @@ class DeletedFilesTest {
     }
   }
 
+  @Test
+  void soAreAllLogs(@TempDir Path dir) throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.write("v0", 5);
+      cluster.assertNothingLost(ALL);
+      for (String voter : ALL) {
+        for (Path log : cluster.files(voter, "log.")) {
+          Files.delete(log);
+        }
+      }
+      assertSurvivesARestart(cluster);
+    }
+  }
+
   private static void assertReplaced(VoterCluster cluster, String prefix) throws Exception {
     cluster.write("v0", 5);
     cluster.assertNothingLost(ALL);
@@ -62,6 +76,10 @@ class DeletedFilesTest {
       List<Path> files = cluster.files(voter, prefix);
       Files.delete(files.get(files.size() - 1));
     }
+    assertSurvivesARestart(cluster);
+  }
+
+  private static void assertSurvivesARestart(VoterCluster cluster) throws Exception {
     for (int i = 0; i < 8; i++) {
       cluster.write("v0", 1);
       RunningTime.sleep(500);

@@ -281,9 +281,12 @@ final class Database extends ZKDatabase {
             .filter(
                 file -> file.getName().startsWith("log.") || file.getName().startsWith("snapshot."))
             .collect(toCollection(HashSet::new));
-    if (!present.containsAll(seen) && Files.isDirectory(files.folder())) {
-      LOG.warn("Files have vanished from {}, so this voter takes a new snapshot", files.folder());
-      missingUpTo.set(OPEN_LOG);
+    boolean vanished = !present.containsAll(seen) || files.logIsGone();
+    if (vanished && Files.isDirectory(files.folder())) {
+      long before = missingUpTo.getAndSet(OPEN_LOG);
+      if (before != OPEN_LOG) {
+        LOG.warn("Files have vanished from {}, so this voter takes a new snapshot", files.folder());
+      }
     }
     seen = present;
     long missing = missingUpTo.get();

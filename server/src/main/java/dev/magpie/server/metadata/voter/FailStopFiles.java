@@ -60,12 +60,16 @@ final class FailStopFiles extends FileTxnSnapLog {
 
   /** Writes to a log that was deleted succeed, so only looking shows it. Call while it serves. */
   void checkStillThere() throws IOException {
-    boolean wasOpen = logOpen;
-    String[] logs = getSnapDir().list((folder, name) -> name.startsWith("log."));
-    boolean logIsGone = wasOpen && logOpen && logs != null && logs.length == 0;
-    if (logIsGone || Files.notExists(folder().resolve(QuorumPeer.CURRENT_EPOCH_FILENAME))) {
+    if (Files.notExists(folder().resolve(QuorumPeer.CURRENT_EPOCH_FILENAME))) {
       throw fail(new IOException("its files were deleted while it ran"));
     }
+  }
+
+  /** Whether a log is open though the folder has none, however soon it was deleted. */
+  boolean logIsGone() {
+    boolean wasOpen = logOpen;
+    String[] logs = getSnapDir().list((folder, name) -> name.startsWith("log."));
+    return wasOpen && logOpen && logs != null && logs.length == 0;
   }
 
   IOException fail(IOException cause) {
