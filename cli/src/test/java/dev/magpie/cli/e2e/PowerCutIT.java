@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.metadata.DurableFiles;
 import dev.magpie.server.metadata.Identity;
+import dev.magpie.server.security.Scope;
+import dev.magpie.server.security.TokenFile;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -57,6 +62,24 @@ class PowerCutIT {
           rig.auditResult(window);
         }
       }
+    }
+  }
+
+  @Test
+  void aRevokedTokenStaysRevoked() throws Exception {
+    try (Rig rig = new Rig(1, 16, RETENTION_MS);
+        LoopDisks disks = new LoopDisks(rig.cluster, 32)) {
+      LocalNode node = rig.cluster.nodes().get(0);
+      Path tokens = node.dataDir().resolve("tokens.toml");
+      TokenFile.add(tokens, "kept", Set.of(Scope.READ));
+      TokenFile.add(tokens, "leaked", Set.of(Scope.READ));
+      DurableFiles.sync(node.dataDir());
+
+      TokenFile.revoke(tokens, "leaked");
+      disks.cutPower(List.of(node));
+
+      assertThat(tokens).content().contains("[kept]").doesNotContain("[leaked]");
+      assertThat(tokens.resolveSibling("tokens.toml.lock")).doesNotExist();
     }
   }
 

@@ -40,5 +40,6 @@ final class EditLock implements Closeable {
   @Override
   public void close() throws IOException {
     Files.deleteIfExists(lock);
+    Secrets.syncFolderOf(lock);
   }
 }

@@ -6,6 +6,7 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
 import dev.magpie.server.config.SecurityFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -107,6 +108,14 @@ public final class Secrets {
     Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
     Files.writeString(draft, text, StandardOpenOption.SYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    syncFolderOf(file);
+  }
+
+  /** Until then, a power cut can undo that the file was renamed or deleted. */
+  static void syncFolderOf(Path file) throws IOException {
+    try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling(""))) {
+      folder.force(true);
+    }
   }
 
   private static FileAttribute<?> mode(String permissions) {
