@@ -28,3 +28,10 @@ An operator who sets only some partitions' offsets of a new group gets that stop
 `BeginningTest.norIsOneBesideAnOffsetThatWasReset` failed before the fix. So did `oneBesideTheMarkOfAnEarlierBuildIsNotBegunBehindDeletedRecords`.
 That one replaces `soDoesOneBesideTheMarkOfAnEarlierBuild`, which expected the silent start at offset 60 in the same state, and so held the bug in place.
 In the tester's case, the bridge now exits with 1.
+
+## Review
+
+A tester who did not write the fix looked for needless stops and doubled records on a real broker, and found none. The cases were a new group of two bridges on a topic whose first records were deleted, a reset followed by an added partition, another added partition with `--since now` after that, and an upgrade from deac6ddc with an added partition.
+The stop that is named as the cost came as described, and setting the partition's offset ended it. The marks of 0.2 were only read about in the code, and not tried.
+
+The replaced test is as strict as the old one. It checks one exact offset in the same state, and 0 is the one that cannot pass over records in silence. `aPartitionThatWasThereFromTheFirstBeginsWithWhatItStillHas` still demands offset 60 of a new group.

@@ -30,3 +30,6 @@ A developer who did not write 36282cd7 found that it had left the drill looser t
 
 The promises give 90 s from the end of the faults (P59). The limit of 11 s (P60) is for one fault at a time, and a backlog of two is outside it. So the drill now fails P59 unless results are on time within 90 s of the start of the node with its renewed certificate.
 In one run with the seed 9403 on two cores, that took 41 s, and every promise was kept. No run has shown the new check failing.
+
+A tester who wrote neither change read the new check, and did not run it. Its 90 s begin before the node's restart, so they cover readiness, repair and catching up together, as P59 does. The results must by then be at most three windows of 1 s behind, and the restarts are judged as before.
+So the drill is as strict as the promises. All that it no longer demands is the limit of 11 s for the end of a backlog of two faults, which was never promised.

@@ -9,6 +9,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A voter that was down does not learn that another has moved](bug-absent-voter-misses-move.md)
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
+- [The bridge exits if its topic is missing for some seconds before it is made anew](bug-bridge-exits-between-topics.md)
 - [Segments that began while a zone was away stayed out of it](bug-copies-stay-in-two-zones.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)

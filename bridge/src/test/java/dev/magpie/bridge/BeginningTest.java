@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.magpie.bridge.BridgeSettings.InDoubt;
 import dev.magpie.client.http.ClusterApi;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where one bridge after another begins to read. The cluster is out of reach throughout. */
 class BeginningTest {
@@ -209,6 +211,23 @@ class BeginningTest {
   @Test
   void anOffsetThatTheSameTopicLacksStopsIt() {
     assertThatThrownBy(() -> failAFetchFrom("first")).isInstanceOf(OffsetOutOfRangeException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A running bridge takes a topic that is missing for a mistake in its options",
+      withExceptions = AssertionError.class)
+  void aRunningBridgeOutlivesTheTimeBetweenATopicAndItsSuccessor() throws Exception {
+    beginningOf(
+        FIRST,
+        100L,
+        (kafka, member) -> {
+          partitions = 0;
+          assertThat(catchThrowable(member::counts))
+              .satisfiesAnyOf(
+                  thrown -> assertThat(thrown).isNull(),
+                  thrown -> assertThat(thrown).isInstanceOf(RetriableException.class));
+        });
   }
 
   private void failAFetchFrom(String currentId) throws Exception {

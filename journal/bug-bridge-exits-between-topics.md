@@ -1,0 +1,27 @@
+# The bridge exits if its topic is missing for some seconds before it is made anew
+
+Status: open.
+
+Found by a tester of [the fix for shorter new topics](bug-bridge-misses-smaller-recreated-topic.md). That fix did not cause it: the build of deac6ddc does the same.
+
+## How it showed
+
+On a real broker, the topics of running bridges were deleted, made anew after a pause, and given 30 records each. [The guide](../docs/kafka.md) says that a bridge then joins afresh.
+After pauses of 15 and 16 s, all three bridges had exited with status 2 and the message `Kafka has no topic named`. After 6 s, one of two had. Without a pause, or with one of 3 s, the bridges ran on and saved all 30.
+No record was lost or doubled: a restart saved all 30 each time.
+
+## Cause
+
+Every ten seconds the bridge reads the group's counts. `Membership.partitionsOf` takes a topic without partitions for a mistake in the options, and throws an exception that `KafkaBridge.run` does not retry. That is right only at the start.
+
+## Fix
+
+None has been tried. A bridge that has once seen its topic could treat its absence as passing, and join afresh. Until then, start the bridge again once the new topic is there.
+
+## Cost
+
+None so far.
+
+## Test
+
+`BeginningTest.aRunningBridgeOutlivesTheTimeBetweenATopicAndItsSuccessor` is expected to fail.
