@@ -21,7 +21,7 @@ A node without the role `storage` has never read the manifest if the cluster's v
 
 To send the mark from the start mends that too, and its test passed. But every node then reads one more manifest, which changes the course of every simulation, and one seed of `OverloadScenariosTest.aStruggleOfMostMachinesMovesEachOfTheirLogsOnce` then had a result after 6.3 s, where 6 s are allowed.
 That scenario went over its limit on 5 of 40 seeds with the change, and on 3 of 40 without it. That had [a cause of its own](bug-roll-over-doubles-stall.md), which is now fixed.
-The change was then made again, and every named scenario passed. But seed 1462 of the 2,000 random runs failed, for [a reason that has nothing to do with large results](suspicions.md) and that could not be settled before the release. So the change was undone.
+The change was then made again, and every named scenario passed. But seed 1462 of the 2,000 random runs failed, for [a reason that has nothing to do with large results](bug-late-sender-passes-for-punctual.md) and that could not be fixed before the release. So the change was undone.
 
 ## Cost
 

@@ -21,6 +21,7 @@ than that if the last takeover came just before it called the cluster well.
 
 A seal that comes over 200 ms after its grace makes no session punctual, and neither does the next one. A first attempt doubted only the
 next one, and left 59120669 failing: there the late seal was the first that the session had met.
+[A seal of several windows](bug-late-sender-passes-for-punctual.md) can still make such a sender punctual, which was found later and is open.
 
 The judge keeps its limit. That gives way only while a group that was taken over at most 4.5 s ago has yet to seal the window and has a sender
 whose watermark is behind. The result must then be shown within 500 ms, where the old limit left at least a second after the grace. With an earlier form of that change, all six seeds passed on `d1b29dd` with these

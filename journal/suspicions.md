@@ -4,8 +4,6 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 
 ## Seen, but not traced
 
-- At commit `febfd083`, `scripts/simulate 1462` fails its check of progress: 9 s after a takeover that ended an outage of 10 s, that group still sealed each window 0.7 to 1 s late, with a grace of 0.
-  That looks like the wait for a backlog, which may last four times the outage, while the check excuses only 4.5 s. Whether the wait or the check is wrong is not settled. The seed passes now only because [an unrelated change](bug-large-result-needs-quorum.md) was undone.
 - In one run of the drill `certificates` on crowded cores, results stopped for 15 s after the clean stop of the node that led the metadata, where the check of P69 allows 11.
   An election interrupted the handover of five groups, but all were served again after 4 s. Receipts went on, and one window stayed open for the whole time. No result was partial. A run alone on its cores passed.
 - With two of five nodes paused, a partial result took 11.2 s, where P62 allows 11.

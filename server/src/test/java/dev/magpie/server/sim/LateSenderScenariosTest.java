@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A sender counts as punctual, although its events come late from some time on. */
+/** A sender counts as punctual, although its events come late from some time on, or always. */
 @Tag("slow")
 class LateSenderScenariosTest {
   private final AtomicLong lateMs = new AtomicLong();
@@ -66,6 +66,41 @@ class LateSenderScenariosTest {
     world.scheduler.runFor(50_000);
 
     assertCompleteFor(world, 5000, FRESH_MS);
+  }
+
+  @Test
+  void aSenderThatHasAlwaysBeenLateHoldsNoWindowAfterAnOutage() {
+    assertASlowClockDelaysNoResultIfItsSenderBeginsAfter(-5000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A seal of several windows counts as on time if it is so for the last of them",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatBeganWhileWindowsWaitedForAnEarlierOutage() {
+    assertASlowClockDelaysNoResultIfItsSenderBeginsAfter(0);
+  }
+
+  /**
+   * The sender begins this long after the first of two pauses has ended. That pause varies, so that
+   * the wait after it ends at every point of a window.
+   */
+  private static void assertASlowClockDelaysNoResultIfItsSenderBeginsAfter(long ms) {
+    for (long pauseMs : List.of(3000L, 3100L, 3200L, 3300L, 3400L, 3500L, 3600L)) {
+      Simulation world = settled(1, Plan.of(3, 1000, 8000));
+      world.scheduler.runFor(Math.floorMod(-world.scheduler.timeOfDayMs(), 1000));
+      Source slow = new Source(world, "slow", "slow", -2000);
+      slow.sendWatermarks(100);
+      world.scheduler.after(
+          10_000 + pauseMs + ms, () -> world.scheduler.every(100, () -> slow.send(8, 20)));
+      world.scheduler.runFor(10_000);
+      world.hosts.forEach(host -> host.paused.lastFor(pauseMs));
+      world.scheduler.runFor(pauseMs + 3000);
+      world.hosts.forEach(host -> host.paused.lastFor(5000));
+      world.scheduler.runFor(5000 + 10_000);
+
+      assertCompleteFor(world, 5000, 1500);
+    }
   }
 
   private void addPunctualSender(Simulation world) {
