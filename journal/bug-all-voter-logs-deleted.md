@@ -23,3 +23,9 @@ None in speed. The voter's disk is whole again only after its next write and the
 ## Test
 
 `DeletedFilesTest.soAreAllLogs` fails without the fix. The tester's case was run again on three real nodes, which stayed well and then survived a crash of all.
+
+## Review
+
+A tester who did not write the fix ran 13 rounds on three real voters under load, each of which ended with a crash of all. On all voters, the logs were deleted once, 25 times in a row, or together with the snapshots, eight seconds before the crash.
+In nine rounds one voter lost its logs under 1.5 s before the crash, in five of them while another was down. The cluster came back each time, and a replay held all 986 confirmed events exactly once.
+The change to `DeletedFilesTest` only splits a helper, so the tests are as strict as before. Nothing was found.

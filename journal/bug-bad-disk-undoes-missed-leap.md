@@ -30,3 +30,9 @@ If the clocks were put right, or do not all agree, [the leap is still lost](bug-
 ## Review
 
 A tester who did not write the fix read it, and ran the case that first showed the bug on real nodes, once with an empty folder and once with an old one. The leap was kept. Nothing else was tried.
+
+## Review
+
+A tester who did not write the fix repeated the case on three real nodes, once with the erased voter starting 20 s before the other, and once 20 s after it. The leap was kept, and results came.
+The tester also looked for a leap that nobody had asked for, with all clocks twenty minutes fast. Voters crashed singly and in pairs, were stopped, paused and erased, and one that was cut off was told to leap. The time stayed right after all eight steps.
+Five voters and the cases under "Cost" were not run. Nothing was found.

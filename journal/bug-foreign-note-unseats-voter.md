@@ -22,3 +22,8 @@ One more field in the note. A note of the same cluster still counts, so it must 
 ## Test
 
 `FormerVotersTest.anEarlierClustersNoteKeepsNoVoterOut` fails without the fix.
+
+## Review
+
+A tester who did not write the fix repeated the case on real nodes. The node voted, and results went on after a second voter was killed. That also held if the node was slow to join, or if the new cluster had passed on another seat.
+It failed with both together, and if the other voters already waited for that node. [Those two cases are open](bug-foreign-note-still-unseats.md). The fix did not cause them.

@@ -54,6 +54,8 @@ A tester who did not write the fix looked for false alarms on real nodes under l
 and 22 of them were aimed at the writing of an inventory or a snapshot. There were also four kills of all, three times when all voters' disks were full, three handovers with a crash of all after each, and restores of running and of stopped nodes. None raised an alarm or lost an event.
 
 Two other cases kept the whole cluster waiting. One was the backup that only adds files, taken before and after all disks had been replaced, and it passes since the correction above.
-The other remains: an earlier build of format 7 leaves the inventory stale, so all voters object to its files once the newer build runs again. The documents promise no way back to an earlier build.
+The other was a rollback: an earlier build of format 7 left the inventory stale, so all voters objected to its files once the newer build ran again. The format has since been raised to 8, so such a build no longer starts on these folders.
+Another tester checked that on four real nodes, in both directions. Each node exited with the reason and changed no file, and the cluster then ran again under its own build with all its events.
+A node of the other format with an empty folder exited too. It left only its lock, and an empty database if it was a voter.
 
 The tester did not repeat the restore drill itself, and only read the changes to the tests, which are as strict as before.

@@ -21,3 +21,8 @@ Two more syncs for each change of a token.
 ## Test
 
 `PowerCutIT.aRevokedTokenStaysRevoked` cuts the power of a real ext4 disk, and fails without the fix. The tester's case passes too.
+
+## Review
+
+A tester who did not write the fix cut the power of a real node's disk after a revocation, and the token stayed refused. A trace showed both syncs on the folder of the real file when the command was given a link.
+Relative paths and four commands at once worked too. The syncs for keys and certificates were only read. Nothing was found.

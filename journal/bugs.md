@@ -13,6 +13,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Segments that began while a zone was away stayed out of it](bug-copies-stay-in-two-zones.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
+- [An earlier cluster's note can still keep a voter out](bug-foreign-note-still-unseats.md)
 - [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
 - [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
 - [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)

@@ -643,6 +643,60 @@ class FormerVotersTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A foreign note is not forgotten once its seats are mixed with a real handover",
+      withExceptions = AssertionError.class)
+  void norDoesItIfTheNewClusterHasPassedOnAnotherSeat() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      Path spare = foundAnewAfterAHandover(cluster);
+      cluster.handOver("v1", "y");
+      cluster.stop("v0");
+      Rig.delete(cluster.dataDir("v0"));
+      Files.move(spare, cluster.retirement("v0"));
+
+      cluster.start("v0");
+      Rig.await(
+          "v0 has heard of y before it joins",
+          () -> cluster.node("v0").seatKeeper.servers().contains(cluster.endpoint("y")));
+      cluster.node("v0").join();
+      Path epoch = cluster.dataDir("v0").resolve("voter/version-2/currentEpoch");
+      Rig.await("v0 has a database", () -> Files.exists(epoch));
+      cluster.awaitServing("v0", "y", "v2");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A foreign note is found out only by joining, which needs the voter that it keeps out",
+      withExceptions = AssertionError.class)
+  void norIfTheOtherVotersWaitForThatOne() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      Path spare = foundAnewAfterAHandover(cluster);
+      cluster.stop("v0", "v1");
+      Rig.delete(cluster.dataDir("v0"));
+      Files.move(spare, cluster.retirement("v0"));
+
+      cluster.start("v0", "v1");
+      cluster.awaitServing("v0", "v1", "v2");
+    }
+  }
+
+  /** Returns where the note lies that v0 wrote in the earlier cluster. */
+  private Path foundAnewAfterAHandover(VoterCluster cluster) throws Exception {
+    cluster.handOver("v0", "x");
+    Path note = cluster.retirement("v0");
+    Rig.await("v0 has its note", () -> Files.exists(note));
+    cluster.stopAll();
+    Path spare = Files.move(note, dir.resolve("spare"));
+    for (String node : List.of("v0", "v1", "v2", "x")) {
+      Rig.delete(cluster.dataDir(node));
+    }
+    cluster.found();
+    return spare;
+  }
+
   private static void retireTheFounders(VoterCluster cluster) throws Exception {
     for (int seat = 0; seat < FOUNDERS.length; seat++) {
       cluster.handOver(FOUNDERS[seat], HEIRS[seat]);
