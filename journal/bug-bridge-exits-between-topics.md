@@ -1,6 +1,6 @@
 # The bridge exits if its topic is missing for some seconds before it is made anew
 
-Status: open.
+Status: fixed.
 
 Found by a tester of [the fix for shorter new topics](bug-bridge-misses-smaller-recreated-topic.md). That fix did not cause it: the build of deac6ddc does the same.
 
@@ -16,12 +16,13 @@ Every ten seconds the bridge reads the group's counts. `Membership.partitionsOf`
 
 ## Fix
 
-None has been tried. A bridge that has once seen its topic could treat its absence as passing, and join afresh. Until then, start the bridge again once the new topic is there.
+A missing topic is now a passing error, after which a running bridge joins afresh. Only the first look, at the start, takes it for a mistake in the options.
 
 ## Cost
 
-None so far.
+A bridge whose topic is deleted for good runs on, and warns about every ten seconds.
 
 ## Test
 
-`BeginningTest.aRunningBridgeOutlivesTheTimeBetweenATopicAndItsSuccessor` is expected to fail.
+`BeginningTest.aRunningBridgeOutlivesTheTimeBetweenATopicAndItsSuccessor` fails without the fix.
+The tester's case was run again: all four bridges ran on, and saved 30 of 30.

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,8 @@ public final class KafkaBridge {
   public Counts counts() {
     try (Consumer<byte[], byte[]> consumer = newConsumer()) {
       return Membership.countsOf(consumer, settings.topic(), FIRST_PATIENCE);
+    } catch (UnknownTopicOrPartitionException missing) {
+      throw new IllegalArgumentException(missing.getMessage(), missing);
     } catch (TimeoutException silent) {
       throw new IllegalStateException(
           "no answer from Kafka at " + settings.properties().get("bootstrap.servers"), silent);

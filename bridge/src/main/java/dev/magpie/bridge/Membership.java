@@ -30,6 +30,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,7 +159,8 @@ final class Membership implements AutoCloseable {
             .map(info -> new TopicPartition(topic, info.partition()))
             .collect(toSet());
     if (partitions.isEmpty()) {
-      throw new IllegalArgumentException("Kafka has no topic named " + topic);
+      // It is retriable, since the topic may be about to be made anew.
+      throw new UnknownTopicOrPartitionException("Kafka has no topic named " + topic);
     }
     return partitions;
   }

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where one bridge after another begins to read. The cluster is out of reach throughout. */
 class BeginningTest {
@@ -214,9 +213,6 @@ class BeginningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A running bridge takes a topic that is missing for a mistake in its options",
-      withExceptions = AssertionError.class)
   void aRunningBridgeOutlivesTheTimeBetweenATopicAndItsSuccessor() throws Exception {
     beginningOf(
         FIRST,
