@@ -74,3 +74,20 @@ The same commands ran in the same way for d1b29dd and 447f22e. Again only these 
 
 **The servers now take 17% more CPU**, which lies outside the earlier range, and 19% more through kills. The runs for format 6 showed no such difference, but were on another day, on which d1b29dd itself took 1.46.
 So a later fix may be the cause, and that was not traced. Through a kill, the slowest result still comes about 120 ms later than before the fixes.
+
+## Version 0.3.0
+
+The same commands ran in the same way for d1b29dd and fbe6aba, whose nodes are those of 0.3.0. Again only these two columns can be compared. Every result was complete and true.
+
+| | d1b29dd | fbe6aba |
+|---|---|---|
+| Steady: the servers' CPU-seconds for a million events | 1.29 (1.28 to 1.37) | 1.45 (1.31 to 1.61) |
+| Steady: the senders' CPU-seconds for a million events | 0.56 (0.55 to 0.64) | 0.62 (0.51 to 0.62) |
+| Steady: receipts, p99, in ms | 65 (65 to 67) | 65 (65 to 66) |
+| Steady: the slower of two results, in ms after its window's end | 128 (108 to 147) | 122 (115 to 138) |
+| With kills: the servers' CPU-seconds for a million events | 11.8 (11.3 to 11.8) | 13.9 (13.1 to 14.1) |
+| With kills: the slowest result, in ms | 657 (613 to 717) | 752 (667 to 754) |
+| With kills: receipts, p99, in ms | 463 (435 to 465) | 554 (475 to 561) |
+
+**All the fixes together cost the servers about 13% more CPU**, and 19% more through kills. The steady runs' ranges overlap, but the measurement before this one points the same way. Which fixes take it was not traced.
+Through a kill, the slowest result and the receipts come about 90 ms later.
