@@ -24,6 +24,7 @@ To cache and store no such block would be exact. It was not tried, because a day
 ## Cost
 
 A range with lost windows is folded for each request, and takes up to eight more reads for each block that has some. It needs storage for those, where the cache used to do.
+It also needs a quorum of voters, which is [an open bug](bug-lost-range-needs-quorum.md).
 
 ## Test
 

@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last entry of a log rots, so that no later entry tells that it was acknowledged. */
 @Tag("slow")
@@ -238,6 +239,21 @@ class DamagedCopiesTest extends StorageFixture {
     long entry = old.entryOf(10);
     assertThat(client.store.fleet().bookies().read("a", old.ledger(), entry, entry + 1).join())
         .hasSize(1);
+  }
+
+  /** Each range that includes lost windows reads some of them again, and fails if that does. */
+  @Test
+  @ExpectedToFail(
+      value = "A loss is reported only once the voters have confirmed the manifest",
+      withExceptions = AssertionError.class)
+  void aKnownLossIsReportedWithoutAQuorumOfVoters() throws Exception {
+    giveUpAllEntries();
+    Client client = cluster.client();
+    awaitLoss(client, 11);
+
+    client.documents.out = true;
+
+    assertThatThrownBy(client.store.read(LOG, 11, 12)::join).hasCauseInstanceOf(LostEntries.class);
   }
 
   private static boolean isMember(String node, long index, Client client) {
