@@ -30,3 +30,8 @@ None. The files are as before.
 
 `TombstoneTest.aCrashDoesNotBringBackATombstoneThatWasReplaced` and `TombstoneTest.norDoesAReplayPreferATombstoneThatFollowsItsEntry`. Both fail without the fix.
 In the tester's case on real nodes, a crash 0.6 s after the repair now lost nothing. That was one run, and the bug had shown in only two of five.
+
+## Review
+
+A tester who did not write the fix ran the first case four times on real nodes, with the crash about half a second after the repair, and the replay gave all events each time. Code from before the fix lost them in two runs of three.
+Three more runs held in which the members were killed eight more times while starting, and one of them then lost its disk too. The opposite order, a tombstone after its entry, was only read.

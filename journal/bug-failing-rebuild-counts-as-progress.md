@@ -22,3 +22,8 @@ None.
 ## Test
 
 `GivenUpScenariosTest.aWindowThatIsLostMidwayIsAwaitedOnlyUntilItsDeadline` fails without the fix. In the tester's case, run once more on real nodes, the partial result came 5.3 s after all groups served.
+
+## Review
+
+A tester who did not write the fix ran the first case five times on real nodes. The partial result came 1.4 to 4.9 s after all groups served. In the four runs in which that was checked, it lacked exactly the groups whose replay of that window got 410.
+A node that returns with the entries during the wait was not tried. The changes to the simulation's logs leave the other tests as they were.

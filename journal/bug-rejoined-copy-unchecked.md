@@ -28,3 +28,7 @@ A node that joins again reads its old copy once, at up to 64 MB/s. So does one w
 
 `DamagedCopiesTest.aFormerMemberChecksItsOldCopyBeforeItJoinsAgain`, which fails without the fix.
 In the tester's case on real nodes, the node now fetched the damaged entry, and its copy alone gave the whole replay.
+
+## Review
+
+A tester who did not write the fix ran the first case once on real nodes. The former member fetched the damaged entry anew, and its copy alone then gave all 76,800 events. A node that is chosen and passed over in turns was not tried.

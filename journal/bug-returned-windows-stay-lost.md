@@ -30,3 +30,8 @@ It also needs a quorum of voters, which is [an open bug](bug-lost-range-needs-qu
 
 In `GivenUpScenariosTest`, `windowsThatHaveComeBackAreNoLongerCalledLost` and `aBlockThatWasStoredDuringTheLossIsFoldedAnew` fail without the fix. `aWindowThatHasComeBackAmidALongLossIsNoLongerCalledLost` shows what remains, and is expected to fail.
 In the tester's case, run once more on real nodes, all answers now agreed.
+
+## Review
+
+A tester who did not write the fix had 96 windows lost on real nodes, and asked for a rollup, two series and a merchant's history. All called them `lost`, also while a member was paused or dead. Once the members were back, both nodes that were asked gave the same bytes as before the loss, and so they did after a crash of all in which the returned disks were erased.
+The tester found that [such ranges now need a quorum of voters](bug-lost-range-needs-quorum.md). The case that remains was not tried. The existing test that was changed is as strict as before.

@@ -26,3 +26,8 @@ While storage is slow, data may outlive its retention by 15 s more.
 ## Test
 
 `OverloadScenariosTest.aStruggleIsNotMadeWorseByRollingOver` fails without the fix. With it, all 40 seeds of the first scenario kept their limit: the worst took 5.7 s, and 37 of them under 4 s. It was not tried on real nodes.
+
+## Review
+
+A tester who did not write the fix paused all three storage nodes together, for 0.6 to 1.2 s at a time, in three spells of 20 to 30 s. Segments came of age meanwhile, and all nodes crashed after two of the spells. No event that was checked was lost or doubled, no result was partial, and old segments were still trimmed.
+The segments rolled over at about their usual age, presumably in the moments between two pauses when all entries were answered. A steady delay, at which the fix aims, was not tried, so this does not confirm its gain on real nodes.

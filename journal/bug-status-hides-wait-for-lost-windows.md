@@ -23,3 +23,8 @@ None.
 ## Test
 
 `GivenUpScenariosTest.thePublisherSaysThatResultsWaitForLostWindows` checks the publisher's words, which did not exist before. In the tester's case on real nodes, run as far as that wait, `status` now named the window, its four groups and the setting.
+
+## Review
+
+A tester who did not write the fix gave up all storage on real nodes with `partial_after = "never"`, twice. `status` named the window and its groups on both nodes that were asked, also after a change of the publisher.
+Results went on waiting while only some nodes had the finite setting, and `status` said that they differed. Five seconds after the last node had it, results were on time and the line was gone.

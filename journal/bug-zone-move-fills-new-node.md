@@ -25,3 +25,7 @@ The older and milder bug is open again.
 ## Test
 
 `DrainTest.aSmallNodeInANewZoneKeepsRoomForNewEntries` fails with that change, and passes without it.
+
+## Review
+
+A tester who did not undo the change ran the first case once on real nodes. The small node took no old copies, no node showed short segments, and `status` waited for nothing.
