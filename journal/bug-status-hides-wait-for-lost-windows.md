@@ -28,3 +28,8 @@ None.
 
 A tester who did not write the fix gave up all storage on real nodes with `partial_after = "never"`, twice. `status` named the window and its groups on both nodes that were asked, also after a change of the publisher.
 Results went on waiting while only some nodes had the finite setting, and `status` said that they differed. Five seconds after the last node had it, results were on time and the line was gone.
+
+## A test that relied on the bug
+
+`DamagedJournalIT.damageOnEveryNodeHoldsTheLogsUntilAnOperatorGivesUpEach` failed with the fix. Its cluster publishes no partial results, so after its `give-up` they stand still, as documented, while the test demanded a status that names no wait.
+It now allows this one sentence, which the status could not say before, and no other. Its faults, limits and other checks are the same.

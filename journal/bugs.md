@@ -9,7 +9,6 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A voter that was down does not learn that another has moved](bug-absent-voter-misses-move.md)
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
-- [The bridge exits if its topic is missing for some seconds before it is made anew](bug-bridge-exits-between-topics.md)
 - [Segments that began while a zone was away stayed out of it](bug-copies-stay-in-two-zones.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
@@ -17,14 +16,17 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
 - [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
 - [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
+- [A sender that has never been on time can pass for punctual](bug-late-sender-passes-for-punctual.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
 - [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
 - [After an outage of days, results take minutes to catch up](bug-long-outage-slow-catch-up.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
+- [Without a quorum of voters, a range that includes a lost window gets 503](bug-lost-range-needs-quorum.md)
 - [A new publisher begins the wait for silent groups again](bug-new-publisher-waits-again.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
 - [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
+- [A node that starts beside a paused voter can set the cluster's time back](bug-paused-voter-sets-time-back.md)
 - [New ports for all voters cannot be rolled out](bug-port-change-strands-voter.md)
 - [A retry just before a takeover does not end a session's silence](bug-retrying-session-counts-as-silent.md)
 - [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
@@ -57,6 +59,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Requests whose callers hung up filled a node's heap](bug-abandoned-reads-fill-heap.md)
 - [Senders that gave up during an outage used up a node's connections](bug-abandoned-sends-use-up-slots.md)
 - [A node stays connected to the wrong member after an address has changed hands](bug-address-passes-to-another-member.md)
+- [Deleting all logs of the running voters lost the metadata](bug-all-voter-logs-deleted.md)
 - [The audit's judges did not know `not_stored`](bug-audit-not-stored.md)
 - [The audit broke its table, and blamed the cluster for a suspended machine](bug-audit-report.md)
 - [A long backlog of results could fail to shrink](bug-backlog-does-not-shrink.md)
@@ -72,6 +75,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [With `--since`, the bridge skipped old timestamps in an added partition](bug-bridge-added-partition-old-timestamps.md)
 - [After a gap of 15 minutes the Kafka bridge stopped, and the way on lost or doubled records](bug-bridge-doubt.md)
 - [A 502 or 504 from a proxy ended the Kafka bridge](bug-bridge-ends-on-502.md)
+- [The bridge exits if its topic is missing for some seconds before it is made anew](bug-bridge-exits-between-topics.md)
 - [The bridge did not notice a new topic that was no longer than the old one](bug-bridge-misses-smaller-recreated-topic.md)
 - [Records with odd region names stopped the Kafka bridge at every start](bug-bridge-poison-regions.md)
 - [After a reset of the offsets, the bridge passed over deleted records of an added partition](bug-bridge-purge-after-reset.md)
@@ -224,6 +228,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A batch that was saved in part lost its other events](bug-partly-withdrawn-batch-given-up.md)
 - [One peer's word could make the publisher delete all old results](bug-peer-expiry-trims-results.md)
 - [A read could return an entry of another cluster's log](bug-plain-reads-name-no-addressee.md)
+- [A power cut brought a revoked token back](bug-power-cut-undoes-revoke.md)
 - [A slow machine made `fold` report progress on three events](bug-progress-on-a-short-file.md)
 - [After give-up, a window could be published a second time](bug-published-again-after-give-up.md)
 - [`latest` gave 503 everywhere although the voters had a quorum](bug-publisher-without-session.md)

@@ -12,7 +12,7 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 - After a `give-up` that left a gap in the results log, a window that had not yet ended answered 410, "lost". `Takeover.segmentAfter` makes every gap at least one entry wide, while [the storage page](../docs/storage.md#entries-that-are-given-up) speaks only of windows that have ended.
 - Under faults, one of about 11,000 ranges of results over HTTP/1.0 still got 410 at the edge of the retention. By reading, a later page expired while the range was measured.
 - One process with a Java client ended unexplained in a test of long pauses. Six more clients in two later runs did not.
-- On three cores that held nine nodes, two recoveries took 91 s and almost 100 s, where P59 allows 90.
+- On three cores that held nine processes, two recoveries took 91 s and almost 100 s, where P59 allows 90.
 - At a million events a second on seven cores, a torture passed although a result took 41 s.
 
 ## Noted by reading

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -81,10 +82,14 @@ class DamagedJournalIT {
       for (LocalNode node : rig.cluster.nodes()) {
         Cli.ok("give-up", node.id(), "--yes", "--url", rig.node(1).url());
       }
+      // This cluster publishes no partial results, so they wait for the windows that were given up.
+      Predicate<String> lostWindow =
+          reason ->
+              reason.matches("n\\d: results wait for window .* were given up; set a finite .*");
       // A batch from before the takeover might be a retry of one that was lost.
-      rig.awaitWhole();
+      rig.awaitWholeApartFrom(lostWindow);
       rig.save(rig.node(2), new BatchId("api", "s", 1), IngestIT.events(500, "eu"));
-      rig.awaitWhole();
+      rig.awaitWholeApartFrom(lostWindow);
       rig.auditReplay(window);
       rig.auditResult(window);
     }

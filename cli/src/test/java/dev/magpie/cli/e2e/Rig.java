@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A cluster with one-second windows, and a record of what it promised, to hold it to. */
@@ -155,12 +156,17 @@ final class Rig implements AutoCloseable {
    * all the copies that it should.
    */
   void awaitWhole() throws Exception {
+    awaitWholeApartFrom(reason -> false);
+  }
+
+  /** The same, but the status may go on naming these waits. */
+  void awaitWholeApartFrom(Predicate<String> lastingWait) throws Exception {
     eventually(
         () -> {
           for (LocalNode asked : awake(Role.API)) {
             ClusterStatus status = asked.api().status();
             assertThat(status.ready()).as("%s", status).isTrue();
-            assertThat(status.waitingFor()).isEmpty();
+            assertThat(status.waitingFor()).allMatch(lastingWait);
             assertThat(status.groups()).allMatch(group -> group.serving() && group.copies() == 3);
             assertThat(status.nodes())
                 .hasSameSizeAs(cluster.nodes())
