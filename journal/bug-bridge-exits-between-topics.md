@@ -26,3 +26,9 @@ A bridge whose topic is deleted for good runs on, and warns about every ten seco
 
 `BeginningTest.aRunningBridgeOutlivesTheTimeBetweenATopicAndItsSuccessor` fails without the fix.
 The tester's case was run again: all four bridges ran on, and saved 30 of 30.
+
+## Review
+
+A reviewer who did not write the fix read it and found no harm. The new error ends a spell as other passing errors do, so the next spell begins at the committed marks and checks the topic's id. The bridge never creates the topic that it waits for.
+On a real broker at eda9de6e, a bridge that was started on a missing topic still exited within four seconds, with status 2 and `Kafka has no topic named absent`. So did `--counts`. A search found no test of that.
+By reading, a bridge that is stopped while its topic is missing logs "Joining the group afresh" once more, and ends without printing its last counts.

@@ -33,3 +33,10 @@ Results went on waiting while only some nodes had the finite setting, and `statu
 
 `DamagedJournalIT.damageOnEveryNodeHoldsTheLogsUntilAnOperatorGivesUpEach` failed with the fix. Its cluster publishes no partial results, so after its `give-up` they stand still, as documented, while the test demanded a status that names no wait.
 It now allows this one sentence, which the status could not say before, and no other. Its faults, limits and other checks are the same.
+
+A reviewer who did not write that change agrees that the old test was wrong. The wait was documented before the fix, which only reports it, so the test passed only while the status broke P66.
+The new test is as strict: any other wait still fails it, and it still demands readiness, three copies, a saved batch and the audit of the old window. It allows the sentence but does not demand it, so only the simulation checks that it is said.
+All three tests of the class passed in one run at eda9de6e. By reading, no other test, torture or drill demands an empty `waiting_for` while results wait for windows that were given up.
+
+The class once failed for another reason, on crowded cores: `give-up` got `CONNECTIONLOSS`. That run was not traced, but by reading it can recur.
+`GiveUp` tries its write to the metadata once, the command asks once, and a node may close its connection to a voter that has answered neither a request nor a probe within 200 ms. The answer is then 503, and the operator must repeat the command, which the test does not do.
