@@ -31,4 +31,4 @@ The tester's cases now save 30 of 30 and 100 of 100 records.
 A tester who did not write the fix made a topic anew five times on a real broker, under two running bridges. It had fewer, as many or more partitions and records than before, and all 960 new records were saved once.
 Two bridges also saved 15,350 records exactly once and never exited, through a pause, a kill and a restart of the broker, a kill and a pause of a bridge, and an added partition. Several brokers were not tried, and the cost was not measured.
 
-The fix does not cover a topic that stays away for some seconds: [the bridge then exits](bug-bridge-exits-between-topics.md), as it did before.
+The fix does not cover a topic that stays away for some seconds: [the bridge then exited](bug-bridge-exits-between-topics.md), as it did before, which has since been fixed.

@@ -39,4 +39,4 @@ The new test is as strict: any other wait still fails it, and it still demands r
 All three tests of the class passed in one run at eda9de6e. By reading, no other test, torture or drill demands an empty `waiting_for` while results wait for windows that were given up.
 
 The class once failed for another reason, on crowded cores: `give-up` got `CONNECTIONLOSS`. That run was not traced, but by reading it can recur.
-`GiveUp` tries its write to the metadata once, the command asks once, and a node may close its connection to a voter that has answered neither a request nor a probe within 200 ms. The answer is then 503, and the operator must repeat the command, which the test does not do.
+`GiveUp` tries its write to the metadata once, the command asks once, and a node may close its connection to a voter that has answered neither a request nor a probe within 200 ms. The answer is then 503, and the operator must repeat the command, which the test does not do. That has [since been fixed](bug-give-up-tries-once.md).

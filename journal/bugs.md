@@ -162,6 +162,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A full manifest ended its log for good](bug-full-manifest.md)
 - [On full processors live owners lost their logs](bug-full-processors.md)
 - [`give-up` did nothing for a node that had dropped the role `storage`](bug-give-up-ignores-former-storage.md)
+- [`give-up` failed when its node lost a connection to the voters](bug-give-up-tries-once.md)
 - [`give-up` made the damaged voter trust its own disk](bug-give-up-trusts-bad-disk.md)
 - [Giving up a voter could not revive two whose clocks disagreed](bug-give-up-with-clocks-apart.md)
 - [A longer grace put the deadline of a result off](bug-grace-puts-deadline-off.md)

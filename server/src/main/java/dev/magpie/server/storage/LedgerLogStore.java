@@ -12,6 +12,7 @@ import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.storage.fleet.BookieConnections;
 import dev.magpie.server.storage.fleet.ExternalFleet;
@@ -48,6 +49,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private static final long RETRY_FOR_MS = 1500;
   private static final long RETRY_AFTER_MS = 50;
   private static final long GIVE_UP_MS = 20_000;
+  private static final long WRITE_OFF_FOR_MS = 5000;
   private static final long PROBLEM_SHOWN_MS = 15_000;
 
   // After this, an older first index will do: a standby replays while the voters may be electing.
@@ -266,7 +268,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
         && own.sites().stream().noneMatch(site -> site.node().equals(node))) {
       return LogException.failed("the cluster has no storage node named " + node);
     }
-    return own.writeOffs().set(node, Long.MAX_VALUE);
+    return Retry.within(WRITE_OFF_FOR_MS, loop, () -> own.writeOffs().set(node, Long.MAX_VALUE));
   }
 
   /** Whether the node runs without the role storage, and is still a member of some segment. */

@@ -10,6 +10,7 @@ import dev.magpie.server.Folders;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.log.LostEntries;
+import dev.magpie.server.storage.FaultyDocuments.Fate;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.StorageCluster.Node;
 import dev.magpie.server.storage.bookie.Disk;
@@ -23,7 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BookKeeper;
@@ -104,6 +107,21 @@ class BadDiskTest extends StorageFixture {
     cluster.start("a", "c");
 
     assertThatCode(cluster.client().store.takeOver(LOG, 2)::join).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aGiveUpOutlastsALostConnectionToTheVoters() throws Exception {
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    written.append(writeToThree(client, 1), 10);
+    cluster.stop("b");
+    Queue<Fate> fates = new ConcurrentLinkedQueue<>(List.of(Fate.LOST, Fate.ANSWER_LOST));
+    client.documents.writes =
+        name ->
+            name.equals("storage/write-offs") && !fates.isEmpty() ? fates.remove() : Fate.ANSWERED;
+
+    assertThatCode(client.store.declareLost("b")::join).doesNotThrowAnyException();
+    assertThat(fates).isEmpty();
   }
 
   @Test
