@@ -8,7 +8,7 @@ Found by the simulation's random runs.
 
 At commit `febfd083`, `scripts/simulate 1462` fails its check of progress. Windows were 500 ms long, with a grace of 0. After a takeover that ended an outage of 10.7 s, one group had its backlog and had caught up within 5 s.
 Yet its results stayed 0.6 to 1.2 s late until 43 s after the takeover, which is four times the outage. Then they took 70 ms again. Nothing was lost or wrong.
-The seed passes now only because [an unrelated change](bug-large-result-needs-quorum.md) was undone, which gave it another story.
+The seed passes now only because [an unrelated change](bug-large-result-needs-quorum.md) was undone, which gave it another story. Of [22,000 new seeds](seeds-before-the-release.md) at `fbe6aba1`, 9021387 fails in the same way.
 
 ## Cause
 
