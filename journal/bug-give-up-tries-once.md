@@ -21,3 +21,14 @@ If the voters stay out of reach, the command fails five seconds later.
 ## Test
 
 `BadDiskTest.aGiveUpOutlastsALostConnectionToTheVoters` loses one write and one answer, and fails without the fix. The first failure could not be produced again.
+
+## Review
+
+A tester who did not write the fix produced the failure on four real nodes under load: kill the node that is no voter, pause the leader of the metadata, and give the dead node up at once.
+At deac6ddc all 12 requests, in three elections, got 503 with `CONNECTIONLOSS`. At fa5d9afe all 12 succeeded within a second. The audit's judges found nothing wrong in either record, and the drill `give-up` kept its promises at fa5d9afe with seed 9650.
+
+With two voters paused for four seconds, the command succeeded. When they stayed paused, it failed after about seven seconds, since the last try runs to its end. That is within the ten seconds that the command waits for an answer.
+
+The node's health is checked once, before the first try, so a node that returns during the tries is still given up. That could happen before, but for a shorter time.
+In one run with such a return, the cluster repaired itself and lost nothing. By reading, the node ends its own write-off in its next round of repair, and the simulation never gives a node up.
+A give-up of a voter during an election, and a return together with a bad disk, were not tried.
