@@ -26,6 +26,9 @@ class DeletedLedgerTest extends StorageFixture {
 
     Files.delete(file);
 
+    // An entry that was still to be written makes the file anew, so that alone shows nothing.
+    StorageCluster.await(
+        () -> client.store.health().of("a").refuses(ledger), () -> "a has started again");
     StorageCluster.await(() -> Files.exists(file), () -> file + " is back");
     node.awaitRepair();
     checkHeldBy("a", written);

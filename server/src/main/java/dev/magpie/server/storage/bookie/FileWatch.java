@@ -36,6 +36,12 @@ final class FileWatch {
     }
   }
 
+  /** Call it after a commit. That makes both files, and one may be gone before it was seen. */
+  void expectBoth(LedgerFiles files) {
+    seen.addAll(files.paths());
+    lookAt(files);
+  }
+
   /** Takes one listing of the ledgers' folder. Must not run beside the store's own deletions. */
   void lookAtAll() {
     String[] listing = ledgers.toFile().list();

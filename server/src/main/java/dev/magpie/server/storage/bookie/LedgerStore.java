@@ -461,7 +461,7 @@ final class LedgerStore implements AutoCloseable {
         watch.lookAt(filesOf(ledger.getKey()));
         ledger.getValue().commit();
         ledger.getValue().close();
-        watch.lookAt(filesOf(ledger.getKey()));
+        watch.expectBoth(filesOf(ledger.getKey()));
       }
       Disk.sync(folder);
     } finally {

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,16 +74,36 @@ class DeletedFilesTest {
       // So many bytes bring a checkpoint about at once.
       var unused = bookie.add(LEDGER, 1, 3 << 20);
 
-      long deadline = System.nanoTime() + SECONDS.toNanos(30);
-      assertThatThrownBy(
-              () -> {
-                while (System.nanoTime() < deadline) {
-                  bookie.run.checkRunning();
-                  Thread.sleep(10);
-                }
-              })
-          .hasMessageContaining("was deleted");
+      assertStopsForADeletion(bookie);
     }
+  }
+
+  /** A ledger's first checkpoint makes the index, and is still syncing it. */
+  @Test
+  @Tag("slow")
+  @Timeout(120)
+  void soDoesOneWhoseIndexIsDeletedAsSoonAsItIsMade(@TempDir Path folder) throws Exception {
+    try (TestBookie bookie = new TestBookie(folder)) {
+      Path index = new LedgerFiles(bookie.disk.ledgers(), LEDGER).paths().get(1);
+      assertThat(bookie.add(LEDGER, 0, 3 << 20).get()).isTrue();
+      while (!Files.deleteIfExists(index)) {
+        assertThat(Thread.interrupted()).isFalse();
+      }
+
+      assertStopsForADeletion(bookie);
+    }
+  }
+
+  private static void assertStopsForADeletion(TestBookie bookie) {
+    long deadline = System.nanoTime() + SECONDS.toNanos(30);
+    assertThatThrownBy(
+            () -> {
+              while (System.nanoTime() < deadline) {
+                bookie.run.checkRunning();
+                Thread.sleep(10);
+              }
+            })
+        .hasMessageContaining("was deleted");
   }
 
   @Test
