@@ -61,13 +61,17 @@ class LeftoverFilesTest {
   /** A voter that has missed over 500 writes is sent one. */
   private static void sendASnapshotToV0(VoterCluster cluster) throws Exception {
     cluster.stop("v0");
+    Documents documents = cluster.node("v1").join().documents();
     for (int i = 0; i < 600; i++) {
-      cluster
-          .node("v1")
-          .join()
-          .documents()
-          .write("entry-" + i, new byte[1], Documents.ABSENT)
-          .get();
+      String name = "entry-" + i;
+      // The session or the lead may have been with v0, and a write fails while either moves.
+      Rig.await(
+          name + " is written",
+          () ->
+              documents
+                  .write(name, new byte[1], Documents.ABSENT)
+                  .handle((written, failure) -> failure == null)
+                  .get());
     }
     cluster.start("v0");
     cluster.awaitServing(ALL);
