@@ -32,3 +32,8 @@ With two voters paused for four seconds, the command succeeded. When they stayed
 The node's health is checked once, before the first try, so a node that returns during the tries is still given up. That could happen before, but for a shorter time.
 In one run with such a return, the cluster repaired itself and lost nothing. By reading, the node ends its own write-off in its next round of repair, and the simulation never gives a node up.
 A give-up of a voter during an election, and a return together with a bad disk, were not tried.
+
+## A second place
+
+Found later, by reading. Before it gives up a running node that has dropped the role `storage`, the node reads the manifests, and it tried that once too. It now tries for five seconds, so such a command also fails that much later if the voters stay out of reach.
+`BadDiskTest.soDoesItsQuestionAboutANodeThatHasDroppedTheRoleStorage` fails without that. No real node was seen to fail in this way.

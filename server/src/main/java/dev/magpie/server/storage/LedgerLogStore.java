@@ -276,6 +276,10 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     if (!(fleet instanceof OwnFleet own) || !own.hasLeftStorage(node)) {
       return completedFuture(false);
     }
+    return Retry.within(WRITE_OFF_FOR_MS, loop, () -> isInAnySegment(own, node));
+  }
+
+  private CompletableFuture<Boolean> isInAnySegment(OwnFleet own, String node) {
     return own.ids()
         .read(true)
         .thenCompose(

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.Folders;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.log.LostEntries;
@@ -26,6 +28,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -122,6 +126,23 @@ class BadDiskTest extends StorageFixture {
 
     assertThatCode(client.store.declareLost("b")::join).doesNotThrowAnyException();
     assertThat(fates).isEmpty();
+  }
+
+  @Test
+  void soDoesItsQuestionAboutANodeThatHasDroppedTheRoleStorage() throws Exception {
+    cluster.start("a", "b", "c");
+    try (Client writing = cluster.client()) {
+      written.append(writeToThree(writing, 1), 10);
+    }
+    cluster.changes.put(
+        "b", b -> new Member("b", "b", null, Set.of(Role.API), "", "", "", b.availability()));
+    Client client = cluster.client();
+    client.documents.out = true;
+
+    CompletableFuture<Boolean> missed = client.store.missesCopiesOf("b");
+    client.documents.out = false;
+
+    assertThat(missed.join()).isTrue();
   }
 
   @Test
