@@ -17,8 +17,6 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 
 ## Noted by reading
 
-- A running voter that loads its database again, as after it has cut its log back, does not check its [inventory](bug-leftover-snapshot-replaces-metadata.md).
-- A stray copy such as `snapshot.100.bak` may make a voter count as damaged, and a single voter has no `give-up` for that.
 - A storage node that is stopped within 3 s of the deletion of its journal makes no last checkpoint.
 - What a node [passes on for others](bug-bad-link-stops-forwarding.md) is bounded for each connection, but has no share of its heap.
 - A Kafka broker with stale metadata may give the bridge the id of a deleted topic.

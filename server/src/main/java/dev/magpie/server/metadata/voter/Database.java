@@ -422,22 +422,29 @@ final class Database extends ZKDatabase {
   }
 
   /**
-   * The names of the files that were loaded, but that this voter did not write. Call before the
-   * server starts. Older files do not count: a purged one may return, after a power cut or from a
-   * backup that only ever adds files.
+   * The names of the files that were loaded, but that this voter did not write. Call while the
+   * server does not run. Older files do not count: a purged one may return, after a power cut or
+   * from a backup that only ever adds files.
    */
   List<String> unlistedFiles() throws IOException {
-    List<File> loaded = new ArrayList<>(soundSnapshots(1));
-    long from = loaded.isEmpty() ? 0 : zxidOf(loaded.get(0));
-    for (File log : snapLog.getSnapshotLogs(from)) {
-      if (zxidOf(log) > from || hasAWriteAfter(from, log)) {
-        loaded.add(log);
+    List<String> unlisted = new ArrayList<>();
+    long from = 0;
+    for (File snapshot : soundSnapshots(1)) {
+      from = zxidOf(snapshot);
+      if (files.inventory().lacks(snapshot.toPath())) {
+        unlisted.add(snapshot.getName());
       }
     }
+    unlisted.addAll(unlistedLogsAfter(from));
+    return unlisted;
+  }
+
+  private List<String> unlistedLogsAfter(long position) throws IOException {
     List<String> unlisted = new ArrayList<>();
-    for (File file : loaded) {
-      if (files.inventory().lacks(file.toPath())) {
-        unlisted.add(file.getName());
+    for (File log : snapLog.getSnapshotLogs(position)) {
+      if (files.inventory().lacks(log.toPath())
+          && (zxidOf(log) > position || hasAWriteAfter(position, log))) {
+        unlisted.add(log.getName());
       }
     }
     return unlisted;
@@ -470,6 +477,8 @@ final class Database extends ZKDatabase {
       for (File log : snapLog.getSnapshotLogs(snapshotZxid)) {
         files.write(new LogFile(log.toPath())::settle);
       }
+    } else {
+      checkNoneAppeared(unlistedFiles());
     }
     long reached = super.loadDataBase();
     checkReread(expected == NOT_READ || (reached >= expected && !hasHoles()));
@@ -499,6 +508,7 @@ final class Database extends ZKDatabase {
   @Override
   public long fastForwardDataBase() throws IOException {
     long expected = syncedZxid;
+    checkNoneAppeared(unlistedLogsAfter(getDataTreeLastProcessedZxid()));
     long reached = super.fastForwardDataBase();
     checkReread(reached >= expected);
     return reached;
@@ -508,6 +518,13 @@ final class Database extends ZKDatabase {
   private void checkReread(boolean whole) throws IOException {
     if (!whole) {
       throw files.fail(new IOException("writes have vanished from its log"));
+    }
+  }
+
+  /** So it must if it would read what it did not write. Its next start judges those files. */
+  private void checkNoneAppeared(List<String> unlisted) throws IOException {
+    if (!unlisted.isEmpty()) {
+      throw files.fail(new IOException("it did not write " + String.join(", ", unlisted)));
     }
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
@@ -16,6 +17,7 @@ import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.txn.CreateTxn;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.AfterEach;
@@ -338,6 +340,46 @@ class DatabaseTest {
     Files.write(snapshot(), Files.readAllBytes(earlier));
     reopen();
     assertThat(database.unlistedFiles()).containsExactly("snapshot.20000000b");
+  }
+
+  @Test
+  void aSnapshotThatAppearsWhileTheVoterRunsIsNotLoadedAfterCuttingBack() throws IOException {
+    DataTree foreign = new DataTree();
+    foreign.lastProcessedZxid = zxidOf(12);
+    Path snapshot = dir.resolve("version-2/snapshot." + Long.toHexString(zxidOf(12)));
+    new FileSnap(dir.toFile()).serialize(foreign, new HashMap<>(), snapshot.toFile(), false);
+
+    assertThatIOException().isThrownBy(() -> database.truncateLog(zxidOf(15)));
+    assertThat(failures).hasSize(1);
+  }
+
+  @Test
+  void norIsSuchALogAtTheEndOfATerm() throws IOException {
+    byte[] backedUp = Files.readAllBytes(inventory());
+    database.rollLog();
+    log(21);
+    Path foreign = Files.move(logFrom(21), dir.resolve("foreign"));
+    Files.write(inventory(), backedUp);
+    reopen();
+    Files.move(foreign, logFrom(21));
+
+    assertThatIOException().isThrownBy(database::fastForwardDataBase);
+    assertThat(database.getNode(pathOf(21))).isNull();
+    assertThat(failures).hasSize(1);
+  }
+
+  /** ZooKeeper ignores the suffix, and would load it. */
+  @Test
+  void aStrayCopyOfALogIsNamedAndHarmsNothingOnceItIsRemoved() throws IOException {
+    Path copy = Files.copy(logFrom(11), Path.of(logFrom(11) + ".bak"));
+    reopen();
+    assertThat(database.unlistedFiles()).containsExactly("log.200000001.bak");
+
+    Files.delete(copy);
+    reopen();
+    assertThat(database.unlistedFiles()).isEmpty();
+    assertThat(database.hasHoles()).isFalse();
+    assertThat(database.getDataTreeLastProcessedZxid()).isEqualTo(zxidOf(20));
   }
 
   @Test
