@@ -21,7 +21,7 @@ The tester suggested counting only voters that keep the time as denying. That is
 ## Cost
 
 If a voter wrongly remembers a later time, and all clocks are wrongly that far ahead as it starts, the time leaps without the usual five minutes of warning. So does a leap that had failed after one voter noted it.
-If the clocks were put right, or do not all agree, [the leap is still lost](bug-last-witness-drops-leap.md).
+If the clocks were put right, or do not all agree, the leap was still lost. [A later fix](bug-last-witness-drops-leap.md) has narrowed that.
 
 ## Test
 

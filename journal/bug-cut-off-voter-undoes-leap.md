@@ -31,7 +31,7 @@ So a running node no longer follows the voters back to an older timeline, and th
 ## Cost
 
 A voter whose memory is ahead waits for a silent voter before it knows the time. It needs that voter for the metadata anyway. With an external ZooKeeper the wait is new, and lasts up to 30 s.
-The leap is [still lost](bug-last-witness-drops-leap.md) if the clocks are put right and, of the two voters that knew of it, one is given up or erased.
+The leap was still lost if the clocks were put right and, of the two voters that knew of it, one was given up or erased. [A later fix](bug-last-witness-drops-leap.md) has narrowed that.
 
 ## Test
 

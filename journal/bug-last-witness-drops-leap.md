@@ -1,11 +1,11 @@
 # A leap is lost with one of the two voters that knew of it
 
-Status: open.
+Status: open. The case that first showed it is fixed, and two narrower ones remain.
 
 ## How it showed
 
 Found by the author, by reading, while fixing [the leap that one voter misses](bug-cut-off-voter-undoes-leap.md), and shown in the simulation. One voter is cut off, all clocks are a minute fast, and the other two voters leap and then crash.
-The clocks are put right, the cut ends, and only one of the two starts again. Once the other is given up, the cluster's time goes back by the minute (P58). By reading, it does so too if the other returns with an empty or old disk, and then even one clock that disagrees is enough.
+The clocks are put right, the cut ends, and only one of the two starts again. Once the other is given up, the cluster's time goes back by the minute (P58). It does so too if the other returns with an empty or old disk, and then even one clock that disagrees is enough.
 The groups have sealed ahead, so as in that bug, events are redated ahead, and the results until then are complete but empty (P21).
 
 ## Cause
@@ -15,10 +15,37 @@ Believing the memory would let one machine move the time ahead, which nothing un
 
 ## Fix
 
-None was tried. The file `time` could also say when the remembered timeline began, which would tell a leap that happened from one that was only announced.
-But the disk of a restore drill has a newer timeline too, so one bad disk could then move the time. And the last witness may have crashed with only the announcement on its disk, while the other voter leapt.
-A whole fix would have to ask storage how far the groups have sealed, and a node opens its logs only once it knows the time.
+The file `time` now also says when the last timeline began on which the node has run. A leap begins a new timeline, whereas an announcement and a fast clock source do not.
+A voter that starts restores the leap if its time is ahead and its timeline began after the one that the others keep, or after the time at which they are about to start.
+That gives it no new power: had it never stopped, all would have followed its newer timeline too. It goes on from the remembered time, plus the time since its own start.
+
+The disk of a restore drill has a newer timeline too. So the voter restores nothing, and takes no time, until its node has joined and found no conflict with the cluster's history.
+Without that wait, a drill whose time was ahead moved the real cluster's time in the simulation. A folder that belongs to no cluster yet is not believed at all.
+
+## What remains
+
+- The last witness crashes before it has written the new timeline, which takes up to about a second. Its disk then has only the announcement.
+- All voters crash later than the leap was long, and one returns with an old disk. Two disks then agree on a time that is past the start of the leap's timeline, so their new timeline is the newer one.
+  The witness looks like a voter whose clock source ran fast.
+
+For the first case we tried to let the announcement count as the start of a timeline, in the simulation's model of the file. That kept the leap. But an order that was refused, because only one voter could write it down, then took effect when that voter restarted,
+after the clocks had been put right. Nothing undoes such a leap, and it was on too few disks to outlast a crash, so we dropped the attempt.
+A further round of writes would not settle it: a voter can crash after the last write of any protocol, without knowing whether the others have made theirs.
+
+Two ways were not built. A count of the leaps in every timeline would settle the second case, and changes the nodes' messages. Asking storage how far the groups have sealed could settle both.
+But a node opens its logs only once it knows the time, and a seal is no proof: one node with a fast clock source also seals early while it is cut off from the voters.
+Letting `give-up` refuse while the voters' times disagree would turn the first case into a wait for a voter that is gone, and would not help if that voter returns with an empty disk.
+
+## Cost
+
+The file `time` has a second line, and is written once more for each new timeline. A file with one line counts as absent. No message has changed.
+Until the witness has joined, other nodes that start take the earlier time, and then leap with it.
+With an external ZooKeeper, or if the drill's disk has lost its metadata, no history tells that disk from the node's own. If the drill's time was ahead too, the cluster then leaps to it.
 
 ## Test
 
-`MissedLeapScenariosTest.aLeapOutlivesOneOfItsTwoWitnessesThoughTheClocksAreRightAgain` is expected to fail.
+`MissedLeapScenariosTest.aLeapOutlivesOneOfItsTwoWitnessesThoughTheClocksAreRightAgain` was expected to fail, and passes unchanged. `soItDoesIfThatOneReturnsWithAnEmptyDisk`, `orWithAnOldOneWhileAClockDisagrees` and `orIfTheVoterThatMissedItCrashesToo` fail without the fix too.
+`theDiskOfADrillThatHasLeaptMovesNothing` and `norDoesALeapThatWasRefusedAfterOneVoterHadNotedIt` check what must not move the time, and `TimeFileTest` covers the file.
+`aLeapOutlivesOneWitnessThoughTheOtherCrashesBeforeItsNextWrite` and `aLeapOutlivesAnOldDiskThoughAllCrashLongAfterIt` are expected to fail.
+
+On three real nodes, a leap of twenty minutes was kept, and complete results followed, in one run each with `give-up`, with an empty disk, and with an old disk in a crash of all. The disk of a drill whose time was twenty minutes ahead moved nothing.

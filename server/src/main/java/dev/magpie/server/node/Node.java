@@ -158,11 +158,12 @@ public final class Node implements AutoCloseable {
     while (seatKeeper.hasAnotherHistory()) {
       Thread.sleep(1000);
     }
+    clock.trustDisk();
     Storage storage = own(Storage.open(config, member));
     backend.waitFor("the voters to agree on the time");
     clock.settleForQuorum();
     clock.whenAgreed().get();
-    timeFile.follow(clock::timeMs);
+    timeFile.follow(clock::toRemember);
 
     int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
     OwnProcessors processors = new OwnProcessors(threads);

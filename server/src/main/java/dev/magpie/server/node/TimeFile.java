@@ -5,15 +5,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.magpie.server.metadata.DurableFiles;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.time.RememberedTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,20 +38,23 @@ final class TimeFile implements AutoCloseable {
   private final Path dataDir;
   private final Path file;
   // The rest belongs to the writer.
-  private long writtenMs;
+  private RememberedTime written;
   private long announcedMs;
   private long announcedAtNanos;
 
   TimeFile(Path dataDir) {
     this.dataDir = dataDir;
     this.file = dataDir.resolve(NAME);
+    this.written =
+        new RememberedTime(
+            0, Optional.ofNullable(read(dataDir)).map(RememberedTime::beganMs).orElse(0L));
   }
 
   /** Keeps the file current from now on. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  void follow(LongSupplier clock) {
+  void follow(Supplier<RememberedTime> clock) {
     // It looks more often than it writes, so that a step of the time is soon on the disk.
-    writer.scheduleWithFixedDelay(() -> update(clock.getAsLong()), 0, 1, SECONDS);
+    writer.scheduleWithFixedDelay(() -> update(clock.get()), 0, 1, SECONDS);
   }
 
   /** Completes once the disk has the time of a coming leap. No earlier one replaces it soon. */
@@ -59,7 +64,7 @@ final class TimeFile implements AutoCloseable {
           announcedMs = notBeforeAnnounced(timeMs);
           announcedAtNanos = System.nanoTime();
           try {
-            write(announcedMs);
+            write(new RememberedTime(announcedMs, written.beganMs()));
             DurableFiles.sync(dataDir);
           } catch (IOException e) {
             LOG.warn("Cannot write the time of a leap to {}: {}", file, e.toString());
@@ -69,11 +74,15 @@ final class TimeFile implements AutoCloseable {
         writer);
   }
 
-  static @Nullable Long read(Path dataDir) {
+  static @Nullable RememberedTime read(Path dataDir) {
     try {
-      String line = Files.readString(dataDir.resolve(NAME));
-      long timeMs = Long.parseLong(line.substring(0, Math.max(0, line.indexOf(' '))));
-      return line.equals(lineOf(timeMs)) ? timeMs : null;
+      String text = Files.readString(dataDir.resolve(NAME));
+      String[] words = text.split("\\s", -1);
+      if (words.length < 4) {
+        return null;
+      }
+      RememberedTime time = new RememberedTime(Long.parseLong(words[0]), Long.parseLong(words[2]));
+      return text.equals(textOf(time)) ? time : null;
     } catch (IOException | NumberFormatException absentOrDamaged) {
       return null;
     }
@@ -84,24 +93,28 @@ final class TimeFile implements AutoCloseable {
     return awaited ? Math.max(timeMs, announcedMs) : timeMs;
   }
 
-  private void update(long nowMs) {
-    long timeMs = notBeforeAnnounced(nowMs);
-    if (Math.abs(timeMs - writtenMs) < MAX_AGE_MS) {
+  private void update(RememberedTime now) {
+    long timeMs = notBeforeAnnounced(now.timeMs());
+    if (Math.abs(timeMs - written.timeMs()) < MAX_AGE_MS && now.beganMs() == written.beganMs()) {
       return;
     }
     try {
-      write(timeMs);
+      write(new RememberedTime(timeMs, now.beganMs()));
     } catch (IOException e) {
       LOG.debug("Cannot write {} for now", file, e);
     }
   }
 
-  private void write(long timeMs) throws IOException {
+  private void write(RememberedTime time) throws IOException {
     Path draft = file.resolveSibling(NAME + ".new");
     Files.deleteIfExists(draft);
-    Files.writeString(draft, lineOf(timeMs), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+    Files.writeString(draft, textOf(time), StandardOpenOption.CREATE, StandardOpenOption.SYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    writtenMs = timeMs;
+    written = time;
+  }
+
+  private static String textOf(RememberedTime time) {
+    return lineOf(time.timeMs()) + lineOf(time.beganMs());
   }
 
   /** The time twice, so that damage shows. */

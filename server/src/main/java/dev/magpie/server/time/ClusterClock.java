@@ -149,11 +149,14 @@ public final class ClusterClock implements TimeOfDay {
   private final Member self;
   private final long windowMs;
   private final @Nullable Long rememberedMs;
+  // When the timeline began on which this node last ran, as a member of its present cluster.
+  private final long rememberedBeganMs;
   private final Supplier<List<Voter>> voters;
   private final Supplier<List<Voter>> deputies;
   private final Supplier<CompletableFuture<Long>> storeClock;
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
   private final Stopwatch stopwatch;
+  private final long bootMs;
   private final AtomicReference<@Nullable String> keeper = new AtomicReference<>();
   // Since the last poll, a voter has asked whose clock disagrees with this one's.
   private final AtomicBoolean heardDissent = new AtomicBoolean();
@@ -161,6 +164,7 @@ public final class ClusterClock implements TimeOfDay {
   private volatile @Nullable Kept kept;
   private volatile Poll lastPoll = Poll.NONE;
   private volatile double pace;
+  private volatile boolean trustsDisk;
   private Poll lastDeputiesPoll = Poll.NONE;
   // For how long all clocks have agreed on one that the time does not follow, and on which.
   private volatile long agreedForMs;
@@ -177,7 +181,7 @@ public final class ClusterClock implements TimeOfDay {
   /**
    * Starts at once.
    *
-   * @param rememberedMs the cluster's time when this node last ran, if it knows
+   * @param remembered the cluster's time when this node last ran, if it knows
    * @param remember completes once this node would remember at least that time after a crash
    * @param voters an odd number of nodes, the same on every node
    * @param deputies those that measure the {@link #pace} while no quorum of the voters answers, if
@@ -193,7 +197,7 @@ public final class ClusterClock implements TimeOfDay {
       InstantSource wall,
       Member self,
       long windowMs,
-      @Nullable Long rememberedMs,
+      @Nullable RememberedTime remembered,
       LongFunction<CompletableFuture<Void>> remember,
       Supplier<List<Voter>> voters,
       Supplier<List<Voter>> deputies,
@@ -204,11 +208,13 @@ public final class ClusterClock implements TimeOfDay {
     this.wall = wall;
     this.self = self;
     this.windowMs = windowMs;
-    this.rememberedMs = rememberedMs;
+    this.rememberedMs = remembered == null ? null : remembered.timeMs();
+    this.rememberedBeganMs = remembered != null && peers.hasCluster() ? remembered.beganMs() : 0;
     this.voters = voters;
     this.deputies = deputies;
     this.storeClock = storeClock;
-    this.startMs = loop.nowMs();
+    this.bootMs = loop.nowMs();
+    this.startMs = bootMs;
     this.stopwatch = new Stopwatch(loop::nowMs);
     peers.serve(TimeQuery.class, query -> CompletableFuture.completedFuture(answer(query)));
     peers.serve(
@@ -250,6 +256,11 @@ public final class ClusterClock implements TimeOfDay {
     this.directory = directory;
   }
 
+  /** Says that this node's disk has the cluster's history, and not that of a copy of it. */
+  public void trustDisk() {
+    trustsDisk = true;
+  }
+
   /**
    * Says that the cluster does without the voters that are absent. Those that answer may then start
    * the time even if their clocks disagree.
@@ -265,6 +276,12 @@ public final class ClusterClock implements TimeOfDay {
   @Override
   public long timeMs() {
     return kept().timeAt(stopwatch.read());
+  }
+
+  /** What to keep on disk for the next start. */
+  public RememberedTime toRemember() {
+    Kept own = kept();
+    return new RememberedTime(own.timeAt(stopwatch.read()), own.timeline().beganMs());
   }
 
   @Override
@@ -556,6 +573,10 @@ public final class ClusterClock implements TimeOfDay {
    * voter waits for the silent ones, and if the cluster does without them, the clocks decide. If
    * most voters deny the leap, one of them may have lost its memory, so all clocks together still
    * outweigh them.
+   *
+   * <p>A voter that has itself run on the newer timeline needs no clock to bear it out, any more
+   * than if it had never stopped. But it waits until its disk is trusted, since that of a restore
+   * drill has a newer timeline too.
    */
   private void start(Poll poll) {
     long waitedMs = loop.nowMs() - startMs;
@@ -569,6 +590,10 @@ public final class ClusterClock implements TimeOfDay {
       return;
     }
     if (witnesses == 0 || (witnesses == 1 && !hasReachedMemory(poll.majorityClock()))) {
+      if (hasRunOnAMissedLeap(poll)) {
+        restoreLeapIfTrusted();
+        return;
+      }
       follow(poll);
     }
     OptionalLong clock = clockToStartFrom(poll, waitedMs);
@@ -576,7 +601,13 @@ public final class ClusterClock implements TimeOfDay {
         && clock.isPresent()
         && poll.includes(self.id())
         && (poll.rememberedMs().isEmpty() || waitedMs >= LEAST_PATIENCE_MS)) {
-      beginByClock(poll, clock.getAsLong());
+      long timeMs = timeByClock(poll, clock.getAsLong());
+      if (rememberedBeganMs > timeMs + TOLERANCE_MS) {
+        // Most voters remember a time from before that timeline, and so they do not wait here.
+        restoreLeapIfTrusted();
+      } else {
+        begin(timeMs, false);
+      }
     }
   }
 
@@ -588,6 +619,22 @@ public final class ClusterClock implements TimeOfDay {
     List<String> witnesses = poll.rememberingMoreThanIsKept(loop.nowMs());
     int others = poll.replies().size() - witnesses.size();
     return witnesses.contains(self.id()) && others <= poll.voters() / 2 ? witnesses.size() : 0;
+  }
+
+  /** A leap that failed and a fast clock source both leave the timeline as it was. */
+  private boolean hasRunOnAMissedLeap(Poll poll) {
+    long nowMs = loop.nowMs();
+    return poll.rememberingMoreThanIsKept(nowMs).contains(self.id())
+        && rememberedBeganMs > poll.keptTime(nowMs).orElseThrow().earliest().beganMs();
+  }
+
+  /** Of the time since it was remembered, only that since this node's start has surely passed. */
+  private void restoreLeapIfTrusted() {
+    if (trustsDisk) {
+      LOG.warn("The other voters have missed or forgotten a leap, which this one restores");
+      Reading now = stopwatch.read();
+      begin(Objects.requireNonNull(rememberedMs) + now.elapsedMs() - now.gapsMs() - bootMs, false);
+    }
   }
 
   private boolean doesWithoutTheSilent(long waitedMs) {
@@ -621,16 +668,16 @@ public final class ClusterClock implements TimeOfDay {
               ofDeputies
                   .with(store)
                   .soundClock()
-                  .ifPresent(clock -> beginByClock(ofDeputies, clock));
+                  .ifPresent(clock -> begin(timeByClock(ofDeputies, clock), false));
             }
           });
     }
   }
 
-  private void beginByClock(Poll poll, long clock) {
+  private long timeByClock(Poll poll, long clock) {
     long clockMs = loop.nowMs() + clock;
     OptionalLong lastMs = poll.rememberedMs();
-    begin(lastMs.isEmpty() ? clockMs : timeAfterOutage(poll, clockMs, lastMs.getAsLong()), false);
+    return lastMs.isEmpty() ? clockMs : timeAfterOutage(poll, clockMs, lastMs.getAsLong());
   }
 
   private OptionalLong clockToStartFrom(Poll poll, long waitedMs) {

@@ -8,6 +8,7 @@ import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.time.RememberedTime;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -73,6 +74,8 @@ final class Host {
   long commonErrorMs;
   // The cluster's time, as its disk has it.
   @Nullable Long rememberedMs;
+  long rememberedBeganMs;
+  boolean hasADrillsDisk;
   boolean cannotRemember;
   private long announcedMs;
   @Nullable Life life;
@@ -206,9 +209,14 @@ final class Host {
     return CompletableFuture.completedFuture(null);
   }
 
-  void remember(long timeMs) {
+  @Nullable RememberedTime remembered() {
+    return rememberedMs == null ? null : new RememberedTime(rememberedMs, rememberedBeganMs);
+  }
+
+  void remember(RememberedTime time) {
     if (!cannotRemember) {
-      rememberedMs = Math.max(timeMs, announcedMs);
+      rememberedMs = Math.max(time.timeMs(), announcedMs);
+      rememberedBeganMs = time.beganMs();
     }
     announcedMs = 0;
   }

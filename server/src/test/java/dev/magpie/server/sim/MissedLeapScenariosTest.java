@@ -4,10 +4,12 @@ import static dev.magpie.server.time.ClusterClock.MAX_LEAP_WINDOWS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import dev.magpie.server.time.RememberedTime;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two voters leap without the third, and then crash and start again. */
@@ -164,9 +166,6 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One voter's memory, which no clock bears out, looks like that of a leap that failed",
-      withExceptions = AssertionError.class)
   void aLeapOutlivesOneOfItsTwoWitnessesThoughTheClocksAreRightAgain() {
     world.cutFromPeers(absent, 12_000);
     leapAndCrashTheOthers(world);
@@ -174,6 +173,115 @@ class MissedLeapScenariosTest {
     startAndGiveTheThirdUp(world.hosts.get(0));
 
     assertThat(world.clocks.leadsMs()).hasSize(2).allMatch(ms -> ms > LEAP_MS - 5000);
+  }
+
+  @Test
+  void soItDoesIfThatOneReturnsWithAnEmptyDisk() {
+    world.cutFromPeers(absent, 12_000);
+    leapAndCrashTheOthers(world);
+    world.clocks.setError(0);
+    world.hosts.get(1).rememberedMs = null;
+    world.start(world.hosts.get(1));
+    world.start(world.hosts.get(0));
+
+    assertTheLeapIsKept();
+  }
+
+  @Test
+  void orWithAnOldOneWhileAClockDisagrees() {
+    Host restored = world.hosts.get(1);
+    RememberedTime old = requireNonNull(restored.remembered());
+    world.cutFromPeers(absent, 12_000);
+    leapAndCrashTheOthers(world);
+    absent.commonErrorMs = 0;
+    restored.rememberedMs = old.timeMs();
+    restored.rememberedBeganMs = old.beganMs();
+    world.start(restored);
+    world.start(world.hosts.get(0));
+
+    assertTheLeapIsKept();
+  }
+
+  @Test
+  void orIfTheVoterThatMissedItCrashesToo() {
+    assertTheLeapIsKeptByOneDiskIfAllCrashAfter(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theDiskOfADrillThatHasLeaptMovesNothing(int restarted) {
+    Host bad = world.hosts.get(0);
+    world.hosts.subList(0, restarted).forEach(Host::crash);
+    bad.hasADrillsDisk = true;
+    bad.rememberedBeganMs = world.scheduler.timeOfDayMs() + 10 * LEAP_MS;
+    bad.rememberedMs = bad.rememberedBeganMs + 1000;
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(LEAP_MS);
+
+    assertThat(world.clocks.leadsMs()).hasSize(2).allMatch(ms -> Math.abs(ms) < 200);
+  }
+
+  @Test
+  void norDoesALeapThatWasRefusedAfterOneVoterHadNotedIt() {
+    Host alone = world.hosts.get(0);
+    world.hosts.subList(1, 3).forEach(host -> host.cannotRemember = true);
+    world.clocks.setError(LEAP_MS);
+    world.scheduler.runFor(2000);
+    var leapt = world.clocks.order(MAX_LEAP_WINDOWS);
+    world.await("the order is refused", 5000, leapt::isCompletedExceptionally);
+    alone.crash();
+    world.clocks.setError(0);
+    assertThat(alone.rememberedMs).isGreaterThan(world.scheduler.timeOfDayMs() + LEAP_MS / 2);
+    world.start(alone);
+    world.scheduler.runFor(20_000);
+
+    assertThat(world.clocks.leadsMs()).hasSize(3).allMatch(ms -> Math.abs(ms) < 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A disk that has only the announcement looks like that of a leap that failed",
+      withExceptions = AssertionError.class)
+  void aLeapOutlivesOneWitnessThoughTheOtherCrashesBeforeItsNextWrite() {
+    Host last = world.hosts.get(0);
+    world.cutFromPeers(absent, 3000);
+    world.model.allowLead(LEAP_MS);
+    world.clocks.setError(LEAP_MS);
+    world.scheduler.runFor(2000);
+    var leapt = requireNonNull(Clocks.clockOf(last)).leap(MAX_LEAP_WINDOWS);
+    for (int ms = 0; ms < 1000 && !leapt.isDone(); ms++) {
+      world.scheduler.runFor(1);
+    }
+    requireNonNull(leapt.getNow(null));
+    world.hosts.subList(0, 2).forEach(Host::crash);
+    world.clocks.setError(0);
+    startAndGiveTheThirdUp(last);
+
+    assertThat(world.clocks.leadsMs()).hasSize(2).allMatch(ms -> ms > LEAP_MS / 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The timeline of the new start is newer than the leap's, as after a fast clock source",
+      withExceptions = AssertionError.class)
+  void aLeapOutlivesAnOldDiskThoughAllCrashLongAfterIt() {
+    assertTheLeapIsKeptByOneDiskIfAllCrashAfter(LEAP_MS);
+  }
+
+  private void assertTheLeapIsKeptByOneDiskIfAllCrashAfter(long ms) {
+    Host restored = world.hosts.get(1);
+    RememberedTime old = requireNonNull(restored.remembered());
+    absent.crash();
+    leap(world);
+    world.scheduler.runFor(ms);
+    world.hosts.subList(0, 2).forEach(Host::crash);
+    world.clocks.setError(0);
+    restored.rememberedMs = old.timeMs();
+    restored.rememberedBeganMs = old.beganMs();
+    world.hosts.forEach(world::start);
+
+    assertTheLeapIsKept();
   }
 
   private void startAndGiveTheThirdUp(Host voter) {
@@ -190,14 +298,17 @@ class MissedLeapScenariosTest {
 
   /** Takes 12 s. */
   private static void leapAndCrashTheOthers(Simulation world) {
-    List<Host> others = world.hosts.subList(0, 2);
+    leap(world);
+    world.hosts.subList(0, 2).forEach(Host::crash);
+  }
+
+  private static void leap(Simulation world) {
     world.model.allowLead(LEAP_MS);
     world.clocks.setError(LEAP_MS);
     world.scheduler.runFor(2000);
-    var leapt = requireNonNull(Clocks.clockOf(others.get(0))).leap(MAX_LEAP_WINDOWS);
+    var leapt = requireNonNull(Clocks.clockOf(world.hosts.get(0))).leap(MAX_LEAP_WINDOWS);
     world.scheduler.runFor(10_000);
     requireNonNull(leapt.getNow(null));
-    others.forEach(Host::crash);
   }
 
   private void assertTheLeapIsKept() {

@@ -175,7 +175,7 @@ final class Simulation {
             () -> Instant.ofEpochMilli(host.wallMs()),
             host.member,
             plan.layout().windowMs(),
-            host.rememberedMs,
+            host.remembered(),
             host::rememberLeap,
             () -> voters,
             List::of,
@@ -183,13 +183,16 @@ final class Simulation {
             () -> life.core == null ? 1 : Crowd.stretch(life.core.context().directory().view()));
     clocks.noteStart();
     life.startingClock = clock;
+    if (!host.hasADrillsDisk) {
+      clock.trustDisk();
+    }
     clock
         .whenAgreed()
         .thenRun(
             () -> {
               life.clock = clock;
               clocks.noteStart();
-              control.repeat(5000, () -> host.remember(clock.timeMs()));
+              control.repeat(5000, () -> host.remember(clock.toRemember()));
               life.later(0, () -> join(life, control, peers, clock));
             });
   }
