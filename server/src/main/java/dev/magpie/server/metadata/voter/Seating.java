@@ -314,9 +314,13 @@ public final class Seating {
     }
   }
 
-  /** For one thread only. A configuration that nothing has confirmed may yet be corrected. */
+  /**
+   * For one thread only. A configuration that nothing has confirmed may yet be corrected, so it is
+   * saved only in the place of other seats.
+   */
   void save(List<Seat> now) throws IOException {
-    if (!now.equals(saved) && (!now.equals(configured) || now.size() == fixedCount)) {
+    boolean unconfirmed = now.equals(configured) && now.size() != fixedCount;
+    if (!now.equals(saved) && !(unconfirmed && saved.isEmpty())) {
       file.write(ListFile.bytesOf(now));
       saved = now;
     }
