@@ -1,6 +1,6 @@
 # A leap is lost with one of the two voters that knew of it
 
-Status: open. The case that first showed it is fixed, and two narrower ones remain.
+Status: partly fixed.
 
 ## How it showed
 
@@ -48,4 +48,4 @@ With an external ZooKeeper, or if the drill's disk has lost its metadata, no his
 `theDiskOfADrillThatHasLeaptMovesNothing` and `norDoesALeapThatWasRefusedAfterOneVoterHadNotedIt` check what must not move the time, and `TimeFileTest` covers the file.
 `aLeapOutlivesOneWitnessThoughTheOtherCrashesBeforeItsNextWrite` and `aLeapOutlivesAnOldDiskThoughAllCrashLongAfterIt` are expected to fail.
 
-On three real nodes, a leap of twenty minutes was kept, and complete results followed, in one run each with `give-up`, with an empty disk, and with an old disk in a crash of all. The disk of a drill whose time was twenty minutes ahead moved nothing.
+On three real nodes, the case with `give-up` took the time back by twenty minutes before the fix. With the fix the leap was kept, and complete results followed, in one run each with `give-up`, with an empty disk, and with an old disk in a crash of all. The disk of a drill whose time was twenty minutes ahead moved nothing.
