@@ -10,7 +10,7 @@ Ranges without lost windows were still served. So was this one in a run without 
 
 ## Cause
 
-Since that fix, each request for such a range reads some of its lost windows again. When a read fails, `LedgerLogStore.read` fetches the latest manifest and tries once more, in case the segment has moved. It does so for a loss too.
+Since that fix, each request for such a range checks that its lost windows still are. When a read fails, `LedgerLogStore.read` fetches the latest manifest and tries once more, in case the segment has moved. It does so for a loss too.
 Without a quorum that fails, and its error takes the place of the loss. For the same reason, a lost window's own result gets 503 instead of 410.
 
 ## Fix

@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,6 +240,19 @@ public final class ResultFeed {
         LostEntries.in(failure) == null
             ? failure
             : new Refusal(Refusal.EXPIRED, null, "the result of window " + window + " is lost"));
+  }
+
+  /** The summaries' places, by one or more of the results log's entries {@code [from, end)}. */
+  public CompletableFuture<List<SummaryRef>> summaryRefsAt(long from, long end) {
+    long window = context.firstWindow() + from;
+    return context
+        .logs()
+        .read(Context.RESULTS_LOG, from, end)
+        .thenApply(
+            entries ->
+                IntStream.range(0, entries.size())
+                    .mapToObj(i -> ResultEntry.summaryIn(entries.get(i), window + i))
+                    .toList());
   }
 
   /** Where the summary of a published window is. One attempt, straight from the log. */

@@ -21,8 +21,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * The stored summaries of windows and blocks, as one node reads them. All that it caches is
@@ -35,16 +33,14 @@ final class Archive {
 
   record BlockCount(long durable) {}
 
-  private static final long PATIENCE_MS = 2500;
+  static final long PATIENCE_MS = 2500;
   private static final long COUNT_TIMEOUT_MS = 300;
-
-  /** A block may have thousands of lost windows, which is more than a question can read. */
-  private static final int MAX_RECHECKS = 8;
 
   private final Context context;
   private final Loop loop;
   private final ResultFeed feed;
   private final Cache<Block, RangeSummary> cache;
+  private final LossChecks losses;
   private final AtomicLong durableBlocks = new AtomicLong();
 
   Archive(Context context, Loop loop, ResultFeed feed) {
@@ -52,6 +48,12 @@ final class Archive {
     this.loop = loop;
     this.feed = feed;
     this.cache = cacheOf(context.heap().rollups(), RangeSummary::heapBytes);
+    this.losses =
+        new LossChecks(
+            loop,
+            context.firstWindow(),
+            feed::summaryRefsAt,
+            (from, end) -> context.logs().read(Context.SUMMARIES_LOG, from, end));
     context
         .peers()
         .serve(CountBlocks.class, query -> completedFuture(new BlockCount(durableBlocks.get())));
@@ -120,19 +122,8 @@ final class Archive {
   }
 
   private CompletableFuture<Boolean> isLossUnchanged(RangeSummary block) {
-    long[] lost =
-        block.gaps().stream()
-            .filter(RangeSummary.Gap::lost)
-            .flatMapToLong(gap -> LongStream.rangeClosed(gap.from(), gap.to()))
-            .toArray();
-    List<Block> evenlySpaced =
-        IntStream.range(0, MAX_RECHECKS)
-            .mapToLong(i -> lost[i * (lost.length - 1) / (MAX_RECHECKS - 1)])
-            .distinct()
-            .mapToObj(window -> new Block(window - context.firstWindow(), 0))
-            .toList();
-    return find(evenlySpaced)
-        .thenApply(found -> found.stream().flatMap(Optional::stream).allMatch(Archive::hasLoss));
+    losses.forget(context.firstWindow(), oldestKept());
+    return losses.areStillLost(block.gaps());
   }
 
   private static boolean hasLoss(RangeSummary summary) {
@@ -202,6 +193,8 @@ final class Archive {
     }
     if (block.level() > 0 || !hasLoss(summary)) {
       cache.put(block, summary);
+    } else {
+      losses.forget(summary.from(), summary.to() + 1);
     }
     return summary;
   }

@@ -20,7 +20,7 @@ final class ArchiveWalk {
   /** Over twice what any question needs while the blocks are stored. */
   private static final int MAX_READS = 1024;
 
-  private static final long MAX_MS = 10_000;
+  static final long MAX_MS = 10_000;
 
   private final Archive archive;
   private final Loop loop;
@@ -31,6 +31,11 @@ final class ArchiveWalk {
     this.archive = archive;
     this.loop = loop;
     this.deadlineMs = loop.nowMs() + MAX_MS;
+  }
+
+  static Refusal tooSlow() {
+    return Refusal.unavailable(
+        "this range takes too long to fold just now; try again, or ask for a shorter one");
   }
 
   /** Gives each block's summary in turn. One that is not stored is folded from its children. */
@@ -49,8 +54,7 @@ final class ArchiveWalk {
     List<Block> batch = blocks.subList(0, Math.min(blocks.size(), Block.CHILDREN));
     reads += batch.size();
     if (reads > MAX_READS || loop.nowMs() > deadlineMs) {
-      throw Refusal.unavailable(
-          "this range takes too long to fold just now; try again, or ask for a shorter one");
+      throw tooSlow();
     }
     return archive
         .find(batch)

@@ -10,6 +10,7 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.publish.SummaryRef;
 import dev.magpie.server.runtime.Retry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What readers are told about windows whose entries an operator has given up. */
 class GivenUpScenariosTest {
@@ -79,9 +79,6 @@ class GivenUpScenariosTest {
 
   @Tag("slow")
   @Test
-  @ExpectedToFail(
-      value = "Only eight of a block's lost windows are read again",
-      withExceptions = AssertionError.class)
   void aWindowThatHasComeBackAmidALongLossIsNoLongerCalledLost() {
     world.scheduler.runFor(64_000);
     loseAllSoFarOf(Context.RESULTS_LOG);
@@ -94,6 +91,25 @@ class GivenUpScenariosTest {
     Preconditions.checkState(rollupBy(reader, first + 30, first + 30).windows() == 1);
 
     assertThat(rollupBy(reader, first, first + 63).windows()).isEqualTo(1);
+  }
+
+  @Tag("slow")
+  @Test
+  void norIsOneWhoseSummaryAloneWasLost() {
+    world.scheduler.runFor(64_000);
+    loseAllSoFarOf(Context.SUMMARIES_LOG);
+    world.logs.givenUpBelow.put(Context.BLOCKS_LOG, Long.MAX_VALUE);
+    Core reader = freshReader();
+    long first = reader.context().firstWindow();
+    CompletableFuture<SummaryRef> ref = reader.feed().summaryOf(first + 30);
+    world.await("the result is read", 10_000, ref::isDone);
+    Preconditions.checkState(rollupBy(reader, first + 30, first + 30).windows() == 0);
+    long before = rollupBy(reader, first, first + 63).windows();
+    assertThat(rollupBy(reader, first, first + 63).windows()).isEqualTo(before);
+
+    world.logs.regained.put(Context.SUMMARIES_LOG, ref.join().index());
+
+    assertThat(rollupBy(reader, first, first + 63).windows()).isEqualTo(before + 1);
   }
 
   @Test

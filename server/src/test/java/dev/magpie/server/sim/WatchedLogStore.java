@@ -103,9 +103,13 @@ final class WatchedLogStore implements LogStore {
         Promise.NO_SURPRISE,
         () -> log + " has no [" + from + ", " + to + ")");
     long givenUpBelow = logs.givenUpBelow.getOrDefault(log, 0L);
-    boolean regained = to == from + 1 && logs.regained.getOrDefault(log, -1L) == from;
-    if (from < givenUpBelow && !regained) {
-      return CompletableFuture.failedFuture(new LostEntries(log, from, givenUpBelow));
+    long regained = logs.regained.getOrDefault(log, -1L);
+    if (from == regained && to > from + 1) {
+      return read(log, from, from + 1);
+    }
+    if (from < givenUpBelow && from != regained) {
+      return CompletableFuture.failedFuture(
+          new LostEntries(log, from, from < regained ? regained : givenUpBelow));
     }
     long hole = logs.givenUpAt.getOrDefault(log, -1L);
     if (from == hole) {

@@ -241,7 +241,7 @@ class DamagedCopiesTest extends StorageFixture {
         .hasSize(1);
   }
 
-  /** Each range that includes lost windows reads some of them again, and fails if that does. */
+  /** Each range that includes lost windows reads their entries again, and fails if that does. */
   @Test
   @ExpectedToFail(
       value = "A loss is reported only once the voters have confirmed the manifest",
