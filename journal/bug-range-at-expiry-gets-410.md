@@ -12,7 +12,7 @@ The node cut the range to the oldest result that it kept, and read that result a
 
 ## Fix
 
-If the first read fails and the oldest kept result has moved on, the range begins there instead. Over HTTP/1.0, where a range is read twice, the first page is kept from the first reading.
+If the first read fails and the oldest kept result has moved on, the range begins there instead. Over HTTP/1.0, where a range is read twice, the first page is kept from the first reading. If a later page expires during that reading, the range is cut further and measured anew, which was added after the review.
 A result that is lost still fails its range, and one that expires after the first was sent still breaks the transfer off.
 
 ## Cost
@@ -21,9 +21,9 @@ None.
 
 ## Test
 
-`ResultsTest.aRangeIsCutFurtherIfItsFirstResultExpiresWhileItIsAskedFor` failed before the fix. The tester's case meets the race too seldom to prove anything.
+`ResultsTest.aRangeIsCutFurtherIfItsFirstResultExpiresWhileItIsAskedFor` failed before the fix, and `soItIsIfALaterPageExpiresWhileItIsMeasured` before that addition. The tester's case meets the race too seldom to prove anything.
 
 ## Review
 
 A tester who did not write the fix asked real nodes that kept results for 20 s for about 84,000 ranges from window 0. Over HTTP/1.1 none got 410. Over HTTP/1.0 one of about 11,000 did while nodes were paused and restarted, and none of 48,000 without faults.
-By reading, that happens if a result after the first page expires while the range is measured. In the run with faults, the answers were also checked for gaps and for their length, and all were right.
+A result after the first page that expired while the range was measured gave just that answer in a test, and no longer does. In the run with faults, the answers were also checked for gaps and for their length, and all were right.

@@ -89,6 +89,24 @@ class ResultsTest extends ServedApi {
   }
 
   @Test
+  void soItIsIfALaterPageExpiresWhileItIsMeasured() throws Exception {
+    backend.results =
+        window -> {
+          if (window == 108) {
+            backend.publish(109, 110);
+            throw new Refusal(Refusal.EXPIRED, null, "the result has expired");
+          }
+          return resultOf(window).getBytes(UTF_8);
+        };
+    backend.publish(100, 110);
+
+    String lines = resultOf(109) + "\n" + resultOf(110) + "\n";
+    assertThat(readToEnd(connectAndSay("GET /v1/windows?from=0&to=110 HTTP/1.0\r\n\r\n")))
+        .containsIgnoringCase("Content-Length: " + lines.length() + "\r\n")
+        .endsWith("\r\n\r\n" + lines);
+  }
+
+  @Test
   void aLaggingNodeCatchesUpBeforeItAnswers() throws Exception {
     backend.publish(100, 100);
     backend.truth = completedFuture(new Published(100, 101));

@@ -242,12 +242,24 @@ final class ResultReads {
             .thenCompose(first -> page(first, last))
             .thenAcceptAsync(
                 page -> measure(from + page.size(), bytesBefore + bytesOf(page), length), workers)
+            .exceptionallyCompose(
+                failure -> measureAnewIfExpired(from, failure).thenAccept(length::complete))
             .exceptionally(
                 failure -> {
                   length.completeExceptionally(failure);
                   return null;
                 });
       }
+    }
+
+    /** Nothing has been sent yet, so the range can still be cut further. */
+    private CompletableFuture<OptionalLong> measureAnewIfExpired(long window, Throwable failure) {
+      long oldest = backend.known().first();
+      if (oldest <= window) {
+        return CompletableFuture.failedFuture(failure);
+      }
+      next = oldest;
+      return lengthWithoutChunks();
     }
 
     @Override
