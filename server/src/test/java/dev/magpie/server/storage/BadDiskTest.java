@@ -217,6 +217,32 @@ class BadDiskTest extends StorageFixture {
     awaitLoss(next, 109);
   }
 
+  /** In the results log, the next index may be that of a window which has not ended yet. */
+  @Test
+  void noIndexIsSkippedThatTheEarlierWriterCannotHaveReached() throws Exception {
+    cluster.add("d", "e");
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      written.append(writeToThree(client, 1), 10);
+      cluster.stop("a", "b");
+    }
+    cluster.start("d", "e");
+    Client next = cluster.client();
+    next.store.declareLost("a").join();
+    next.store.declareLost("b").join();
+    AtomicReference<Long> firstLost = new AtomicReference<>();
+    AtomicReference<LogWriter> writer = new AtomicReference<>();
+    await(
+        () ->
+            next.store
+                .takeOver(LOG, 2, lost -> firstLost.updateAndGet(before -> lost))
+                .thenAccept(writer::set)
+                .handle((taken, failure) -> failure == null)
+                .join());
+
+    assertThat(firstLost).hasValue(requireNonNull(writer.get()).start());
+  }
+
   /** One of the ten entries, with no sign of the other nine, would pass for a whole log. */
   @Test
   void aNodeThatReturnsAfterItWasGivenUpDoesNotHideTheLoss() throws Exception {
