@@ -38,4 +38,4 @@ A tester who did not write the fix deleted files 26 times on three real nodes un
 The watch spoke within 3 s in 23 cases. In the three in which the ledgers' folder was deleted, storage started again without its message.
 
 There was no false alarm on four nodes that deleted over 7,000 of their own files, with a retention of 8 s and a cap on their size, while they were stopped, paused and drained.
-By reading, a node that is stopped in the three seconds after its journal was deleted makes no last checkpoint. That was not tried.
+The tester suspected that a node which is stopped in the three seconds after its journal was deleted makes no last checkpoint. That was [a bug](bug-stop-after-deleted-journal.md), and is fixed.

@@ -9,14 +9,11 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 - With two of five nodes paused, a partial result took 11.2 s, where P62 allows 11.
 - On a link of 25 kbit/s, the Java client had receipts for 12,000 events in a run in which it had 16,550 before [its timeout was capped](bug-client-waits-ten-seconds.md). At 10, 50 and 100 kbit/s the two were about equal.
 - The servers take [13 to 17% more CPU](cost-of-the-fixes.md#version-030) than before the fixes. Which fixes take it is not known.
-- After a `give-up` that left a gap in the results log, a window that had not yet ended answered 410, "lost". `Takeover.segmentAfter` makes every gap at least one entry wide, while [the storage page](../docs/storage.md#entries-that-are-given-up) speaks only of windows that have ended.
-- Under faults, one of about 11,000 ranges of results over HTTP/1.0 still got 410 at the edge of the retention. By reading, a later page expired while the range was measured.
 - One process with a Java client ended unexplained in a test of long pauses. Six more clients in two later runs did not.
 - On three cores that held nine processes, two recoveries took 91 s and almost 100 s, where P59 allows 90.
 - At a million events a second on seven cores, a torture passed although a result took 41 s.
 
 ## Noted by reading
 
-- A storage node that is stopped within 3 s of the deletion of its journal makes no last checkpoint.
 - What a node [passes on for others](bug-bad-link-stops-forwarding.md) is bounded for each connection, but has no share of its heap.
 - A Kafka broker with stale metadata may give the bridge the id of a deleted topic.

@@ -224,6 +224,7 @@ class BadDiskTest extends StorageFixture {
     cluster.start("a", "b", "c");
     try (Client client = cluster.client()) {
       written.append(writeToThree(client, 1), 10);
+      client.documents.out = true;
       cluster.stop("a", "b");
     }
     cluster.start("d", "e");

@@ -3,6 +3,7 @@ package dev.magpie.server.storage.bookie;
 import static dev.magpie.server.storage.bookie.JournalRecord.HEADER_BYTES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.bookie.LedgerFiles.Appender;
@@ -54,6 +55,7 @@ final class LedgerStore implements AutoCloseable {
   private static final long POLL_MS = 100;
   private static final long CHECKPOINT_EVERY_MS = 3000;
   private static final long CHECK_FILES_EVERY_MS = 3000;
+  private static final long LAST_CHECKPOINT_MS = 30_000;
   // Beyond these, appends fail until the disk has caught up, and their writers send them again.
   private static final long MAX_UNWRITTEN_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -240,9 +242,15 @@ final class LedgerStore implements AutoCloseable {
     toDelete.add(ledger);
   }
 
-  /** Leaves the journal for the next start, just as a crash does. */
+  /** Leaves the journal for the next start, just as a crash does, unless it has been deleted. */
   @Override
   public void close() {
+    watch.expect(journal.inUse());
+    // If a file is gone, the other thread now makes a last checkpoint, and then stops the store.
+    if (watch.gone() != null
+        && !Uninterruptibles.awaitUninterruptibly(stopped, LAST_CHECKPOINT_MS, MILLISECONDS)) {
+      LOG.error("{} was deleted, and the disk is too slow for a last checkpoint", watch.gone());
+    }
     fail(new IOException("it was closed"));
     try {
       for (Thread thread : threads) {

@@ -36,11 +36,7 @@ class DeletedFilesTest {
     try (TestBookie bookie = new TestBookie(folder)) {
       assertThat(bookie.add(LEDGER, 0, SIZE).get()).isTrue();
       acknowledged.add(0L);
-      try (Stream<Path> files = Files.walk(bookie.disk.journals())) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          Files.delete(file);
-        }
-      }
+      deleteJournal(bookie);
 
       long deadline = System.nanoTime() + SECONDS.toNanos(30);
       assertThatThrownBy(
@@ -58,6 +54,19 @@ class DeletedFilesTest {
       for (long id : acknowledged) {
         assertThat(bookie.ask(LEDGER, id, SIZE)).as("entry %d", id).isEqualTo(Knows.HAS_IT);
       }
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aStoreThatIsClosedBeforeItHasNoticedKeepsThemToo(@TempDir Path folder) throws Exception {
+    try (TestBookie bookie = new TestBookie(folder)) {
+      assertThat(bookie.add(LEDGER, 0, SIZE).get()).isTrue();
+      deleteJournal(bookie);
+    }
+
+    try (TestBookie bookie = new TestBookie(folder)) {
+      assertThat(bookie.ask(LEDGER, 0, SIZE)).isEqualTo(Knows.HAS_IT);
     }
   }
 
@@ -117,6 +126,14 @@ class DeletedFilesTest {
     copy.save(head, Map.of("log", manifest));
 
     assertThat(copy.manifest("log")).contains(manifest);
+  }
+
+  private static void deleteJournal(TestBookie bookie) throws IOException {
+    try (Stream<Path> files = Files.walk(bookie.disk.journals())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.delete(file);
+      }
+    }
   }
 
   private static void offer(TestBookie bookie, long id, Set<Long> acknowledged) throws Exception {

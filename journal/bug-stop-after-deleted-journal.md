@@ -1,0 +1,26 @@
+# A clean stop just after the journal was deleted lost the last entries
+
+Status: fixed.
+
+## How it showed
+
+Suspected by a tester of [the watch for deleted files](bug-storage-files-deleted-unnoticed.md), by reading, and shown by the author on real nodes. The journals of all three storage nodes were deleted under load, and the nodes were stopped cleanly at once.
+After the restart, both groups said that every copy of some entries was lost, and they did not serve again.
+
+## Cause
+
+A store leaves its journal to the next start, so it makes no checkpoint when it is closed. It makes one if it finds that its journal is gone, but it looked only every three seconds. A stop in between lost all that had come since the last checkpoint.
+
+## Fix
+
+`LedgerStore.close` looks for the journal too. If that is gone, it waits for the same last checkpoint that the watch brings about.
+
+A crash in those three seconds still loses the entries on that node, since their only durable copy there has been deleted. It is one more bad disk, and the other copies make up for it unless they were deleted too.
+
+## Cost
+
+Each stop looks up one file. A stop after a deletion waits for a checkpoint, which took about 0.2 s, and gives it up after 30 s.
+
+## Test
+
+`DeletedFilesTest.aStoreThatIsClosedBeforeItHasNoticedKeepsThemToo` fails without the fix. On real nodes the case was run three times in a row with the fix. The cluster came back each time, and a replay of 6,940 events lacked none that had a receipt.
