@@ -159,7 +159,10 @@ final class Rig implements AutoCloseable {
     awaitWholeApartFrom(reason -> false);
   }
 
-  /** The same, but the status may go on naming these waits. */
+  /**
+   * The same, but the status may go on naming these waits of the results. Logs are evened out only
+   * just after a result, so their shares may stay as they are while it names one.
+   */
   void awaitWholeApartFrom(Predicate<String> lastingWait) throws Exception {
     eventually(
         () -> {
@@ -171,7 +174,13 @@ final class Rig implements AutoCloseable {
             assertThat(status.nodes())
                 .hasSameSizeAs(cluster.nodes())
                 .allMatch(node -> node.up() && node.shortSegments() == 0);
-            assertFairShares(status);
+            List<String> owners = awake(Role.SHARD).stream().map(LocalNode::id).toList();
+            List<String> holders = new ArrayList<>(Collections.singleton(status.publisher()));
+            status.groups().forEach(group -> holders.add(group.owner()));
+            assertThat(holders).isSubsetOf(owners);
+            if (status.waitingFor().isEmpty()) {
+              assertFairShares(status, owners, holders);
+            }
           }
         });
   }
@@ -180,11 +189,8 @@ final class Rig implements AutoCloseable {
    * No log would be better off elsewhere, so without handicaps the shares differ by one at most. On
    * a busy machine nodes do get handicaps, and keep them.
    */
-  private void assertFairShares(ClusterStatus status) {
-    List<String> owners = awake(Role.SHARD).stream().map(LocalNode::id).toList();
-    List<String> holders = new ArrayList<>(Collections.singleton(status.publisher()));
-    status.groups().forEach(group -> holders.add(group.owner()));
-    assertThat(holders).isSubsetOf(owners);
+  private static void assertFairShares(
+      ClusterStatus status, List<String> owners, List<String> holders) {
     Map<String, Integer> loads = new HashMap<>();
     for (ClusterStatus.Node node : status.nodes()) {
       if (owners.contains(node.id())) {
