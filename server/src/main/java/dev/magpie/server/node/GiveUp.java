@@ -38,10 +38,29 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
 
   /** Nothing is done until the name has been checked, since neither step can be undone. */
   CompletableFuture<Void> on(String node) {
-    Optional<Endpoint> voter =
-        seating.holders().stream().filter(holder -> holder.id().equals(node)).findAny();
+    return isForgotten(node)
+        .thenCompose(
+            forgotten ->
+                forgotten ? joined.join().storage().logs().declareLost(node) : onKnown(node));
+  }
+
+  /** After a restore, segments can name a node that the metadata has never heard of. */
+  private CompletableFuture<Boolean> isForgotten(String node) {
+    Joined parts = joined.getNow(null);
+    return parts == null
+            || voterNamed(node).isPresent()
+            || parts.metadata().directory().view().members().containsKey(node)
+        ? completedFuture(false)
+        : parts.storage().logs().missesCopiesOf(node);
+  }
+
+  private Optional<Endpoint> voterNamed(String node) {
+    return seating.holders().stream().filter(holder -> holder.id().equals(node)).findAny();
+  }
+
+  private CompletableFuture<Void> onKnown(String node) {
     // The voters go first, since writing the node off needs a quorum.
-    return voter
+    return voterNamed(node)
         .map(this::goOnWithout)
         .orElseGet(() -> refuseIfSound(node, addressOfMember(node)).thenCompose(ok -> whenJoined()))
         .thenCompose(

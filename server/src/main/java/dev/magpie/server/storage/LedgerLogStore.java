@@ -258,25 +258,36 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   /**
    * The operator's overrule: gives up what this storage node held, so that takeovers and repair
    * stop waiting for it. Acknowledged entries that only it held are lost, and nothing will say
-   * which. The node need not have the role storage now, since it may have had it before.
+   * which. The node need not have the role storage now, since it may have had it before. Nor need
+   * it be a member, if a segment names it.
    */
   public CompletableFuture<Void> declareLost(String node) {
     if (!(fleet instanceof OwnFleet own)) {
       return LogException.failed("an external BookKeeper looks after its own bookies");
     }
-    if (!own.hasLeftStorage(node)
-        && own.sites().stream().noneMatch(site -> site.node().equals(node))) {
-      return LogException.failed("the cluster has no storage node named " + node);
-    }
-    return Retry.within(WRITE_OFF_FOR_MS, loop, () -> own.writeOffs().set(node, Long.MAX_VALUE));
+    boolean isMember = own.hasLeftStorage(node) || isStorageNode(node);
+    return (isMember ? completedFuture(true) : missesCopiesOf(node))
+        .thenCompose(
+            known ->
+                known
+                    ? Retry.within(
+                        WRITE_OFF_FOR_MS, loop, () -> own.writeOffs().set(node, Long.MAX_VALUE))
+                    : LogException.failed("the cluster has no storage node named " + node));
   }
 
-  /** Whether the node runs without the role storage, and is still a member of some segment. */
+  /**
+   * Whether some segment names a node that is not among the storage nodes. It may have dropped the
+   * role, or have joined after the time to which the metadata has gone back.
+   */
   public CompletableFuture<Boolean> missesCopiesOf(String node) {
-    if (!(fleet instanceof OwnFleet own) || !own.hasLeftStorage(node)) {
+    if (!(fleet instanceof OwnFleet own) || isStorageNode(node)) {
       return completedFuture(false);
     }
     return Retry.within(WRITE_OFF_FOR_MS, loop, () -> isInAnySegment(own, node));
+  }
+
+  private boolean isStorageNode(String node) {
+    return fleet.sites().stream().anyMatch(site -> site.node().equals(node));
   }
 
   private CompletableFuture<Boolean> isInAnySegment(OwnFleet own, String node) {

@@ -146,6 +146,26 @@ class BadDiskTest extends StorageFixture {
   }
 
   @Test
+  void aNodeThatOnlyTheManifestsStillKnowCanBeGivenUp() throws Exception {
+    cluster.add("d");
+    cluster.start("a", "b", "c");
+    try (Client client = cluster.client()) {
+      written.append(writeToThree(client, 1), 10);
+      client.documents.out = true;
+      cluster.stop("a", "b", "c");
+    }
+    cluster.forgotten.add("b");
+    cluster.start("a", "c", "d");
+    Client next = cluster.client();
+
+    next.store.declareLost("b").join();
+
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(10);
+    await(() -> next.manifest(LOG).segmentsOn("b") == 0);
+    written.check(next.store, 0);
+  }
+
+  @Test
   void anOperatorCanGiveUpOnTheNodeThatIsAwaited() throws Exception {
     leaveTheLastEntriesOnOneAbsentNode("old");
     Client next = cluster.client();

@@ -98,9 +98,10 @@ public final class StorageCluster implements AutoCloseable {
     public ClusterView view() {
       SortedMap<String, Member> current = new TreeMap<>(members);
       current.replaceAll((id, member) -> changes.getOrDefault(id, same -> same).apply(member));
+      current.keySet().removeAll(forgotten);
       return new ClusterView(
           current,
-          members.keySet(),
+          current.keySet(),
           new TreeMap<String, Ownership>(),
           Objects.requireNonNullElse(stale, guidance));
     }
@@ -242,6 +243,8 @@ public final class StorageCluster implements AutoCloseable {
   final Map<String, String> zones = new HashMap<>();
   // By node, what it now says of itself, which every client hears at once.
   final Map<String, UnaryOperator<Member>> changes = new ConcurrentHashMap<>();
+  // The nodes that are no members, as after the metadata has gone back to before they joined.
+  final Set<String> forgotten = ConcurrentHashMap.newKeySet();
   volatile Guidance guidance = Guidance.NONE;
   // While it is set, new clients use this instead of the real metadata store.
   @Nullable Documents copyOfMetadata;
