@@ -3,6 +3,7 @@ package dev.magpie.server.metadata;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.security.InnerPorts;
 import dev.magpie.server.security.NodeTls;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -145,6 +146,7 @@ final class ServerPicker implements HostProvider {
       Thread.sleep((long) turnMs * (inTurns ? place : Math.min(1, place)));
       for (int pauseMs = HEAD_START_MS; !round.isDone(); pauseMs += pauseMs / 8) {
         if (probe(server, PROBE_MS) == Health.SERVING) {
+          InnerPorts.noteMetadataAt(server);
           round.complete(resolve(server));
           return;
         }

@@ -16,6 +16,8 @@ import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class InnerPorts extends ChannelInitializerExtension {
   private static final int MAX_CONNECTIONS = 8192;
   private static final int IDLE_SECONDS = 600;
   private static final AttributeKey<Semaphore> SLOTS = AttributeKey.valueOf("slots");
+  private static final Set<Integer> METADATA_PORTS = ConcurrentHashMap.newKeySet();
 
   private record Rules(NodeConfig node, @Nullable NodeTls tls) {}
 
@@ -105,7 +108,16 @@ public final class InnerPorts extends ChannelInitializerExtension {
   private static boolean leadsToNode(NodeConfig node, Channel channel, SocketAddress remote) {
     return node.bookkeeper() == null
         || channel.hasAttr(EventLoops.TO_NODE)
-        || node.voters().stream().anyMatch(voter -> voter.ports().metadata() == portOf(remote));
+        || leadsToMetadata(remote);
+  }
+
+  /** Call before a ZooKeeper client dials that server. Its channel does not tell what it is for. */
+  public static void noteMetadataAt(InetSocketAddress server) {
+    METADATA_PORTS.add(server.getPort());
+  }
+
+  public static boolean leadsToMetadata(SocketAddress remote) {
+    return METADATA_PORTS.contains(portOf(remote));
   }
 
   private static int portOf(SocketAddress address) {
