@@ -407,6 +407,7 @@ class DashboardIT {
   private static void showsALostConnectionAndResumes(Browser page, Rig rig) throws Exception {
     page.follow("");
     page.await("#connection", "Live");
+    rig.awaitVoters();
     rig.node(1).pause();
     page.awaitWindowAfter(rig.now() + 1);
     page.await("#connection", "Live");

@@ -152,6 +152,20 @@ final class Rig implements AutoCloseable {
   }
 
   /**
+   * Waits until each voter that is awake serves. Results do not show that, since they need no
+   * voters, and until then one more fault is one too many.
+   */
+  void awaitVoters() throws Exception {
+    eventually(
+        () -> {
+          for (LocalNode voter : awake(Role.VOTER)) {
+            assertThat(voter.api().status().waitingFor())
+                .noneMatch(wait -> wait.contains("voter " + voter.id() + " "));
+          }
+        });
+  }
+
+  /**
    * Waits until every node is up, owns a fair share of the logs (the publisher's is one), and holds
    * all the copies that it should.
    */

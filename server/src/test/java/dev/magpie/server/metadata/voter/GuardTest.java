@@ -39,6 +39,7 @@ class GuardTest {
   @TempDir Path dir;
   private final Map<Integer, Supplier<Standing>> answers = new HashMap<>();
   private History ours = SERVED;
+  private volatile long pausedMs;
 
   @Test
   void aBareQuorumLeadsOnlyIfAllOfItIsProven() throws Exception {
@@ -65,6 +66,28 @@ class GuardTest {
     assertThatIOException().isThrownBy(() -> guard.awaitBackers(OURS));
 
     guard.proveAsOf(guard.now());
+    guard.awaitBackers(OURS);
+  }
+
+  /** Voter 3 has seen no more than we have, and goes down before it can promise anything. */
+  @Test
+  @ExpectedToFail(
+      value = "After a pause, only an election with all three voters restores a proof",
+      withExceptions = IOException.class)
+  void aPausedVoterThatHasHeardAllOthersAgainNeedsOnlyAQuorum() throws Exception {
+    OtherVoters voters = otherVoters(3);
+    Guard guard = new Guard(voters, 500);
+    guard.prove();
+    Term earlier = new Term(run(2), 6, HERE);
+    answers.put(2, () -> in(run(2), earlier, true));
+    answers.put(3, () -> in(run(3), earlier, true));
+    assertThat(voters.hear(60_000, heard -> heard.size() == 2)).hasSize(2);
+
+    pausedMs += Witness.OUT_OF_TOUCH_MS + 1000;
+    assertThat(voters.hear(60_000, heard -> heard.size() == 2)).hasSize(2);
+
+    answers.remove(3);
+    answers.put(2, () -> in(run(2), OURS, true));
     guard.awaitBackers(OURS);
   }
 
@@ -407,7 +430,7 @@ class GuardTest {
         () -> ours,
         roster(),
         new Attendance(dir),
-        () -> System.nanoTime() / 1_000_000);
+        () -> System.nanoTime() / 1_000_000 + pausedMs);
   }
 
   private final class Script implements Peers {

@@ -1,0 +1,28 @@
+# A voter that is lost just after a pause of the others stops the metadata
+
+Status: open.
+
+## How it showed
+
+Found by the author, while tracing [a test that failed by chance](bug-dashboard-test-races-election.md). Two of three real nodes were paused for 8 s and resumed, and the third was paused 0.1 s later.
+The two then waited for the third, and no result came in the 25 s that it stayed away. With six gaps from 0.5 s to 2.5 s, they went on each time.
+
+## Cause
+
+A pause of over five seconds [ends a voter's proof](bug-reverted-machine-stays-proven.md). Unless its term goes on, only an election in which all three voters take part restores it. On busy cores that took from 0.4 s to 2.5 s.
+If the third voter goes down before then, the case is that of [a pause beside a lost voter](bug-pause-beside-lost-voter.md).
+
+## Fix
+
+None was built. The argument that no fix exists holds only if the third voter has gone before the others could hear it. So some such time must remain, but it could be shorter: a voter that has heard all others after its pause could take their word in place of an election.
+
+That word would have to cover every write that the third voter has logged or merely proposed, and every epoch that it has promised, also where an answer of a machine that has since gone back is still on its way. Voters tell each other only what is committed.
+So it needs a new message and a new rule for who may lead, and a slip in that rule loses committed metadata. This bug costs only time, and `magpie give-up` or the third voter's return ends it.
+
+## Cost
+
+Until then, logs cannot change owner or roll over. While a voter is electing, `magpie status` says so, and an operator should stop no other.
+
+## Test
+
+`GuardTest.aPausedVoterThatHasHeardAllOthersAgainNeedsOnlyAQuorum` is expected to fail. Without its pause, it passes.
