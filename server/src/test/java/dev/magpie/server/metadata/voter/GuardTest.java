@@ -83,7 +83,7 @@ class GuardTest {
     answers.put(3, () -> in(run(3), earlier, true));
     assertThat(voters.hear(60_000, heard -> heard.size() == 2)).hasSize(2);
 
-    pausedMs += Witness.OUT_OF_TOUCH_MS + 1000;
+    pausedMs = Witness.OUT_OF_TOUCH_MS + 1000;
     assertThat(voters.hear(60_000, heard -> heard.size() == 2)).hasSize(2);
 
     answers.remove(3);
