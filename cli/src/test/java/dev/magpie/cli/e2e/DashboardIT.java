@@ -279,12 +279,20 @@ class DashboardIT {
     page.open("");
     page.await("#connection", "Live");
     page.await("#timeline-note", "Click for a window");
-    int asked = page.requests().size();
-    page.awaitWindowAfter(page.window() + 2);
-    // On a busy machine a result may be late, and then the page asks for the status.
-    assertThat(page.requests().stream().skip(asked))
+    int first = page.requests().size();
+    // While results are on time the stream is enough, but on a busy machine some are late.
+    eventually(
+        () -> {
+          int asked = page.requests().size();
+          page.awaitWindowAfter(page.window() + 2);
+          assertThat(page.requests().stream().skip(asked))
+              .filteredOn(url -> url.contains("/v1/"))
+              .allMatch(url -> url.endsWith("/v1/status"));
+        });
+    // Even then the page only asks for the status, and looks for a node whose stream is ahead.
+    assertThat(page.requests().stream().skip(first))
         .filteredOn(url -> url.contains("/v1/"))
-        .allMatch(url -> url.endsWith("/v1/status"));
+        .allMatch(url -> url.matches(".*/v1/(status|windows/\\d+|stream\\?from=\\d+)"));
   }
 
   private static void showsTheResultAndHostileNamesAsText(Browser page, WindowResult result)

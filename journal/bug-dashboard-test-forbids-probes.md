@@ -1,0 +1,25 @@
+# A test of the dashboard forbade the page to look for a late result
+
+Status: fixed.
+
+## How it showed
+
+Found by a tester who was reviewing [another change to the same test](bug-dashboard-test-races-election.md). On starved cores, `DashboardIT.anOperatorWatchesExploresAndSeesEveryOutage` failed in `followsTheStream` in two runs of three.
+
+## Cause
+
+The test was wrong. It shows that a live page needs no requests beside its stream, and so it allowed only the status while three windows passed.
+But once a result is a second later than the grace, the page asks another node for it and may move its stream there, as docs/dashboard.md promises.
+
+## Fix
+
+The test still demands three windows in a row with no request but the status. If a result is late, it watches the next three. In all that time the page may ask for nothing but the status, a single result and a stream.
+The tester wrote that change, and the author, who did not, checked it: a page that asks for anything else fails at once, and one that asks for results at every window never has its three quiet windows.
+
+## Cost
+
+None.
+
+## Test
+
+That one.
