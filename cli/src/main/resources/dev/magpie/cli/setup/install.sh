@@ -17,6 +17,18 @@ here=$(cd "$(dirname "$0")" && pwd)
 nodes="@NODES@"
 umask 022
 
+# put MODE FILE FOLDER: after a power cut, the folder has the old file or the whole new one.
+put() {
+  install -m "$1" "$2" "$3/.draft"
+  sync "$3/.draft"
+  mv -f "$3/.draft" "$3/${2##*/}"
+}
+
+# Returns once this folder and all that is in it are on the disk.
+settle() {
+  find "$1" ! -type l -exec sync {} +
+}
+
 # Each archive gets a folder of its own, so that a running node keeps its files.
 sum=$(cksum <"$1")
 release=@INSTALL_DIR@/release-${sum%% *}
@@ -24,10 +36,12 @@ if [ ! -d "$release" ]; then
   rm -rf "$release.new"
   mkdir -p "$release.new"
   tar -xzf "$1" -C "$release.new" --strip-components=1 --no-same-owner
+  settle "$release.new"
   mv "$release.new" "$release"
 fi
 "$release/bin/magpie" --version
 ln -sfn "$release" @INSTALL_DIR@/current
+sync @INSTALL_DIR@
 
 # The group may read the node's key only if that group is to be magpie.
 if [ $# -eq 1 ]; then mode=640; else mode=600; fi
@@ -36,7 +50,8 @@ for node in $nodes; do
   install -d -m 700 "@DATA_DIR@/$node"
   # The node keeps two notes that outlast its data folder, and may not make files beside that.
   touch "@DATA_DIR@/$node.retired"
-  install -m $mode "$here/$node"/* "@CONFIG_DIR@/$node"
+  for file in "$here/$node"/*; do put $mode "$file" "@CONFIG_DIR@/$node"; done
+  sync "@CONFIG_DIR@/$node" @CONFIG_DIR@ @DATA_DIR@
 done
 [ $# -eq 1 ] || exit 0
 
@@ -45,9 +60,12 @@ id magpie >/dev/null 2>&1 ||
 for node in $nodes; do
   chown -R root:magpie "@CONFIG_DIR@/$node"
   chown magpie:magpie "@DATA_DIR@/$node" "@DATA_DIR@/$node.retired"
-  install -m 644 "$here/$node/magpie-$node.service" /etc/systemd/system
+  settle "@CONFIG_DIR@/$node"
+  sync "@DATA_DIR@/$node" "@DATA_DIR@/$node.retired"
+  put 644 "$here/$node/magpie-$node.service" /etc/systemd/system
 done
 systemctl daemon-reload
 for node in $nodes; do
   systemctl enable --now "magpie-$node.service"
 done
+settle /etc/systemd/system

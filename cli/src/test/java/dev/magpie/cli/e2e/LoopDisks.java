@@ -137,8 +137,7 @@ final class LoopDisks implements AutoCloseable {
     return folderOf(node).resolve("filler");
   }
 
-  private static void run(String script, Object... arguments)
-      throws IOException, InterruptedException {
+  static void run(String script, Object... arguments) throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(List.of("sh", "-ec", "PATH=$PATH:/usr/sbin:/sbin\n" + script, "sh"));
     Stream.of(arguments).map(String::valueOf).forEach(command::add);

@@ -4,18 +4,23 @@ import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;
+import dev.magpie.lab.local.PortRange;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.metadata.DurableFiles;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.TokenFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * All nodes lose power at once, under load and while old events are trimmed. Unlike a kill, that
@@ -80,6 +85,57 @@ class PowerCutIT {
 
       assertThat(tokens).content().contains("[kept]").doesNotContain("[leaked]");
       assertThat(tokens.resolveSibling("tokens.toml.lock")).doesNotExist();
+    }
+  }
+
+  @Test
+  void aHostKeepsWhatWasJustInstalled(@TempDir Path dir) throws Exception {
+    try (Rig rig = new Rig(1, 16, RETENTION_MS);
+        LoopDisks disks = new LoopDisks(rig.cluster, 32)) {
+      Path host = rig.node(1).dataDir();
+      Path list =
+          Files.writeString(
+              dir.resolve("machines.toml"),
+              """
+              install_dir = "HOST/opt"
+              config_dir = "HOST/etc"
+              data_dir = "HOST/var"
+              storage = { copies = 1 }
+
+              [[machines]]
+              hosts = ["a"]
+              roles = ["voter", "storage", "shard", "ingest", "api"]
+              """
+                  .replace("HOST", host.toString()));
+      Cli.ok("setup", list, "--out", dir);
+      LoopDisks.run(
+          """
+          cd "$1"; mkdir -p r/bin; echo 'echo a release' >r/bin/magpie; chmod +x r/bin/magpie
+          tar -czf r.tar.gz r; hosts/a/install.sh r.tar.gz --no-systemd
+          """,
+          dir);
+
+      disks.cutPower(rig.cluster.nodes());
+
+      assertThat(host.resolve("opt/current/bin/magpie")).hasContent("echo a release");
+      LoopDisks.run("diff -r \"$1\" \"$2\"", dir.resolve("hosts/a/a"), host.resolve("etc/a"));
+    }
+  }
+
+  @Test
+  void aNewLocalClusterKeepsItsConfiguration() throws Exception {
+    try (Rig rig = new Rig(1, 16, RETENTION_MS);
+        LoopDisks disks = new LoopDisks(rig.cluster, 32);
+        PortRange ports = PortRange.reserve(LocalCluster.PORTS_PER_NODE)) {
+      Path dir = rig.node(1).dataDir().resolve("cluster");
+      ClusterSettings settings = rig.node(1).config().settings();
+      LocalCluster.create(dir, 1, ports.first(), settings);
+      // A node's first fsync would bring the names to the disk.
+      DurableFiles.sync(dir);
+
+      disks.cutPower(rig.cluster.nodes());
+
+      assertThat(LocalCluster.open(dir).node("n1").config().settings()).isEqualTo(settings);
     }
   }
 

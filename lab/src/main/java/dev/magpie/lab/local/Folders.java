@@ -1,5 +1,6 @@
 package dev.magpie.lab.local;
 
+import dev.magpie.server.metadata.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,5 +27,10 @@ final class Folders {
         file.resolveSibling("." + file.getFileName() + "." + ProcessHandle.current().pid());
     Files.writeString(draft, text);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** So does one after a power cut. */
+  static void replaceDurably(Path file, String text) throws IOException {
+    DurableFiles.replace(file, draft -> Files.writeString(draft, text));
   }
 }

@@ -390,7 +390,7 @@ public final class LocalCluster {
       // Relative, so that a copy of the cluster's folder does not write into the original.
       toml = toml.replaceFirst("(?m)^data_dir = .*$", "data_dir = \"data\"");
     }
-    Folders.replace(file, toml);
+    Folders.replaceDurably(file, toml);
   }
 
   private static Endpoint endpoint(String id, int port, int step) {
