@@ -28,3 +28,14 @@ None.
 ## Test
 
 With the voters' connections held back, the old form fails and the new one passes.
+
+## Review
+
+An engineer who did not write the change accepts it. The old test was wrong, since it demanded a takeover at a moment at which none need be possible. The new one is as strict about the page: with the page's move to another node taken out, it failed on the line after the pause, as it should.
+The wait does hide how long the voters take to elect, up to 90 s, and the hang that is now listed as open. The test was never meant to measure either.
+
+A voter is proven before it says that it serves, and a node's status always has its own voter's report, so the wait cannot end too early in either way.
+The reviewer ran the same faults 139 times on real nodes under load, on three crowded cores, and paused the third node as soon as each voter said that it served. In 54 of those runs the election was held back first. Results came again every time, within 15 s in all runs but one.
+That one took 79 s, for most of which 150 busy loops shared the three cores. So starvation alone can come near the test's limit, and the cause in CI remains an inference.
+
+On such cores the whole test also failed in three other places, none of them due to this change. It [forbade the page to look for a late result](bug-dashboard-test-forbids-probes.md). Once the page did not mark a delay that it had shown. And once the logs were not shared evenly within 90 s of the start, which was not traced.

@@ -26,3 +26,10 @@ Until then, logs cannot change owner or roll over. While a voter is electing, `m
 ## Test
 
 `GuardTest.aPausedVoterThatHasHeardAllOthersAgainNeedsOnlyAQuorum` is expected to fail. Without its pause, it passes.
+
+## Review
+
+An engineer who did not write this entry read the code and agrees with the cause, and found no small fix that is safe. Keeping the proof over a pause would undo the fix for resumed machines, and a voter's answer does not tell of writes that are logged but not committed.
+Holding results back until the voters serve would hide the case, but results are promised to flow without voters. No fix was tried, so this does not show that none exists.
+
+The time at risk does end when every voter says that it serves: in 139 runs on real nodes, a pause of the third voter from then on never stopped results for good. On cores that also carried other clusters, the voters at times served only a second after results had begun to flow.
