@@ -195,6 +195,11 @@ public final class Core {
     }
 
     @Override
+    public void prepareHandOver() {
+      groups.prepareHandOver();
+    }
+
+    @Override
     public CompletableFuture<Void> whenLoopsTurn() {
       return Futures.all(
           groupLoops.stream().map(loop -> CompletableFuture.runAsync(() -> {}, loop)).toList());

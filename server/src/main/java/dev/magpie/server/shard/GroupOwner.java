@@ -74,6 +74,9 @@ final class GroupOwner {
   /** A longer stall is an outage even if no sender is seen to wait. Slow disks stay below it. */
   private static final long HANG_MS = 4000;
 
+  /** A log's next owner takes a shorter silence for no more than a short pause. */
+  private static final long QUIET_MS = 500;
+
   /** So long before a window is due, its group begins to ask why senders are missing. */
   private static final long ROLL_CALL_LEAD_MS = 200;
 
@@ -170,6 +173,17 @@ final class GroupOwner {
   /** See {@link Groups#stopSealing}. */
   void stopSealing() {
     sealing = false;
+  }
+
+  /** See {@link Groups#prepareHandOver}. */
+  void prepareHandOver() {
+    tenure.schedule(
+        0,
+        () -> {
+          if (tenure.isServing()) {
+            serving.join().logThatAllIsWell();
+          }
+        });
   }
 
   void noteBackpressure(BatchId refused) {
@@ -683,6 +697,19 @@ final class GroupOwner {
           });
       if (memoryFull) {
         makeRoom();
+      }
+    }
+
+    /** With a seal of no window. During or after an outage, the log's silence tells the truth. */
+    void logThatAllIsWell() {
+      noteAnyPause();
+      boolean quiet = loop.nowMs() - lastAppendMs >= QUIET_MS;
+      boolean well =
+          progressMs >= loop.nowMs() - STALL_MS
+              && !context.clock().mayBeBehind()
+              && !policy.isCatchingUp(context.timeMs());
+      if (quiet && well && tenure.hasRoom()) {
+        sealBelow(state.oldestOpen());
       }
     }
 

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -222,14 +223,26 @@ public final class Groups {
   }
 
   /**
+   * For a node that is about to offer its logs. A next owner takes the time since a log's last
+   * entry for an outage, so each group that has merely been quiet writes one more.
+   */
+  public void prepareHandOver() {
+    forEachOwner(GroupOwner::prepareHandOver);
+  }
+
+  /**
    * For a node that is about to close its port. Its groups still save what is under way, but
    * senders may no longer reach them, so their windows are left to the next owners.
    */
   public void stopSealing() {
+    forEachOwner(GroupOwner::stopSealing);
+  }
+
+  private void forEachOwner(Consumer<GroupOwner> action) {
     for (int group = 0; group < owners.length(); group++) {
       GroupOwner owner = owners.get(group);
       if (owner != null) {
-        owner.stopSealing();
+        action.accept(owner);
       }
     }
   }

@@ -253,10 +253,15 @@ final class SealPolicy {
     }
   }
 
+  /** Whether senders may still be catching up with an outage. */
+  boolean isCatchingUp(long nowMs) {
+    return nowMs <= catchUpEndMs;
+  }
+
   /** Whether a new batch seems to have been held up by the last outage. */
   boolean wasHeldUp(BatchHead batch, long nowMs) {
     long dueBeforeMs = layout.startOf(layout.windowOf(nowMs - graceMs));
-    return nowMs <= catchUpEndMs && batch.earliestMs() < Math.max(resumedMs, dueBeforeMs);
+    return isCatchingUp(nowMs) && batch.earliestMs() < Math.max(resumedMs, dueBeforeMs);
   }
 
   /** A sender that is not always late has offered such a batch, with events of this window. */

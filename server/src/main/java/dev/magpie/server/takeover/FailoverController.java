@@ -76,6 +76,9 @@ public final class FailoverController {
      */
     boolean isCheapToMove();
 
+    /** The node is about to offer all its logs, because it stops. */
+    void prepareHandOver();
+
     boolean leadsVoters();
 
     /** For how long a task of the threads that replay and fold has been overdue, or 0. */
@@ -172,7 +175,11 @@ public final class FailoverController {
    * none is left, or there is no one to take them. Thread-safe.
    */
   public CompletableFuture<Void> handOver() {
-    loop.execute(() -> leaving = true);
+    loop.execute(
+        () -> {
+          duties.prepareHandOver();
+          leaving = true;
+        });
     return emptied;
   }
 

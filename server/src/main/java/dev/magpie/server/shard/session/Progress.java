@@ -68,10 +68,14 @@ final class Progress {
     return Math.max(events, eventsLastWindow);
   }
 
-  /** Its usual events for the time after its watermark. A missing batch may be of any size. */
+  /**
+   * Its usual events for the time after its watermark. One that has been idle stays live because it
+   * may have some, and a missing batch may be of any size.
+   */
   double owedEvents(long window, Session session, Layout layout) {
     double unheard = ((double) layout.endOf(window) - markMs) / layout.windowMs();
-    return expected > session.highest() ? usualEvents() * Math.min(1, unheard) : Double.MAX_VALUE;
+    double owed = Math.max(1, usualEvents()) * Math.min(1, unheard);
+    return expected > session.highest() ? owed : Double.MAX_VALUE;
   }
 
   /** Notes a batch that the session has just added, in this window of the cluster's time. */

@@ -1,0 +1,31 @@
+# After a clean stop, a sender could hold a window for ten seconds
+
+Status: fixed.
+
+Found by a tester of the promises, on real nodes.
+
+## How it showed
+
+Punctual senders sent one batch at the start of each window. Eight seconds into a window, a node was stopped cleanly. The senders then trickled old events, with watermarks that stayed behind.
+The result came 10.1 s after the window's end, where P37 lets a sender hold it for 3 s beyond the grace. With logs that were busy until the stop, it took 3.1 s.
+
+## Cause
+
+A log's new owner takes all the time since the last entry for an outage, and lets senders catch up for four times as long. A log has no entries while its senders are silent, so eight quiet seconds passed for an outage of eight seconds.
+Drains and rebalancing were not hit, because they move a log just after a seal.
+
+## Fix
+
+When a node begins to hand its logs over, each of its groups that has been quiet for half a second appends a seal of no window, as every new owner does too. So the last entry tells when the owner was last at work.
+A group does not do that if its appends have stalled, if its senders may be catching up with a real outage, or if its node cannot tell the time. The next owner then waits as before.
+
+The offer does not wait for that entry, so that a slow disk delays no stop. If the entry loses the race with the fence, or the disks are full, the next owner waits as before too.
+So it does after a crash, when nobody knows for how long the owner had been gone.
+
+## Cost
+
+One small entry for each quiet group at a clean stop. Its kind is not new.
+
+## Test
+
+`QuietSendersScenariosTest.aCleanStopDoesNotTurnTheirSilenceIntoAnOutage` took 10.0 s without the fix. `butTheNextOwnerStillWaitsForWhatAPauseBeforeTheStopHeldUp` fails if the entry is written whatever has happened.
