@@ -118,6 +118,7 @@ Read these first:
 | [torture](torture.md) | How is a run of billions of events recorded? | As sums of hashes for each session, group and window. |
 | [common-faults](common-faults.md) | How are faults that strike all nodes alike made and checked? | A preloaded library with an undo log, hostile senders in the record, and a second replay after each fault. |
 | [simulated-storage](simulated-storage.md) | How does the simulation reach our own storage protocol? | It runs the real code over simulated bookies, and judges by what their disks have synced. |
+| [late-without-a-fault](late-without-a-fault.md) | Why were three runs of the last check late? | Full cores, slow fresh memory, and one bug that keeps results 3.5 s late. |
 | [seeds-before-the-release](seeds-before-the-release.md) | What did 22,000 new seeds find in 0.3.0? | Five had late results: two from open bugs, and three because the check is stricter than the rules. |
 | [chance-failures](chance-failures.md) | Why did tests fail by chance? | Sleeps that stood for conditions, shared ports, and the collector. |
 | [sorting-the-tests](sorting-the-tests.md) | Which tests belong in the quick run, and how does the full one stay short? | All but those tagged slow, with two seeds each, and one real cluster. |
