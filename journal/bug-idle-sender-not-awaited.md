@@ -27,4 +27,4 @@ In a group with few events, a window now waits for an idle sender whose empty ba
 
 ## Test
 
-`QuietSendersScenariosTest.oneThatStaysLiveByEmptyBatchesIsAwaitedWhenItHasEventsAgain` failed without the fix. `soItIsInABusyGroup` is expected to fail.
+`QuietSendersScenariosTest.oneThatStaysLiveByEmptyBatchesIsAwaitedWhenItHasEventsAgain` failed without the fix. `soItIsInABusyGroup` is expected to fail. On real nodes, the first case then had no event redated, in three tries of three.
