@@ -25,3 +25,8 @@ For an unknown name, `give-up` reads all manifests before it refuses. Without a 
 
 `BadDiskTest.aNodeThatOnlyTheManifestsStillKnowCanBeGivenUp` fails without the fix. It covers the log store, and not the command's own check of the name.
 In the tester's case, run once more, `give-up` succeeded, the cluster was well 4 s later, and no receipted event was missing.
+
+## Review
+
+A tester who did not write the fix ran the case on real nodes. Two unknown names got 404, and the forgotten node could be given up, also twice. Results were on time 4 s later. When the node returned with its old disk, it refused to serve from it. With an empty disk it joined, and `give-up` then refused it as healthy. No event with a receipt was missing at any step.
+Without a quorum of voters, an unknown name got 503 after 6 s.

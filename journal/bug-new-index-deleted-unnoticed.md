@@ -28,3 +28,8 @@ None.
 ## Test
 
 `DeletedFilesTest.soDoesOneWhoseIndexIsDeletedAsSoonAsItIsMade`, in the package `bookie`, failed in both runs without the fix. With the fix it does not matter when its deletion comes.
+
+## Review
+
+A tester who did not write the fix saw no false alarm in five minutes on three real nodes under load, with a retention of 8 s and a cap on their size, through 19 stops, three crashes and two pauses. By reading there can be none, since every commit makes both files, and the store deletes ledgers only on the thread that commits.
+The deletion of a new index was not staged on real nodes. `DeletedLedgerTest` only gained a demand, so it is as strict as before.

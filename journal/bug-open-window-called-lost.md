@@ -24,3 +24,10 @@ None.
 ## Test
 
 `BadDiskTest.noIndexIsSkippedThatTheEarlierWriterCannotHaveReached` fails without the fix. In the tester's case, run once more, the window answered 404 until its result came, 8.1 s after its end. That was partial, since the groups' logs had been given up too.
+
+## Review
+
+A tester who did not write the fix found on real nodes that it lets a window be published twice. All nodes crashed just after a result was read, its three storage nodes were given up, and the clocks were set back by 29 s, with windows of 30 s.
+The cluster then started at a time within that window, took it for one that had not ended, and published it again as partial. That happened in both runs in which the voter had lost its file of the time, and in one of two in which it had not. With right clocks the window answered 410, and so it did before the fix.
+
+The code before the fix protected only the first lost result from such a clock. When two were lost, it published the second again.

@@ -27,3 +27,5 @@ None.
 
 A tester who did not write the fix asked real nodes that kept results for 20 s for about 84,000 ranges from window 0. Over HTTP/1.1 none got 410. Over HTTP/1.0 one of about 11,000 did while nodes were paused and restarted, and none of 48,000 without faults.
 A result after the first page that expired while the range was measured gave just that answer in a test, and no longer does. In the run with faults, the answers were also checked for gaps and for their length, and all were right.
+
+Another tester who did not write the fix read the addition, and asked for about 3,600 such ranges over HTTP/1.0 while real nodes were stopped, killed and paused 24 times. None got 410 or had a gap. Eight ended short of their declared length, and their cause was not traced. So few requests may not have met the race.

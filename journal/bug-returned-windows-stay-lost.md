@@ -39,3 +39,10 @@ In the tester's case, run once more on real nodes, all answers agreed. So they d
 
 A tester who did not write it had 96 windows lost on real nodes, and asked for a rollup, two series and a merchant's history. All called them `lost`, also while a member was paused or dead. Once the members were back, both nodes that were asked gave the same bytes as before the loss, and so they did after a crash of all in which the returned disks were erased.
 The tester found that [such ranges now need a quorum of voters](bug-lost-range-needs-quorum.md). A return in the middle of a loss was not tried. The existing test that was changed is as strict as before.
+
+## Review
+
+A tester who did not write the fix had 81 windows lost on real nodes, and let one member return with a disk on which only the 31st and 32nd results were intact. On both nodes that were asked, the rollup of all 81 then had just those two, and agreed with the rollups of the single windows. Once a whole disk was back, nothing was called lost. No such request took a second.
+A loss of summaries alone, and one across many segments, were only read.
+
+The change to `WatchedLogStore` leaves its test as strict. The assertions are the same, and a read of one entry, which is all that the first fix made, succeeds or fails as before.

@@ -24,3 +24,9 @@ Each stop looks up one file. A stop after a deletion waits for a checkpoint, whi
 ## Test
 
 `DeletedFilesTest.aStoreThatIsClosedBeforeItHasNoticedKeepsThemToo` fails without the fix. On real nodes the case was run three times in a row with the fix. The cluster came back each time, and a replay of 6,940 events lacked none that had a receipt.
+
+## Review
+
+A tester who did not write the fix deleted the journals of three real storage nodes under load, and stopped the nodes at once, three times. Each stop took under a second, and no event with a receipt was missing. Nineteen ordinary stops under load took 0.4 to 1.9 s. A stop on a disk that hangs was not tried.
+
+The tester found that the fix missed a case, since it looked only for the newest file of the journal. If the journal began its next file between the deletion and the stop, no checkpoint was made. In two of three such rounds, entries were then lost on all three nodes. Three rounds without a deletion lost nothing.
