@@ -2,17 +2,18 @@ package dev.magpie.bridge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class EventFormat {
   private static final List<String> FIELDS = List.of("time_ms", "merchant", "region", "latency_us");
   private static final ObjectReader READER =
-      Json.MAPPER
-          .reader()
-          .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+      Json.MAPPER.reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final ObjectReader READER_OF_UNIQUE_KEYS =
+      READER.with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
 
   private final JsonPointer time;
   private final JsonPointer merchant;
@@ -58,12 +58,48 @@ public final class EventFormat {
     JsonNode json;
     try {
       // Jackson's own decoder lets overlong forms through.
-      json = READER.readTree(UTF_8.newDecoder().decode(ByteBuffer.wrap(value)).toString());
-    } catch (CharacterCodingException | JsonProcessingException e) {
+      json = parse(UTF_8.newDecoder().decode(ByteBuffer.wrap(value)).toString());
+    } catch (IOException e) {
       throw Refusal.invalid("the value", "is not valid JSON in UTF-8");
     }
     return new Event(
         number(json, time), text(json, merchant), text(json, region), number(json, latency));
+  }
+
+  /** A key may repeat, unless it leads to one of the event's fields. Few records repeat any. */
+  private JsonNode parse(String text) throws IOException {
+    try {
+      return READER_OF_UNIQUE_KEYS.readTree(text);
+    } catch (MismatchedInputException perhapsRepeated) {
+      JsonNode json = READER.readTree(text);
+      for (JsonPointer field : List.of(time, merchant, region, latency)) {
+        try (JsonParser parser = READER.createParser(text)) {
+          parser.nextToken();
+          requireUnique(parser, field);
+        }
+      }
+      return json;
+    }
+  }
+
+  /** Passes over the parser's current value, and throws if a key on this path into it repeats. */
+  private static void requireUnique(JsonParser parser, JsonPointer path) throws IOException {
+    if (path.matches() || !parser.currentToken().isStructStart()) {
+      parser.skipChildren();
+      return;
+    }
+    boolean seen = false;
+    for (int index = 0; !parser.nextValue().isStructEnd(); index++) {
+      String key = parser.currentName();
+      if (!(key == null ? path.matchesElement(index) : path.matchesProperty(key))) {
+        parser.skipChildren();
+      } else if (seen) {
+        throw new JsonParseException(parser, key + " is given twice");
+      } else {
+        seen = true;
+        requireUnique(parser, path.tail());
+      }
+    }
   }
 
   private static long number(JsonNode json, JsonPointer pointer) {

@@ -7,10 +7,12 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -31,6 +33,17 @@ public final class KafkaBridge {
     void report(Counts counts);
   }
 
+  /**
+   * At the start that is a mistake in the options. Later, a broker's name can come back with it.
+   */
+  private static final class UnresolvedBrokers extends RetriableException {
+    private static final long serialVersionUID = 1;
+
+    UnresolvedBrokers(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
   private final BridgeSettings settings;
   private volatile boolean stopping;
 
@@ -42,7 +55,7 @@ public final class KafkaBridge {
   public Counts counts() {
     try (Consumer<byte[], byte[]> consumer = newConsumer()) {
       return Membership.countsOf(consumer, settings.topic(), FIRST_PATIENCE);
-    } catch (UnknownTopicOrPartitionException missing) {
+    } catch (UnknownTopicOrPartitionException | UnresolvedBrokers missing) {
       throw new IllegalArgumentException(missing.getMessage(), missing);
     } catch (TimeoutException silent) {
       throw new IllegalStateException(
@@ -53,12 +66,17 @@ public final class KafkaBridge {
   /** Returns after {@link #stop}, and throws if the bridge needs an operator. */
   public void run(ClusterApi cluster, Reporter reporter) throws InterruptedException {
     reporter.report(counts());
+    keepJoining(cluster, reporter);
+  }
+
+  /** The options have proved right by now, so whatever is missing may come back. */
+  void keepJoining(ClusterApi cluster, Reporter reporter) throws InterruptedException {
     ExecutorService senders = Executors.newCachedThreadPool();
     try (DeadLetters deadLetters = new DeadLetters(settings)) {
       ClusterClock clock = new ClusterClock(cluster);
       Delivery delivery = new Delivery(cluster, clock, settings.format(), deadLetters);
       while (!stopping) {
-        try (TopicLookup topic = new TopicLookup(settings);
+        try (TopicLookup topic = startClient(() -> new TopicLookup(settings));
             Membership member =
                 new Membership(newConsumer(), topic::currentId, settings, delivery, senders)) {
           serve(member, reporter);
@@ -103,13 +121,23 @@ public final class KafkaBridge {
   }
 
   private Consumer<byte[], byte[]> newConsumer() {
+    return startClient(
+        () ->
+            new KafkaConsumer<>(
+                settings.forConsumer(), new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+  }
+
+  private static <T> T startClient(Supplier<T> constructor) {
     try {
-      return new KafkaConsumer<>(
-          settings.forConsumer(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
+      return constructor.get();
     } catch (KafkaException e) {
       Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
-      throw new IllegalArgumentException(
-          "Kafka's client does not start: " + reason.getMessage(), e);
+      String message = "Kafka's client does not start: " + reason.getMessage();
+      // Kafka has no exception of its own for names that do not resolve.
+      if (reason instanceof ConfigException && message.contains("bootstrap.servers")) {
+        throw new UnresolvedBrokers(message, e);
+      }
+      throw new IllegalArgumentException(message, e);
     }
   }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Refusal;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventFormatTest {
   private static final String RECORD =
@@ -35,12 +37,32 @@ class EventFormatTest {
           acct   | \\ud800              | merchant must be
           acct   | À¯                   | UTF-8
           "x"    | "region"             | not valid JSON
+          "x":[] | "to":{"id":"acct"}   | not valid JSON
+          "acct" | "acct","id":"b"      | not valid JSON
           []}    | []} {}               | not valid JSON
           """)
   void convertsNothing(String good, String bad, String reason) {
     assertThatThrownBy(() -> format.read(RECORD.replace(good, bad).getBytes(ISO_8859_1)))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining(reason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,\"x\":2", "{\"y\":1,\"y\":2}", "[{\"region\":1,\"region\":2}]"})
+  void anIgnoredFieldMayRepeatAKey(String ignored) {
+    assertThat(format.read(RECORD.replace("[]", ignored).getBytes(ISO_8859_1)))
+        .isEqualTo(new Event(5, "acct", "eu", 77));
+  }
+
+  @Test
+  void aPathThroughAnArrayIsUniqueOnlyInItsOwnElement() {
+    EventFormat second = new EventFormat(Map.of("merchant", "/x/1/id"));
+    String once = "{\"id\":\"a\"}";
+    String twice = "{\"id\":\"b\",\"id\":\"c\"}";
+    byte[] clear = RECORD.replace("[]", List.of(twice, once).toString()).getBytes(ISO_8859_1);
+    byte[] unclear = RECORD.replace("[]", List.of(once, twice).toString()).getBytes(ISO_8859_1);
+    assertThat(second.read(clear).merchant()).isEqualTo("a");
+    assertThatThrownBy(() -> second.read(unclear)).isInstanceOf(Refusal.class);
   }
 
   @Test
