@@ -5,8 +5,10 @@ import dev.magpie.cli.terminal.Activity;
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.csv.EventCsv;
+import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -39,7 +41,7 @@ public final class ReplayCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--from must not be after --to");
     }
     // One node for all of it: rows that are already printed could not be taken back for a retry.
-    NodeApi node = url.named().readOnce(ReplayCommand::joined);
+    NodeApi node = url.discover().readOnce(ReplayCommand::servingReaders);
     Layout layout = node.settings().layout();
     // System.out would hide a full disk or a closed pipe.
     EventCsv.Writer csv =
@@ -57,8 +59,12 @@ public final class ReplayCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static NodeApi joined(NodeApi node) throws IOException {
-    node.settings();
+  private static NodeApi servingReaders(NodeApi node) throws IOException {
+    ClusterStatus status = node.joinedStatus();
+    if (status.nodes().stream()
+        .anyMatch(its -> its.id().equals(status.node()) && !its.has("api"))) {
+      throw Refusal.unavailable(status.node() + " does not have the role api");
+    }
     return node.patient();
   }
 

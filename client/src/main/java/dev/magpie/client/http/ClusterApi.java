@@ -28,8 +28,11 @@ public final class ClusterApi {
 
   // The node that failed last is at the end.
   private final List<NodeApi> nodes;
+  private final int silenceMs;
   private final long patienceMs;
-  private final ClusterPin pin;
+  private final ClusterPin pin = new ClusterPin();
+  // Null if only the given nodes may be used.
+  private final @Nullable String soughtRole;
 
   /** Allows a node ten seconds of silence, and {@link #read} half a minute. */
   public ClusterApi(List<URI> urls) {
@@ -37,13 +40,14 @@ public final class ClusterApi {
   }
 
   public ClusterApi(List<URI> urls, int silenceMs, long patienceMs) {
-    this(urls, silenceMs, patienceMs, new ClusterPin());
+    this(urls, silenceMs, patienceMs, null);
   }
 
-  private ClusterApi(List<URI> urls, int silenceMs, long patienceMs, ClusterPin pin) {
+  private ClusterApi(List<URI> urls, int silenceMs, long patienceMs, @Nullable String soughtRole) {
     nodes = new ArrayList<>(urls.stream().map(url -> new NodeApi(url, silenceMs, pin)).toList());
+    this.silenceMs = silenceMs;
     this.patienceMs = patienceMs;
-    this.pin = pin;
+    this.soughtRole = soughtRole;
   }
 
   /**
@@ -51,15 +55,32 @@ public final class ClusterApi {
    * the cluster has the same id, and lists the real nodes that it left out as down.
    */
   public static ClusterApi discover(List<URI> urls, String role) throws IOException {
-    Set<URI> all = new LinkedHashSet<>(urls);
-    ClusterPin pin = new ClusterPin();
-    ClusterApi given = new ClusterApi(urls, SILENCE_MS, PATIENCE_MS, pin);
-    for (ClusterStatus.Node node : given.readOnce(NodeApi::status).nodes()) {
-      if (all.size() < MAX_NODES && node.has(role) && node.up()) {
-        all.add(URI.create(node.url()));
+    ClusterApi cluster =
+        new ClusterApi(urls.stream().distinct().toList(), SILENCE_MS, PATIENCE_MS, role);
+    cluster.addThoseWith(role);
+    return cluster;
+  }
+
+  /**
+   * Repeats the search of {@link #discover}, since a node lists no others until it has joined, and
+   * others may have been down. Does nothing if this was made from given nodes alone, or has enough.
+   */
+  void discoverMore() throws IOException {
+    if (soughtRole != null && hasRoom()) {
+      addThoseWith(soughtRole);
+    }
+  }
+
+  private void addThoseWith(String role) throws IOException {
+    for (ClusterStatus.Node node : readOnce(NodeApi::status).nodes()) {
+      if (node.has(role) && node.up()) {
+        add(URI.create(node.url()));
       }
     }
-    return new ClusterApi(List.copyOf(all), SILENCE_MS, PATIENCE_MS, pin);
+  }
+
+  boolean seeksMore() {
+    return soughtRole != null && hasRoom();
   }
 
   /** Null until a node has named its cluster. */
@@ -105,6 +126,16 @@ public final class ClusterApi {
 
   synchronized List<NodeApi> inOrder() {
     return List.copyOf(nodes);
+  }
+
+  private synchronized boolean hasRoom() {
+    return nodes.size() < MAX_NODES;
+  }
+
+  private synchronized void add(URI url) {
+    if (hasRoom() && !urls().contains(url)) {
+      nodes.add(new NodeApi(url, silenceMs, pin));
+    }
   }
 
   private synchronized void demote(NodeApi node) {

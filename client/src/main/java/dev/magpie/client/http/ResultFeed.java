@@ -4,8 +4,9 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,21 +29,24 @@ public final class ResultFeed implements AutoCloseable {
   }
 
   private static final int RECONNECT_MS = 200;
+  // Each search has a node ask all the others, so it is frequent only while one node is known.
+  private static final long URGENT_SEARCH_MS = 2_000;
+  private static final long SEARCH_MS = 30_000;
   private static final int MAX_UNREAD = 4096;
 
   private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>(MAX_UNREAD);
-  private final List<Thread> listeners = new ArrayList<>();
+  // Both are guarded by the first. A listener may block while it holds this feed's own lock.
+  private final Map<String, Thread> threads = new HashMap<>();
+  private boolean closed;
   private volatile @Nullable Long lastWindow;
   private volatile String trouble = "";
 
   private ResultFeed(ClusterApi cluster, @Nullable Long lastWindow) {
     this.lastWindow = lastWindow;
-    for (NodeApi node : cluster.inOrder().stream().map(NodeApi::patient).toList()) {
-      Thread listener = new Thread(() -> keepListening(node), "results-" + node.url());
-      listener.setDaemon(true);
-      listeners.add(listener);
+    listenToAll(cluster);
+    if (cluster.seeksMore()) {
+      startOnce("results-discovery", () -> keepDiscovering(cluster));
     }
-    listeners.forEach(Thread::start);
   }
 
   /** Begins with what the nodes send to a new reader. */
@@ -78,7 +82,44 @@ public final class ResultFeed implements AutoCloseable {
   /** A listener ends when its node next sends something or falls silent. */
   @Override
   public void close() {
-    listeners.forEach(Thread::interrupt);
+    synchronized (threads) {
+      closed = true;
+      threads.values().forEach(Thread::interrupt);
+    }
+  }
+
+  private void listenToAll(ClusterApi cluster) {
+    for (NodeApi node : cluster.inOrder()) {
+      startOnce("results-" + node.url(), () -> keepListening(node.patient()));
+    }
+  }
+
+  private void startOnce(String name, Runnable work) {
+    synchronized (threads) {
+      if (!closed && !threads.containsKey(name)) {
+        Thread thread = new Thread(work, name);
+        thread.setDaemon(true);
+        threads.put(name, thread);
+        thread.start();
+      }
+    }
+  }
+
+  /** It cannot wait until results are overdue, since no known node may be left to ask by then. */
+  private void keepDiscovering(ClusterApi cluster) {
+    try {
+      do {
+        Thread.sleep(cluster.urls().size() == 1 ? URGENT_SEARCH_MS : SEARCH_MS);
+        try {
+          cluster.discoverMore();
+        } catch (IOException | UncheckedIOException | Refusal unanswered) {
+          // The listeners report such trouble, and the next search may succeed.
+        }
+        listenToAll(cluster);
+      } while (cluster.seeksMore());
+    } catch (InterruptedException ended) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void keepListening(NodeApi node) {
@@ -91,7 +132,7 @@ public final class ResultFeed implements AutoCloseable {
         }
         Thread.sleep(RECONNECT_MS);
       }
-    } catch (InterruptedException closed) {
+    } catch (InterruptedException ended) {
       Thread.currentThread().interrupt();
     }
   }

@@ -25,6 +25,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -221,6 +222,26 @@ class ClusterApiTest {
     try (ResultFeed feed = ResultFeed.from(List.of(node), 7)) {
       assertThat(feed.next(10_000).map(next -> next.result().window())).contains(7L);
       assertThat(feed.next(10_000).map(next -> next.result().window())).contains(8L);
+    }
+  }
+
+  /** The given node lists no others at first, and never gives a result. */
+  @Test
+  void aFeedAlsoListensToNodesThatAreListedOnlyLater() throws Exception {
+    URI other = serve(200, eventOf(7).getBytes(UTF_8));
+    AtomicReference<String> listed = new AtomicReference<>("");
+    URI given =
+        serve(
+            exchange -> {
+              boolean isStatus = exchange.getRequestURI().getPath().equals("/v1/status");
+              exchange.sendResponseHeaders(isStatus ? 200 : 503, 0);
+              exchange.getResponseBody().write(("{\"nodes\": [" + listed + "]}").getBytes(UTF_8));
+              exchange.close();
+            });
+
+    try (ResultFeed feed = ResultFeed.from(ClusterApi.discover(List.of(given), "api"), 7)) {
+      listed.set("{\"url\": \"" + other + "\", \"up\": true, \"roles\": [\"api\"]}");
+      assertThat(feed.next(90_000).map(next -> next.result().window())).contains(7L);
     }
   }
 
