@@ -4,7 +4,7 @@ import { byId, chip, h, show } from "./dom.js";
 import { clock, day, period } from "./format.js";
 import { LIVE, go } from "./link.js";
 import { live, overdueMs } from "./live.js";
-import { marksOf } from "./scene.js";
+import { marksOfPoint } from "./scene.js";
 
 const RIBBON_PX = 6;
 const AXIS_PX = 54;
@@ -150,7 +150,8 @@ export class Chart {
     const picture = JSON.stringify([
       this.#timeRange(),
       scene.link.at,
-      points.map((point) => [point.to, point.upper]),
+      points.map((point) => [point.to, point.upper, point.redated_events]),
+      live.delaysMs.size,
       overdueMs() > 0,
       document.documentElement.dataset.theme,
     ]);
@@ -218,7 +219,9 @@ export class Chart {
       }
     };
     ctx.save();
-    this.#points.filter((point) => !point.gap).forEach((point) => mark(point, marksOf(point)[0]));
+    this.#points
+      .filter((point) => !point.gap)
+      .forEach((point) => mark(point, marksOfPoint(point)[0]));
     const { link, layout, isLive } = this.#scene;
     if (isLive && overdueMs()) {
       mark(
@@ -252,7 +255,7 @@ export class Chart {
       h(
         "p",
         period(point),
-        marksOf(point).map((kind) => chip(kind, kind)),
+        marksOfPoint(point).map((kind) => chip(kind, kind)),
       ),
       rows.reverse(),
     );

@@ -30,6 +30,16 @@ const boundsIn = (answer, name) =>
     unlisted: true,
   };
 
+/** A merchant's history does not tell how much was redated, so the other charts' points do. */
+function withRedated(points, charted) {
+  const keyOf = ({ from, to }) => `${from} ${to}`;
+  const byRange = new Map(charted.map((point) => [keyOf(point), point]));
+  return points.map((point) => {
+    const { events, redated_events } = byRange.get(keyOf(point)) ?? {};
+    return { ...point, events, redated_events };
+  });
+}
+
 /** The results in hand will do if they all list the merchant. Otherwise the node knows better. */
 function countsOf(name, { charts, range }) {
   const inHand = charts.points
@@ -45,7 +55,10 @@ function countsOf(name, { charts, range }) {
       : [];
   return {
     error,
-    points: [...known, ...inHand.filter((point) => point.from > (known.at(-1)?.to ?? 0))],
+    points: [
+      ...withRedated(known, charts.points),
+      ...inHand.filter((point) => point.from > (known.at(-1)?.to ?? 0)),
+    ],
   };
 }
 

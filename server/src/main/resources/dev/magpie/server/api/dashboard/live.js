@@ -60,16 +60,16 @@ export function overdueMs() {
 }
 
 function accept(result) {
+  // A new stream begins with old results, and this page cannot know how late those were.
+  const wasAwaited =
+    live.openedMs !== null &&
+    (live.latest === null || result.window > live.latest) &&
+    (result.end_ms > live.openedMs || overdueMs() > 0);
   latestIsPartial = result.status === "partial";
   // No result comes before its window's end. A node's time is behind just after a pause.
   skewMs += Math.max(0, result.end_ms - nowMs());
   const sinceEndMs = nowMs() - result.end_ms;
-  if (
-    live.openedMs !== null &&
-    result.end_ms > live.openedMs &&
-    !document.hidden &&
-    isDelay(sinceEndMs)
-  ) {
+  if (wasAwaited && !document.hidden && isDelay(sinceEndMs)) {
     live.delaysMs.set(result.window, sinceEndMs);
   }
   remember(result);
@@ -148,18 +148,19 @@ async function listen() {
 
 /**
  * Moves to a node that has the result which this page is waiting for. So it leaves a node that is
- * dead, paused or cut off, and stays where it is when the whole cluster is late.
+ * dead, paused, cut off or without the role api, and stays where it is when the whole cluster is late.
  */
 async function keepLookingElsewhere() {
   for (let turn = Math.floor(Math.random() * 1000); ; turn++) {
     await new Promise((wake) => setTimeout(wake, jittered(ELSEWHERE_MS)));
-    if (live.latest === null || isForgotten()) continue;
-    const isLate = waitedMs() > live.settings.grace_ms + ELSEWHERE_MS;
+    if (isForgotten()) continue;
+    const isLate = live.latest !== null && waitedMs() > live.settings.grace_ms + ELSEWHERE_MS;
     const others = nodes.filter(({ id, url }) => id !== live.node || (live.lost && !url));
     if (others.length === 0 || !(isLate || live.lost)) continue;
     const { id, url } = others[turn % others.length];
-    const wanted = live.lost ? live.latest : live.latest + 1;
-    if ((await hasResult(url, wanted, 2 * ELSEWHERE_MS)) && (live.lost || live.latest < wanted)) {
+    const wanted = live.lost ? (live.latest ?? "latest") : live.latest + 1;
+    const isThere = await hasResult(url, wanted, 2 * ELSEWHERE_MS);
+    if (isThere && (live.lost || (wanted !== "latest" && live.latest < wanted))) {
       readFrom(url);
       live.node = id;
       reconnect();

@@ -13,12 +13,21 @@ const FEWEST_DRAWN = 18;
 const status = new Remote();
 
 /** What is wrong with a window or a range, the worst first. */
-export const marksOf = (answer) =>
+export const marksOf = (answer, isDelayed = live.delaysMs.has(answer.window)) =>
   [
     answer.status === "partial" && "partial",
-    live.delaysMs.has(answer.window) && "delayed",
+    isDelayed && "delayed",
     answer.events > 0 && answer.redated_events >= HEAVILY_REDATED * answer.events && "redated",
   ].filter(Boolean);
+
+/** A chart's point may span many windows, and is delayed if any of them was. */
+export function marksOfPoint(point) {
+  let isDelayed = false;
+  for (let window = point.from; window <= point.to && !isDelayed; window++) {
+    isDelayed = live.delaysMs.has(window);
+  }
+  return marksOf(point, isDelayed);
+}
 
 /** A count and its bounds per second, so that points of different lengths share one chart. */
 export function rateOf({ count, lower = count, upper = count }, { start_ms, end_ms }) {

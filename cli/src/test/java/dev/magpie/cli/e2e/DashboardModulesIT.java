@@ -1,0 +1,120 @@
+package dev.magpie.cli.e2e;
+
+import static dev.magpie.cli.e2e.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The dashboard's modules in Chromium, with no cluster. scripted-cluster.js makes up the answers
+ * and holds the clock still, so the outcomes do not depend on the machine's speed.
+ */
+@EndToEnd
+class DashboardModulesIT {
+  private static final Map<String, String> TYPES =
+      Map.of("html", "text/html", "js", "text/javascript", "css", "text/css");
+
+  private interface Story {
+    void tell(Browser page) throws Exception;
+  }
+
+  @BeforeAll
+  static void needsChromium() {
+    Browser.assumeInstalled();
+  }
+
+  @Test
+  void aPageMovesOnFromANodeWithoutTheRoleApi() throws Exception {
+    onAPage(
+        page -> {
+          page.run("test.cluster.nowMs = 101_600; test.cluster.roles = []; test.stayConnected()");
+          await(page, "[test.live.node, test.live.latest, test.live.lost]", "[\"n2\",100,null]");
+        });
+  }
+
+  @Test
+  void aPageThatIsOpenedDuringAStallMarksTheWindowsThatItAwaited() throws Exception {
+    onAPage(
+        page -> {
+          page.run("test.cluster.nowMs = 110_000; test.stayConnected()");
+          await(page, "test.overdueMs()", "8000");
+          page.run("test.cluster.publish(100, 101, 102, 109)");
+          await(page, "test.live.latest", "109");
+          // Window 100 was published before the page was opened, and 109 has come in time.
+          await(page, "[...test.live.delaysMs]", "[[101,8000],[102,7000]]");
+        });
+  }
+
+  @Test
+  void theChartOfAnUnlistedMerchantHasTheMarksOfWindowsAndOfSteps() throws Exception {
+    onAPage(
+        page -> {
+          for (int step : new int[] {1, 8}) {
+            page.open("");
+            eventually(
+                () -> {
+                  page.run("test.drawUnlistedMerchant(arguments[0])", step);
+                  assertThat(json(page, "['redated', 'delayed'].map(test.timesMarked)"))
+                      .as("in steps of %d", step)
+                      .isEqualTo("[1,1]");
+                });
+          }
+        });
+  }
+
+  private static void onAPage(Story story) throws Exception {
+    HttpServer files =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    files.createContext("/", DashboardModulesIT::serveFile);
+    files.start();
+    try (Browser page =
+        new Browser(URI.create("http://127.0.0.1:" + files.getAddress().getPort()))) {
+      page.open("");
+      story.tell(page);
+    } finally {
+      files.stop(0);
+    }
+  }
+
+  private static void serveFile(HttpExchange request) throws IOException {
+    String path = request.getRequestURI().getPath();
+    String name = path.equals("/") ? "index.html" : path.substring(path.lastIndexOf('/') + 1);
+    try (request;
+        InputStream file = DashboardModulesIT.class.getResourceAsStream(resourceOf(name))) {
+      String type = TYPES.get(name.substring(name.lastIndexOf('.') + 1));
+      if (file == null || type == null) {
+        request.sendResponseHeaders(404, -1);
+        return;
+      }
+      request.getResponseHeaders().add("Content-Type", type + "; charset=utf-8");
+      request.sendResponseHeaders(200, 0);
+      file.transferTo(request.getResponseBody());
+    }
+  }
+
+  private static String resourceOf(String name) {
+    if (name.equals("app.js")) {
+      return "/scripted-cluster.js";
+    }
+    return name.startsWith("uPlot")
+        ? "/META-INF/resources/webjars/uplot/1.6.30/dist/" + name
+        : "/dev/magpie/server/api/dashboard/" + name;
+  }
+
+  private static void await(Browser page, String expression, String json) throws Exception {
+    eventually(() -> assertThat(json(page, expression)).as(expression).isEqualTo(json));
+  }
+
+  private static String json(Browser page, String expression) {
+    return String.valueOf(page.run("return JSON.stringify(" + expression + ")"));
+  }
+}

@@ -1,0 +1,118 @@
+// Takes the place of the dashboard's app.js in DashboardModulesIT. It replaces the page's network
+// and stops its clock, so that nothing happens unless a test makes it happen.
+
+import { drawDetail } from "./detail.js";
+import { byId } from "./dom.js";
+import { live, overdueMs, stayConnected } from "./live.js";
+
+const WINDOW_MS = 1_000;
+const layout = { window_ms: WINDOW_MS, shards: 16 };
+const OTHER_NODE = "http://n2.invalid/";
+
+const rangeOf = (from, to) => ({
+  from,
+  to,
+  start_ms: from * WINDOW_MS,
+  end_ms: (to + 1) * WINDOW_MS,
+  status: "complete",
+});
+
+const resultOf = (window) => ({ ...rangeOf(window, window), window });
+
+const stepsOf = (from, to, step) =>
+  Array.from({ length: (to - from + 1) / step }, (_, i) =>
+    rangeOf(from + i * step, from + (i + 1) * step - 1),
+  );
+
+let stream;
+
+const cluster = {
+  nowMs: 0,
+  latestWindow: 100,
+  /** The roles of n1, which has served the page. */
+  roles: ["api"],
+  publish: (...windows) =>
+    stream.enqueue(
+      new TextEncoder().encode(
+        windows.map((window) => `data: ${JSON.stringify(resultOf(window))}\n\n`).join(""),
+      ),
+    ),
+};
+
+Date.now = () => cluster.nowMs;
+
+window.fetch = async (address) => {
+  const { pathname, searchParams } = new URL(address, location.href);
+  const node = address.startsWith(OTHER_NODE) ? "n2" : "n1";
+  if (pathname === "/v1/status") {
+    return Response.json({
+      node,
+      latest_window: cluster.latestWindow,
+      settings: { layout, grace_ms: 500, partial_after_ms: 8_000 },
+      nodes: [
+        { id: "n1", url: location.origin, roles: cluster.roles },
+        { id: "n2", url: OTHER_NODE.slice(0, -1), roles: ["api"] },
+      ],
+    });
+  }
+  if (node === "n1" && !cluster.roles.includes("api")) {
+    return Response.json({ detail: "no role api" }, { status: 503 });
+  }
+  if (pathname === "/v1/stream") {
+    const body = new ReadableStream({ start: (controller) => (stream = controller) });
+    cluster.publish(cluster.latestWindow);
+    return new Response(body);
+  }
+  if (pathname === "/v1/merchants") {
+    const [from, to, step] = ["from", "to", "step"].map((name) => Number(searchParams.get(name)));
+    const points = stepsOf(from, to, step).map((at) => ({ ...at, count: 1, lower: 1, upper: 1 }));
+    return Response.json({ merchant: searchParams.get("name"), points });
+  }
+  const isPublished = pathname === "/v1/windows/latest";
+  return Response.json({}, { status: isPublished ? 200 : 404 });
+};
+
+/** The colours that were painted on a canvas since it was last cleared. */
+let painted = [];
+const canvas = CanvasRenderingContext2D.prototype;
+const { clearRect, fillRect } = canvas;
+canvas.clearRect = function (...area) {
+  painted = [];
+  clearRect.apply(this, area);
+};
+canvas.fillRect = function (...area) {
+  painted.push(this.fillStyle);
+  fillRect.apply(this, area);
+};
+
+function timesMarked(kind) {
+  const probe = document.body.appendChild(document.createElement("i"));
+  probe.style.color = `var(--${kind}-fill, var(--${kind}))`;
+  const rgb = getComputedStyle(probe).color.match(/[\d.]+/g).slice(0, 3).join(", ");
+  return painted.filter((style) => style === `rgba(${rgb}, 0.2)`).length;
+}
+
+/** Draws 100 points of a merchant that none lists. The third is redated, and the sixth delayed. */
+function drawUnlistedMerchant(step) {
+  const range = { from: 0, to: 100 * step - 1 };
+  const listing = step === 1 && { top_merchants: [], unlisted_upper: 5 };
+  const points = stepsOf(range.from, range.to, step).map((at, i) => ({
+    ...at,
+    ...listing,
+    events: 100,
+    redated_events: i === 2 ? 50 : 0,
+  }));
+  live.latest = range.to;
+  live.delaysMs.set(6 * step - 1, 9_000);
+  byId("overview").hidden = false;
+  drawDetail({
+    link: { merchant: "small", at: null },
+    view: "overview",
+    layout,
+    range,
+    drawn: range,
+    charts: { points, step },
+  });
+}
+
+window.test = { cluster, live, overdueMs, stayConnected, drawUnlistedMerchant, timesMarked };
