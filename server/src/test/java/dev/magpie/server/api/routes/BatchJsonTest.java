@@ -14,6 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchJsonTest {
   static final String VALID =
@@ -33,6 +34,15 @@ class BatchJsonTest {
     Batch batch = BatchJson.parse(json.getBytes(UTF_8));
     assertThat(batch.id()).isEqualTo(new BatchId("a", "s", (1L << 53) + 1));
     assertThat(batch.events()).containsExactly(new Event(-9, "🐦\0", "é", (1L << 40) - 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The parser's limits also hold in the fields that it skips",
+      withExceptions = Refusal.class)
+  void anUnknownFieldIsIgnoredHoweverDeepItIs() {
+    String json = VALID.replace("77", "77,\"x\":" + "[".repeat(70) + "]".repeat(70));
+    assertThat(BatchJson.parse(json.getBytes(UTF_8)).events()).hasSize(2);
   }
 
   @Test
