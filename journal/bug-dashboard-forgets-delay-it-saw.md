@@ -6,18 +6,24 @@ Status: fixed.
 
 Found by a tester of the clients. Two of three nodes were paused, and a page was opened. It said that a window's result was overdue, and then showed that very result, 14 and 22 s late in two runs, with no mark of delay.
 
+A reviewer of the dashboard's tests found the same fault on a page that had been open all along. `DashboardIT` missed a mark in one of four runs on starved cores, and again when the page was made to move to a node that the test then paused.
+That stream broke during the stall, and the page opened a new one.
+
 ## Cause
 
 The page noted a delay only for a window that ended after its stream was opened. That rule keeps it from blaming the old results with which a stream begins, but it also covered those that the page had waited for.
 
 ## Fix
 
-A delay is now also noted if the page was showing results as overdue when the result came. A result that the page has had already gets no mark when a new stream repeats it.
+A delay is now also noted if the page was showing results as overdue when the result came. When a stream ends, the windows that were overdue then are noted at once, so they keep their mark also if results resume while the page reconnects.
+The page cannot know just when those came, so its banner now says "at least". A result that the page has had already gets no mark when a new stream repeats it.
 
 ## Cost
 
 If a new stream needs over 1.5 s to bring the page up to date, the page says "Delayed" meanwhile, as it did before. The results that arrive in that state now keep the mark, although the cluster may have published them in time.
+Likewise, a browser that sleeps or is cut off marks the windows of the first nine seconds or so, until it takes its stream for broken.
 
 ## Test
 
-`DashboardModulesIT.aPageThatIsOpenedDuringAStallMarksTheWindowsThatItAwaited` fails without the fix. The tester's case was run again, and the window was marked.
+`DashboardModulesIT.aPageThatIsOpenedDuringAStallMarksTheWindowsThatItAwaited` and `aWindowThatWasOverdueWhenTheStreamEndedStaysMarked` fail without the fix. `aMachineThatHasSleptMarksOnlyTheFirstSecondsOfItsSleep` bounds the cost.
+`DashboardIT` passed with the forced move. The tester's case was run again, and the window was marked.

@@ -31,6 +31,7 @@ const cluster = {
   latestWindow: 100,
   /** The roles of n1, which has served the page. */
   roles: ["api"],
+  endStream: () => stream.close(),
   publish: (...windows) =>
     stream.enqueue(
       new TextEncoder().encode(

@@ -54,6 +54,33 @@ class DashboardModulesIT {
         });
   }
 
+  /** The results resume while no stream is open, and the next one begins after them. */
+  @Test
+  void aWindowThatWasOverdueWhenTheStreamEndedStaysMarked() throws Exception {
+    onAPage(
+        page -> {
+          page.run("test.cluster.nowMs = 107_000; test.stayConnected()");
+          await(page, "test.overdueMs()", "5000");
+          page.run("test.cluster.latestWindow = 106; test.cluster.endStream()");
+          await(page, "test.live.latest", "106");
+          await(page, "[...test.live.delaysMs]", "[[101,5000],[102,4000]]");
+        });
+  }
+
+  @Test
+  void aMachineThatHasSleptMarksOnlyTheFirstSecondsOfItsSleep() throws Exception {
+    onAPage(
+        page -> {
+          page.run("test.cluster.nowMs = 101_600; test.stayConnected()");
+          await(page, "test.live.latest", "100");
+          page.run(
+              "test.cluster.nowMs = 9_001_600; test.cluster.latestWindow = 9000;"
+                  + " test.cluster.endStream()");
+          await(page, "test.live.latest", "9000");
+          await(page, "Math.max(...test.live.delaysMs.keys())", "109");
+        });
+  }
+
   @Test
   void theChartOfAnUnlistedMerchantHasTheMarksOfWindowsAndOfSteps() throws Exception {
     onAPage(

@@ -97,7 +97,7 @@ const redated = ({ answer }) =>
 const delayed = ({ answer }) =>
   alert(
     "delayed",
-    `Delayed: this window arrived ${duration(live.delaysMs.get(answer.window))} after its end`,
+    `Delayed: this window arrived at least ${duration(live.delaysMs.get(answer.window))} after its end`,
     ["A delay does not weaken its bounds."],
   );
 

@@ -59,6 +59,17 @@ export function overdueMs() {
   return live.openedMs !== null && live.latest !== null && isDelay(waitedMs()) ? waitedMs() : 0;
 }
 
+/** When a stream ends, what was overdue stays delayed, however its result then reaches the page. */
+function noteOverdueWindows() {
+  if (overdueMs() === 0 || document.hidden) return;
+  // A machine that has slept saw nothing meanwhile.
+  const seenMs = Math.min(nowMs(), live.heardMs + SILENCE_MS);
+  const sinceEndMs = (window) => seenMs - (window + 1) * live.settings.layout.window_ms;
+  for (let window = live.latest + 1; isDelay(sinceEndMs(window)); window++) {
+    live.delaysMs.set(window, sinceEndMs(window));
+  }
+}
+
 function accept(result) {
   // A new stream begins with old results, and this page cannot know how late those were.
   const wasAwaited =
@@ -143,6 +154,7 @@ async function listen() {
   } finally {
     [watchdog, settling].forEach(clearTimeout);
     connection.abort();
+    noteOverdueWindows();
   }
 }
 
