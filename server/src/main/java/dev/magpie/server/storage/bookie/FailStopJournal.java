@@ -5,10 +5,15 @@ import io.netty.buffer.PooledByteBufAllocator;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.bookie.BufferedChannel;
 import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -53,6 +58,8 @@ final class FailStopJournal extends Journal {
   private final List<BufferedChannel> files = new CopyOnWriteArrayList<>();
   // Of two syncs of one file, only one hears of a failure. It must report it before the other ends.
   private final Object syncing = new Object();
+  // The numbers of the files that a replay would need.
+  private final NavigableSet<Long> needed = new ConcurrentSkipListSet<>();
 
   /**
    * @param queued appends never block while there are no more than this many under way
@@ -86,6 +93,9 @@ final class FailStopJournal extends Journal {
         throw report(new IOException("its journal's header was cut short"));
       }
       syncFilesBefore(file);
+      listJournalIds(getJournalDirectory(), null).stream()
+          .max(Long::compare)
+          .ifPresent(needed::add);
       Disk.sync(getJournalDirectory().toPath());
       return file;
     };
@@ -104,9 +114,27 @@ final class FailStopJournal extends Journal {
     }
   }
 
-  /** The file that it has last written a record to, or its folder before the first. */
-  Path inUse() {
-    long file = getLastLogMark().getCurMark().getLogFileId();
+  /** The number of the file that it has last written a record to, or 0 before the first. */
+  long inUse() {
+    return getLastLogMark().getCurMark().getLogFileId();
+  }
+
+  /** Call once a checkpoint covers the earlier files, and before it is completed. */
+  void needsNothingBefore(long file) {
+    needed.headSet(file).clear();
+  }
+
+  /** A file that a replay would need, but that somebody else has deleted. */
+  Optional<Path> deletedFile() {
+    // A checkpoint may delete one while we look.
+    return Stream.concat(needed.stream(), Stream.of(inUse()))
+        .filter(file -> Files.notExists(pathOf(file)))
+        .filter(file -> needed.contains(file) || file == inUse())
+        .map(this::pathOf)
+        .findFirst();
+  }
+
+  private Path pathOf(long file) {
     Path folder = getJournalDirectory().toPath();
     return file == 0 ? folder : folder.resolve(Long.toHexString(file) + ".txn");
   }

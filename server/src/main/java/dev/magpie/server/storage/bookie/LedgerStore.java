@@ -245,7 +245,7 @@ final class LedgerStore implements AutoCloseable {
   /** Leaves the journal for the next start, just as a crash does, unless it has been deleted. */
   @Override
   public void close() {
-    watch.expect(journal.inUse());
+    journal.deletedFile().ifPresent(watch::expect);
     // If a file is gone, the other thread now makes a last checkpoint, and then stops the store.
     if (watch.gone() != null
         && !Uninterruptibles.awaitUninterruptibly(stopped, LAST_CHECKPOINT_MS, MILLISECONDS)) {
@@ -402,7 +402,7 @@ final class LedgerStore implements AutoCloseable {
     deleteLedgers();
     if (Futures.millisSince(filesCheckedAt) >= CHECK_FILES_EVERY_MS) {
       filesCheckedAt = System.nanoTime();
-      watch.expect(journal.inUse());
+      journal.deletedFile().ifPresent(watch::expect);
       watch.lookAtAll();
     }
     Path gone = watch.gone();
@@ -432,6 +432,7 @@ final class LedgerStore implements AutoCloseable {
     }
     checkpointAt = System.nanoTime();
     Checkpoint mark = journal.newCheckpoint();
+    long oldestFile = journal.inUse();
     // The journal moves its mark before it answers, so the answers must catch up with the mark.
     long covered = report() + 1;
     commit();
@@ -440,6 +441,7 @@ final class LedgerStore implements AutoCloseable {
     }
     // A replay must know that the records in the files that are about to go are not missed.
     report();
+    journal.needsNothingBefore(oldestFile);
     journal.checkpointComplete(mark, true);
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,28 @@ class DeletedFilesTest {
 
     try (TestBookie bookie = new TestBookie(folder)) {
       assertThat(bookie.ask(LEDGER, 0, SIZE)).isEqualTo(Knows.HAS_IT);
+    }
+  }
+
+  /** The entries fill one file of the journal, and are too few to bring a checkpoint about. */
+  @Test
+  @Tag("slow")
+  void evenIfItsJournalHasBegunAnotherFileSince(@TempDir Path folder) throws Exception {
+    int size = 300_000;
+    try (TestBookie bookie = new TestBookie(folder)) {
+      assertThat(bookie.add(LEDGER, 0, size).get()).isTrue();
+      deleteJournal(bookie);
+      try {
+        for (long id = 1; id <= 5; id++) {
+          bookie.add(LEDGER, id, size).get(5, SECONDS);
+        }
+      } catch (IOException | TimeoutException stopped) {
+        // On a slow machine the watch comes first.
+      }
+    }
+
+    try (TestBookie bookie = new TestBookie(folder)) {
+      assertThat(bookie.ask(LEDGER, 0, size)).isEqualTo(Knows.HAS_IT);
     }
   }
 
