@@ -1,6 +1,6 @@
 # After a give-up, a window that had not ended was called lost
 
-Status: fixed.
+Status: open.
 
 ## How it showed
 
@@ -14,16 +14,18 @@ So if the results of all those windows had been found, the gap took the place of
 
 ## Fix
 
-The store goes on at the very index that the log's owner names, even if that leaves no gap. The publisher names the current window. If its clock is behind the results that were found, it cannot tell how far the log went, and still skips one.
-The other logs always skip at least one index, as before.
+One was made and undone. It let the store go on at the very index that the publisher names, even if that left no gap. In the first tester's case the window then answered 404 until its result came.
+But it took the cluster's time for proof that the window had not ended, and after a crash of all that time can go back. So a published window could change, as the review tells. That is worse than a 410 for one window of an outage whose other windows are lost anyway.
+
+A fix would have to know that the time has not gone back, and so it shares its cause with [the results that can still be published again](bug-lost-results-and-time-set-back.md).
 
 ## Cost
 
-None.
+One window more is called lost, after a `give-up` that came within one window of the crash.
 
 ## Test
 
-`BadDiskTest.noIndexIsSkippedThatTheEarlierWriterCannotHaveReached` fails without the fix. In the tester's case, run once more, the window answered 404 until its result came, 8.1 s after its end. That was partial, since the groups' logs had been given up too.
+`BadDiskTest.noIndexIsSkippedThatTheEarlierWriterCannotHaveReached` is expected to fail.
 
 ## Review
 

@@ -31,6 +31,7 @@ five threads, 63 of 3,013 reserved ranges were then "in use". The probe now only
 ## What is left
 
 `FailoverIT`, `LogWritingTest`, `ElasticIT` and `TortureIT` hold a failover to a time, and should fail on a machine that stalls for seconds.
+`SpentReserveIT` needs its bulk load to end within its retention of 20 s. That took about 8 s in two full runs, but the test failed twice on cores with 17 runnable threads each. On such cores `Rig.awaitWhole` also once waited in vain for even shares, which nobody has traced.
 
 ## A seed that blamed a node for the simulation's own fault
 

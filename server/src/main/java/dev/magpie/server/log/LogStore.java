@@ -28,8 +28,7 @@ public interface LogStore {
    * given up the log's end and nothing says how long it was, the other call skips one index.
    *
    * @param pastLoss is then given the first index that is lost, and names one that the earlier
-   *     writers cannot have reached. The new writer starts there. It may be that very index, if
-   *     nothing can have been written at it. May be called on any thread.
+   *     writers cannot have reached. The new writer starts there. May be called on any thread.
    */
   default CompletableFuture<LogWriter> takeOver(
       String log, long epoch, LongUnaryOperator pastLoss) {

@@ -117,17 +117,9 @@ public final class Publisher {
             tenure.after(
                 feed.headOf(context.firstWindow() + tenure.nextIndex() - 1),
                 last -> new Publisher(context, tenure, feed, last).begin(last.expired()));
-    LongUnaryOperator pastLoss =
-        lost -> indexPastLoss(lost, context.currentWindow() - context.firstWindow());
+    // If the log's end is lost, any window that has ended may have been published.
+    LongUnaryOperator pastLoss = lost -> context.currentWindow() - context.firstWindow();
     tenure.loop().execute(() -> tenure.takeOver(context.logs(), pastLoss, resume));
-  }
-
-  /**
-   * If the log's end is lost, any window that has ended may have been published, but not the
-   * current one. A clock that is behind the log says nothing, and the loss is then still shown.
-   */
-  private static long indexPastLoss(long lost, long current) {
-    return current < lost ? lost + 1 : current;
   }
 
   private void begin(Expired expired) {

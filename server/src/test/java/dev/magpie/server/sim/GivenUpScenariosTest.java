@@ -13,11 +13,14 @@ import dev.magpie.server.node.Core;
 import dev.magpie.server.publish.SummaryRef;
 import dev.magpie.server.runtime.Retry;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What readers are told about windows whose entries an operator has given up. */
 class GivenUpScenariosTest {
@@ -45,6 +48,27 @@ class GivenUpScenariosTest {
     Rollup rollup = rollupBy(freshReader(), window, window);
 
     assertThat(rollup.missing().get(0).reason()).isEqualTo(Rollup.Missing.LOST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the time tells how far a lost results log went",
+      withExceptions = AssertionError.class)
+  void noLostResultIsPublishedAgainThoughTheTimeHasGoneBack() {
+    world.scheduler.runFor(8000);
+    long first = requireNonNull(world.hosts.get(0).core()).context().firstWindow();
+    long lastPublished = world.model.latest() - first;
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(host -> host.rememberedMs = null);
+    world.clocks.setError(-8000);
+    world.logs.pastLoss.clear();
+    world.hosts.forEach(world::start);
+    Map<String, LongUnaryOperator> pastLoss = world.logs.pastLoss;
+    world.await("the log is taken", 60_000, () -> pastLoss.containsKey(Context.RESULTS_LOG));
+
+    long next = requireNonNull(pastLoss.get(Context.RESULTS_LOG)).applyAsLong(lastPublished - 1);
+
+    assertThat(next).isGreaterThan(lastPublished);
   }
 
   /** The blocks are lost too, so the reader makes them of lost windows, and keeps them. */

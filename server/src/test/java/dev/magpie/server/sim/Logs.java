@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /** The storage of one run: gives each process a production log store, and runs the bookies. */
@@ -51,6 +52,9 @@ final class Logs {
 
   /** By log: an entry below {@link #givenUpBelow} that has come back. */
   final Map<String, Long> regained = new HashMap<>();
+
+  /** By log: where its latest owner would go on, if its end were lost from a given index on. */
+  final Map<String, LongUnaryOperator> pastLoss = new HashMap<>();
 
   final LogChecker checker;
   final List<StorageMachine> machines;

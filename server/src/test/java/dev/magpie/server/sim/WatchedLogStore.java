@@ -45,6 +45,7 @@ final class WatchedLogStore implements LogStore {
 
   @Override
   public CompletableFuture<LogWriter> takeOver(String log, long epoch, LongUnaryOperator pastLoss) {
+    logs.pastLoss.put(log, pastLoss);
     return watch(log, epoch, () -> store.takeOver(log, epoch, pastLoss));
   }
 
