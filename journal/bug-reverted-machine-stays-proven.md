@@ -39,7 +39,7 @@ each second less makes it likelier that one crash on busy machines stops the met
 ## Cost
 
 Each voter asks each other one four times a second. If one of three is down, and another was out of touch for five seconds around that time, they wait for the first or for `give-up`. Before, they went on, so this is [a bug of its own](bug-pause-beside-lost-voter.md).
-The same holds if an election falls within about four seconds of a step of a clock.
+The same holds if an election falls within about four seconds of [a step of a clock](bug-clock-step-beside-crash.md).
 
 ## Test
 

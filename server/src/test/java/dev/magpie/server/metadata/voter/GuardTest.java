@@ -69,6 +69,27 @@ class GuardTest {
     guard.awaitBackers(OURS);
   }
 
+  /** We have stayed in touch with voter 2 throughout, and nothing has gone back. */
+  @Test
+  @ExpectedToFail(
+      value = "A step of the clock looks like a machine that was resumed from a snapshot",
+      withExceptions = IOException.class)
+  void aClockThatStepsJustBeforeTheLeaderCrashesStopsNoElection() throws Exception {
+    AtomicLong clockOffsetMs = new AtomicLong();
+    OtherVoters voters = otherVoters(3);
+    Guard guard = new Guard(voters, 500, clockOffsetMs::get);
+    guard.prove();
+    Term earlier = new Term(run(3), 6, HERE);
+    answers.put(2, () -> in(run(2), earlier, true));
+    answers.put(3, () -> in(run(3), earlier, true));
+    assertThat(voters.hear(60_000, heard -> heard.size() == 2)).hasSize(2);
+
+    clockOffsetMs.set(2000);
+    answers.remove(3);
+    answers.put(2, () -> in(run(2), OURS, true));
+    guard.awaitBackers(OURS);
+  }
+
   /** Voter 3 has seen no more than we have, and goes down before it can promise anything. */
   @Test
   @ExpectedToFail(
