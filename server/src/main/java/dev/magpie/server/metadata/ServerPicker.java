@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.zookeeper.client.HostProvider;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a ZooKeeper client only to a server that has just said that it has a quorum. Left to itself
  * the client tries one after another, sleeps between them, and waits seconds for a silent one.
+ *
+ * <p>A server can pass that small probe and yet leave a session without answers, as when its large
+ * packets are lost. Once the client has given up on such a one, it is asked last for a while.
  */
 final class ServerPicker implements HostProvider {
   private static final int PROBE_MS = 1000;
@@ -32,6 +36,11 @@ final class ServerPicker implements HostProvider {
   private static final int HEAD_START_MS = 20;
   private static final int MAX_PAUSE_MS = 250;
   private static final long GIVE_UP_MS = 2000;
+
+  // The client itself gives up on a connection after four seconds of silence.
+  private static final long STALL_MS = 3000;
+  private static final long STALL_REMEMBERED_MS = 60_000;
+  private static final long HANDICAP_MS = 500;
 
   // The client fails to connect to this at once, fails what it has queued, and asks again.
   private static final InetSocketAddress NOWHERE =
@@ -46,20 +55,34 @@ final class ServerPicker implements HostProvider {
     SILENT
   }
 
+  private record Stall(InetSocketAddress server, long endedMs) {}
+
   private final IntSupplier stretch;
+  private final LongSupplier elapsedMs;
   private final Supplier<List<InetSocketAddress>> source;
   private volatile List<InetSocketAddress> servers;
   private final @Nullable NodeTls tls;
   private volatile CompletableFuture<InetSocketAddress> choice = new CompletableFuture<>();
   private volatile boolean connected;
   private volatile boolean closed;
+  private volatile long answeredMs;
+  private volatile @Nullable Stall lastStall;
 
   /**
    * The first is preferred. After an election all nodes ask at once, so a crowd asks less often.
    */
   ServerPicker(
       IntSupplier stretch, Supplier<List<InetSocketAddress>> source, @Nullable NodeTls tls) {
+    this(stretch, source, tls, () -> System.nanoTime() / 1_000_000);
+  }
+
+  ServerPicker(
+      IntSupplier stretch,
+      Supplier<List<InetSocketAddress>> source,
+      @Nullable NodeTls tls,
+      LongSupplier elapsedMs) {
     this.stretch = stretch;
+    this.elapsedMs = elapsedMs;
     this.tls = tls;
     this.source = source;
     this.servers = source.get();
@@ -67,6 +90,11 @@ final class ServerPicker implements HostProvider {
 
   boolean connected() {
     return connected;
+  }
+
+  /** The server in use has answered a request. */
+  void noteAnswer() {
+    answeredMs = elapsedMs.getAsLong();
   }
 
   /** Whether the server in use has stopped answering, while another would answer. Blocks. */
@@ -103,6 +131,10 @@ final class ServerPicker implements HostProvider {
   /** Runs on the client's own connecting thread. */
   @Override
   public InetSocketAddress next(long ignoredSpinDelayMs) {
+    long nowMs = elapsedMs.getAsLong();
+    if (connected && nowMs - answeredMs > STALL_MS) {
+      lastStall = new Stall(choice.getNow(NOWHERE), nowMs);
+    }
     connected = false;
     CompletableFuture<InetSocketAddress> round = new CompletableFuture<>();
     choice = round;
@@ -116,6 +148,7 @@ final class ServerPicker implements HostProvider {
 
   @Override
   public void onConnected() {
+    noteAnswer();
     connected = true;
   }
 
@@ -135,15 +168,29 @@ final class ServerPicker implements HostProvider {
     servers.forEach(server -> PROBERS.execute(() -> task.accept(server)));
   }
 
+  /** In a crowd the servers are asked in turns, which also spreads the sessions over them. */
+  long firstProbeAfterMs(InetSocketAddress server) {
+    long turnMs = (long) HEAD_START_MS * stretch.getAsInt();
+    int place = Math.max(0, servers.indexOf(server));
+    long usualMs = turnMs * (turnMs > HEAD_START_MS ? place : Math.min(1, place));
+    return hasStalledLately(server) ? Math.max(usualMs, HANDICAP_MS) : usualMs;
+  }
+
+  private boolean hasStalledLately(InetSocketAddress server) {
+    Stall stall = lastStall;
+    return stall != null
+        && elapsedMs.getAsLong() - stall.endedMs() < STALL_REMEMBERED_MS
+        && stall.server().getPort() == server.getPort()
+        && stall.server().getHostString().equals(server.getHostString());
+  }
+
   private void offerOnceServing(
       InetSocketAddress server, CompletableFuture<InetSocketAddress> round) {
     try {
-      // In a crowd the servers are asked in turns, which also spreads the sessions over them.
       int turnMs = HEAD_START_MS * stretch.getAsInt();
       boolean inTurns = turnMs > HEAD_START_MS;
       List<InetSocketAddress> all = servers;
-      int place = Math.max(0, all.indexOf(server));
-      Thread.sleep((long) turnMs * (inTurns ? place : Math.min(1, place)));
+      Thread.sleep(firstProbeAfterMs(server));
       for (int pauseMs = HEAD_START_MS; !round.isDone(); pauseMs += pauseMs / 8) {
         if (probe(server, PROBE_MS) == Health.SERVING) {
           InnerPorts.noteMetadataAt(server);

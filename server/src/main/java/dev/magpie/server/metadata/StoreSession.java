@@ -194,6 +194,7 @@ final class StoreSession implements AutoCloseable {
         (value, failure) -> {
           unanswered.decrementAndGet();
           if (failure == null) {
+            now.picker().noteAnswer();
             noteDelay((System.nanoTime() - beganNanos) / 1e6);
           }
         });
