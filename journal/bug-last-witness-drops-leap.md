@@ -27,25 +27,25 @@ Without that wait, a drill whose time was ahead moved the real cluster's time in
 - The last witness crashes before it has written the new timeline, which takes up to about a second. Its disk then has only the announcement.
 - All voters crash later than the leap was long, and one returns with an old disk. Two disks then agree on a time that is past the start of the leap's timeline, so their new timeline is the newer one.
   The witness looks like a voter whose clock source ran fast.
+- The last witness has no voter's history, because the ZooKeeper is external or its metadata was lost. Believing such a disk [let a drill move the time](bug-drill-disk-moves-time.md), which was worse.
 
 For the first case we tried to let the announcement count as the start of a timeline, in the simulation's model of the file. That kept the leap. But an order that was refused, because only one voter could write it down, then took effect when that voter restarted,
 after the clocks had been put right. Nothing undoes such a leap, and it was on too few disks to outlast a crash, so we dropped the attempt.
 A further round of writes would not settle it: a voter can crash after the last write of any protocol, without knowing whether the others have made theirs.
 
-Two ways were not built. A count of the leaps in every timeline would settle the second case, and changes the nodes' messages. Asking storage how far the groups have sealed could settle both.
+Two ways were not built. A count of the leaps in every timeline would settle the second case, and changes the nodes' messages. Asking storage how far the groups have sealed could settle the first two.
 But a node opens its logs only once it knows the time, and a seal is no proof: one node with a fast clock source also seals early while it is cut off from the voters.
 Letting `give-up` refuse while the voters' times disagree would turn the first case into a wait for a voter that is gone, and would not help if that voter returns with an empty disk.
 
 ## Cost
 
-The file `time` has a second line, and is written once more for each new timeline. A file with one line counts as absent. No message has changed.
+The file `time` has a second line, and is written once more for each new timeline. A file with one line [tells only the time](bug-upgrade-forgets-time.md). No message has changed.
 Until the witness has joined, other nodes that start take the earlier time, and then leap with it.
-With an external ZooKeeper, or if the drill's disk has lost its metadata, no history tells that disk from the node's own. If the drill's time was ahead too, the cluster then leaps to it.
 
 ## Test
 
 `MissedLeapScenariosTest.aLeapOutlivesOneOfItsTwoWitnessesThoughTheClocksAreRightAgain` was expected to fail, and passes unchanged. `soItDoesIfThatOneReturnsWithAnEmptyDisk`, `orWithAnOldOneWhileAClockDisagrees` and `orIfTheVoterThatMissedItCrashesToo` fail without the fix too.
 `theDiskOfADrillThatHasLeaptMovesNothing` and `norDoesALeapThatWasRefusedAfterOneVoterHadNotedIt` check what must not move the time, and `TimeFileTest` covers the file.
-`aLeapOutlivesOneWitnessThoughTheOtherCrashesBeforeItsNextWrite` and `aLeapOutlivesAnOldDiskThoughAllCrashLongAfterIt` are expected to fail.
+`aLeapOutlivesOneWitnessThoughTheOtherCrashesBeforeItsNextWrite`, `aLeapOutlivesOneWitnessThoughTheOtherHasNoHistory` and `aLeapOutlivesAnOldDiskThoughAllCrashLongAfterIt` are expected to fail.
 
 On three real nodes, the case with `give-up` took the time back by twenty minutes before the fix. With the fix the leap was kept, and complete results followed, in one run each with `give-up`, with an empty disk, and with an old disk in a crash of all. The disk of a drill whose time was twenty minutes ahead moved nothing.

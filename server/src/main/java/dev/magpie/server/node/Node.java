@@ -85,7 +85,7 @@ public final class Node implements AutoCloseable {
       InnerPorts.confirm();
       lockDataDir();
       seating = new Seating(config);
-      timeFile = own(new TimeFile(config.dataDir()));
+      timeFile = own(TimeFile.open(config, seating));
       clock =
           new ClusterClock(
               control,
@@ -93,7 +93,7 @@ public final class Node implements AutoCloseable {
               wall,
               config.member(),
               config.settings().layout().windowMs(),
-              TimeFile.read(config.dataDir()),
+              timeFile.atStart(),
               timeFile::announce,
               this::timeReferences,
               this::timeDeputies,

@@ -2,7 +2,10 @@ package dev.magpie.server.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.DurableFiles;
+import dev.magpie.server.metadata.voter.Seating;
+import dev.magpie.server.metadata.voter.Voter;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.time.RememberedTime;
@@ -12,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -37,17 +39,46 @@ final class TimeFile implements AutoCloseable {
   private final ScheduledExecutorService writer = Threads.scheduler("time-file");
   private final Path dataDir;
   private final Path file;
+  private final @Nullable RememberedTime atStart;
   // The rest belongs to the writer.
   private RememberedTime written;
   private long announcedMs;
   private long announcedAtNanos;
 
   TimeFile(Path dataDir) {
+    this(dataDir, read(dataDir));
+  }
+
+  private TimeFile(Path dataDir, @Nullable RememberedTime atStart) {
     this.dataDir = dataDir;
     this.file = dataDir.resolve(NAME);
-    this.written =
-        new RememberedTime(
-            0, Optional.ofNullable(read(dataDir)).map(RememberedTime::beganMs).orElse(0L));
+    this.atStart = atStart;
+    this.written = new RememberedTime(0, atStart == null ? 0 : atStart.beganMs());
+  }
+
+  /**
+   * Only a voter's history tells the node's own disk from that of a restore drill, so without one
+   * the timeline is forgotten. Call before the voter starts: it would fetch the cluster's history,
+   * which would speak for the drill's timeline at the next start.
+   */
+  static TimeFile open(NodeConfig config, Seating seating) {
+    RememberedTime found = read(config.dataDir());
+    if (found == null || found.beganMs() == 0 || Voter.hasHistoryOnDisk(config, seating)) {
+      return new TimeFile(config.dataDir(), found);
+    }
+    RememberedTime timeOnly = new RememberedTime(found.timeMs(), 0);
+    TimeFile opened = new TimeFile(config.dataDir(), timeOnly);
+    try {
+      opened.write(timeOnly);
+      DurableFiles.sync(config.dataDir());
+    } catch (IOException e) {
+      LOG.warn("Cannot forget the timeline in {}: {}", opened.file, e.toString());
+    }
+    return opened;
+  }
+
+  @Nullable RememberedTime atStart() {
+    return atStart;
   }
 
   /** Keeps the file current from now on. */
@@ -78,10 +109,12 @@ final class TimeFile implements AutoCloseable {
     try {
       String text = Files.readString(dataDir.resolve(NAME));
       String[] words = text.split("\\s", -1);
+      long timeMs = Long.parseLong(words[0]);
       if (words.length < 4) {
-        return null;
+        // Earlier builds of this format wrote no timeline.
+        return text.equals(lineOf(timeMs)) ? new RememberedTime(timeMs, 0) : null;
       }
-      RememberedTime time = new RememberedTime(Long.parseLong(words[0]), Long.parseLong(words[2]));
+      RememberedTime time = new RememberedTime(timeMs, Long.parseLong(words[2]));
       return text.equals(textOf(time)) ? time : null;
     } catch (IOException | NumberFormatException absentOrDamaged) {
       return null;

@@ -269,6 +269,23 @@ class MissedLeapScenariosTest {
     assertTheLeapIsKeptByOneDiskIfAllCrashAfter(LEAP_MS);
   }
 
+  /** {@code TimeFile} forgets the timeline then, as it does beside an external ZooKeeper. */
+  @Test
+  @ExpectedToFail(
+      value = "Without a voter's history, the witness's disk looks like that of a restore drill",
+      withExceptions = AssertionError.class)
+  void aLeapOutlivesOneWitnessThoughTheOtherHasNoHistory() {
+    world.cutFromPeers(absent, 12_000);
+    leapAndCrashTheOthers(world);
+    world.clocks.setError(0);
+    world.hosts.get(0).rememberedBeganMs = 0;
+    world.hosts.get(1).rememberedMs = null;
+    world.start(world.hosts.get(1));
+    world.start(world.hosts.get(0));
+
+    assertTheLeapIsKept();
+  }
+
   private void assertTheLeapIsKeptByOneDiskIfAllCrashAfter(long ms) {
     Host restored = world.hosts.get(1);
     RememberedTime old = requireNonNull(restored.remembered());

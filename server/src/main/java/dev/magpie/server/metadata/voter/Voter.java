@@ -116,8 +116,7 @@ public final class Voter implements AutoCloseable {
     this.config = config;
     this.peers = peers;
     this.place = place;
-    // A database from an earlier seat is not an earlier state of this one's.
-    dir = config.dataDir().resolve(place.handover() == 0 ? "voter" : "voter-" + place.handover());
+    dir = folderOf(config, place);
     History stored = History.read(Database.historyFileIn(dir));
     history = () -> stored;
     Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
@@ -127,6 +126,18 @@ public final class Voter implements AutoCloseable {
     fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
     seating.checkAgainst(this::recordedSeats, this::history);
     noteMembership();
+  }
+
+  /** A database from an earlier seat is not an earlier state of this one's. */
+  private static Path folderOf(NodeConfig config, Seating.Place place) {
+    return config.dataDir().resolve(place.handover() == 0 ? "voter" : "voter-" + place.handover());
+  }
+
+  /** Whether the node's disk has a history that the other voters could contradict. */
+  public static boolean hasHistoryOnDisk(NodeConfig config, Seating seating) {
+    Seating.Place place = seating.place();
+    return place != null
+        && History.read(Database.historyFileIn(folderOf(config, place))).hasServed();
   }
 
   /** Takes the seat that the configuration or the disk gives this node. Returns at once. */
