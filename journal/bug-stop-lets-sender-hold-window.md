@@ -19,6 +19,8 @@ Drains and rebalancing were not hit, because they move a log just after a seal.
 When a node begins to hand its logs over, each of its groups that has been quiet for half a second appends a seal of no window, as every new owner does too. So the last entry tells when the owner was last at work.
 A group does not do that if its appends have stalled, if its senders may be catching up with a real outage, or if its node cannot tell the time. The next owner then waits as before.
 
+At first a retry or a refused batch counted as the end of the quiet, although neither leaves an entry. A tester who did not write the fix showed that on real nodes. Now only batches that were appended count.
+
 The offer does not wait for that entry, so that a slow disk delays no stop. If the entry loses the race with the fence, or the disks are full, the next owner waits as before too.
 So it does after a crash, when nobody knows for how long the owner had been gone.
 
@@ -28,4 +30,4 @@ One small entry for each quiet group at a clean stop. Its kind is not new.
 
 ## Test
 
-`QuietSendersScenariosTest.aCleanStopDoesNotTurnTheirSilenceIntoAnOutage` took 10.0 s without the fix. `butTheNextOwnerStillWaitsForWhatAPauseBeforeTheStopHeldUp` fails if the entry is written whatever has happened. On real nodes, the first case then took 3.0 s, in one run.
+`QuietSendersScenariosTest.aCleanStopDoesNotTurnTheirSilenceIntoAnOutage` took 10.0 s without the fix. `butTheNextOwnerStillWaitsForWhatAPauseBeforeTheStopHeldUp` fails if the entry is written whatever has happened, and `norIfARetryComesJustBeforeTheStop` if a retry counts. On real nodes, the first case then took 3.0 s, in one run.

@@ -357,6 +357,8 @@ final class GroupOwner {
     private final Deque<Letter> taken = new ArrayDeque<>();
     private boolean stepScheduled;
     private final long beganMs = loop.nowMs();
+    // When it last appended batches. A retry or a refusal leaves no entry.
+    private long lastEventsMs = loop.nowMs();
     private final ServedTime served;
     private final Ration ration;
     private final Map<String, Long> refusedAtMs = new HashMap<>();
@@ -703,7 +705,7 @@ final class GroupOwner {
     /** With a seal of no window. During or after an outage, the log's silence tells the truth. */
     void logThatAllIsWell() {
       noteAnyPause();
-      boolean quiet = loop.nowMs() - lastAppendMs >= QUIET_MS;
+      boolean quiet = loop.nowMs() - lastEventsMs >= QUIET_MS;
       boolean well =
           progressMs >= loop.nowMs() - STALL_MS
               && !context.clock().mayBeBehind()
@@ -798,6 +800,7 @@ final class GroupOwner {
     }
 
     private void append(List<Batch> batches, OpenWindows open) {
+      lastEventsMs = loop.nowMs();
       state.append(batches, open, entry -> tenure.append(entry.toBytes(), () -> {}));
     }
 

@@ -82,6 +82,19 @@ class QuietSendersScenariosTest {
     assertThat(resultsWithin(world, 11_000).get(0).lateMs()).isLessThan(PROMPT_MS + 3000);
   }
 
+  @Test
+  void norIfARetryComesJustBeforeTheStop() {
+    Source sender = newPunctualSender();
+    runUntilWindowEnd(-2200);
+    sender.repeatTheLastBatch();
+    world.scheduler.runFor(200);
+    world.stop(owner(), () -> {});
+    world.scheduler.runFor(2000);
+    sendABacklogFor(sender, 12_000);
+
+    assertThat(resultsWithin(world, 11_000).get(0).lateMs()).isLessThan(PROMPT_MS + 3000);
+  }
+
   /** Nobody can take the log meanwhile, and the owner is told to stop while it stands still. */
   @Test
   void butTheNextOwnerStillWaitsForWhatAPauseBeforeTheStopHeldUp() {

@@ -47,6 +47,7 @@ final class Source {
   private boolean staysWithItsNode;
   private Host node;
   private long strandedUntilMs;
+  private Runnable lastAgain = () -> {};
   private LongSupplier watermark = () -> Batch.NO_WATERMARK;
 
   Source(Simulation world, String name, String session, long clockErrorMs) {
@@ -161,7 +162,13 @@ final class Source {
     if (mayBeTooLarge) {
       model.withdrawn.add(id);
     }
-    persist(model.send(id, events, watermark.getAsLong()));
+    Sent batch = model.send(id, events, watermark.getAsLong());
+    lastAgain = () -> attempt(batch);
+    persist(batch);
+  }
+
+  void repeatTheLastBatch() {
+    lastAgain.run();
   }
 
   private void persist(Sent batch) {
