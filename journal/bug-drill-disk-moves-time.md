@@ -27,3 +27,8 @@ If the file cannot be rewritten, the node logs that, and forgets the timeline on
 
 `TimeFileTest.aTimelineWithoutAVotersHistoryIsForgottenForGood` fails without the fix, and `aTimelineBesideAVotersHistoryIsKept` checks the opposite.
 On real nodes the time stayed right in one run of each case. In the one with built-in voters, the node was also restarted once more.
+
+## Review
+
+A tester who did not write the fix reran both cases on three real nodes, once each: with an external ZooKeeper, and without the folder `voter`. The time stayed right.
+A real leap was still restored after one of its two witnesses was erased. A failure to rewrite the file `time` at the start was not tried.

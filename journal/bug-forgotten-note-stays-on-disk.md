@@ -24,3 +24,7 @@ None. A configuration that was never saved can still be corrected.
 ## Test
 
 `SeatingTest.aForeignNoteThatIsForgottenLeavesNoSeatsOnTheDisk` fails without the fix. The test that showed it is unchanged.
+
+## Review
+
+A tester who did not write the fix only read it, and found no fault. A configuration is still not saved while the disk has no seats. No foreign note was tried on real nodes.

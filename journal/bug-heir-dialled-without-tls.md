@@ -22,3 +22,8 @@ None. As before, no voter's metadata port may have the number of an external boo
 ## Test
 
 `ServerPickerTest.aVoterThatNoConfigurationListsIsDialledAsANode` fails if the picker does not tell the port. It covers only that step. The tester's case on real nodes passes with the fix.
+
+## Review
+
+A tester who did not write the fix reran the case once on five real nodes, and it passed.
+By reading, every server that the picker hands out is noted first, and an external ZooKeeper is not affected, since Netty does not dial it.

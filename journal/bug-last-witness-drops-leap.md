@@ -49,3 +49,10 @@ Until the witness has joined, other nodes that start take the earlier time, and 
 `aLeapOutlivesOneWitnessThoughTheOtherCrashesBeforeItsNextWrite`, `aLeapOutlivesOneWitnessThoughTheOtherHasNoHistory` and `aLeapOutlivesAnOldDiskThoughAllCrashLongAfterIt` are expected to fail.
 
 On three real nodes, the case with `give-up` took the time back by twenty minutes before the fix. With the fix the leap was kept, and complete results followed, in one run each with `give-up`, with an empty disk, and with an old disk in a crash of all. The disk of a drill whose time was twenty minutes ahead moved nothing.
+
+## Review
+
+A tester who did not write the fix found two bugs that it had caused, on real nodes: [a drill's disk moved the time](bug-drill-disk-moves-time.md), and [an upgrade forgot it](bug-upgrade-forgets-time.md).
+A drill's disk with its voter's history moved nothing, whether it was copied over the node's own, had damaged logs, or came from a drill during which the cluster stood still.
+Three voters kept a leap after one witness was erased, also with the later fix. So did five voters, though by the older rule of two witnesses.
+In 55 cuts, pauses, crashes and erasures among three and five voters with right clocks, no leap was restored, and the cluster recovered each time. The changed tests were read, and are as strict as before.

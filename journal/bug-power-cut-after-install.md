@@ -23,3 +23,8 @@ About 130 fsyncs for each install. The script needs a `sync` that takes file nam
 ## Test
 
 `PowerCutIT.aHostKeepsWhatWasJustInstalled` fails without the fix. In the tester's case the node now starts after the cut. The steps for systemd were run only with stand-ins for its commands, and without a cut.
+
+## Review
+
+A tester who did not write the fix upgraded a host on ext4 forty times with a small stand-in release, and cut the power each time, 29 times before the script had ended.
+The current release and the configuration were always whole, and a second run always finished the work. The steps for systemd were only read.

@@ -21,3 +21,7 @@ Two fsyncs for each new node.
 ## Test
 
 `PowerCutIT.aNewLocalClusterKeepsItsConfiguration` fails without the fix. In the tester's case the cluster now starts after the cut.
+
+## Review
+
+A tester who did not write the fix only read it, and found no fault.

@@ -28,3 +28,9 @@ A file that appears between the check and the reading is still loaded.
 ## Test
 
 `DatabaseTest.aSnapshotThatAppearsWhileTheVoterRunsIsNotLoadedAfterCuttingBack` and `norIsSuchALogAtTheEndOfATerm` fail without the fix. `aStrayCopyOfALogIsNamedAndHarmsNothingOnceItIsRemoved` has the stray copy.
+
+## Review
+
+A tester who did not write the fix put a drill's log into the folder of a running voter, and cut that voter off. It refused the log, set its files aside and caught up.
+There was no false alarm in 55 cuts, pauses, crashes and erasures among three and five real voters, with about 8,000 changes of the regions and a snapshot at least every 60 or so writes.
+Whether a log was cut back in those runs was not checked.

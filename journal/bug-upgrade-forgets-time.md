@@ -21,3 +21,8 @@ None.
 ## Test
 
 `TimeFileTest.theFileOfAnEarlierBuildTellsTheTime` fails without the fix. `aDamagedFileTellsNothing` had listed that very file as damaged, and now lists two one-line files that really are. The same upgrade on real nodes kept the time.
+
+## Review
+
+A tester who did not write the fix reran the case once on three real nodes. After a clean stop of the earlier build, the new one kept a time that was twenty minutes ahead of the clocks.
+`TimeFileTest` no longer lists a whole first line as damage, which is the point of the fix.
