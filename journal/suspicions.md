@@ -17,3 +17,4 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 
 - What a node [passes on for others](bug-bad-link-stops-forwarding.md) is bounded for each connection, but has no share of its heap.
 - A Kafka broker with stale metadata may give the bridge the id of a deleted topic.
+- A voter counts as uncontradicted if no proven voter answers in time, as during an election. The timeline of [a drill's disk](bug-drill-disk-moves-time.md) might then be believed. So it might at a second start, if a full disk kept the node from forgetting it.
