@@ -28,3 +28,8 @@ In a group with few events, a window now waits for an idle sender whose empty ba
 ## Test
 
 `QuietSendersScenariosTest.oneThatStaysLiveByEmptyBatchesIsAwaitedWhenItHasEventsAgain` failed without the fix. `soItIsInABusyGroup` is expected to fail. On real nodes, the first case then had no event redated, in three tries of three.
+
+## Review
+
+A tester who did not write the fix read it, and found no way in which it holds a window beyond the grace that an earlier build would not have held.
+On real nodes, 32 senders of whose batches a third were empty went through nine clean stops, and every event was counted once, where its receipt said. The tester did not repeat the first case, or measure the cost with thousands of idle senders.

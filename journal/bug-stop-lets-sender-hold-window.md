@@ -31,3 +31,19 @@ One small entry for each quiet group at a clean stop. Its kind is not new.
 ## Test
 
 `QuietSendersScenariosTest.aCleanStopDoesNotTurnTheirSilenceIntoAnOutage` took 10.0 s without the fix. `butTheNextOwnerStillWaitsForWhatAPauseBeforeTheStopHeldUp` fails if the entry is written whatever has happened, and `norIfARetryComesJustBeforeTheStop` if a retry counts. On real nodes, the first case then took 3.0 s, in one run.
+
+## Review
+
+A tester who did not write the fix tried it on real nodes, on five cores that also ran integration tests, and found nothing that it had made worse.
+
+Nine clean stops of quiet logs each took at most 4.3 s. They were plain, of two nodes or of all at once, cut short by a kill, with full disks, or beside a paused node, a killed one or a cut link to storage.
+None of 32,280 events was lost or counted twice, and no result of 87 windows was wrong. Results were over 11 s late only after the stop of all, and once (11.1 s) after the kill, while the processors were full.
+A stop beside a cut link, with busy logs, redated nothing in two runs each before and after the fix. With full processors it redated events in two more runs, and so did a run without the stop.
+Ten classes of integration tests passed, among them `ElasticIT`, `LogsIT`, `RecoveryIT` and `FullDisksIT`.
+
+The tester found two gaps.
+
+- A retry just before the stop kept the entry from being written, and the window was held for 10 s in two runs of two. That has been fixed since, and the case then took 2.8 s in one run. Nothing else above was run again after that.
+- **A slow hand-over still lets a sender hold a window for too long, which is open.** Four stops gave 3.1, 3.6, 4.8 and 6.0 s, and two rolling restarts 3.4 and 12.1 s. By reading, the entry is written when the hand-over begins, so the next owner takes the hand-over itself for an outage.
+
+Drains were tried only by `ElasticIT`. Not tried was a stop of a group that refuses its senders for lack of memory, which by reading passes for quiet and well.
