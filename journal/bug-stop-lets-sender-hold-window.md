@@ -1,6 +1,6 @@
 # After a clean stop, a sender could hold a window for ten seconds
 
-Status: fixed.
+Status: partly fixed.
 
 Found by a tester of the promises, on real nodes.
 
@@ -23,6 +23,11 @@ At first a retry or a refused batch counted as the end of the quiet, although ne
 
 The offer does not wait for that entry, so that a slow disk delays no stop. If the entry loses the race with the fence, or the disks are full, the next owner waits as before too.
 So it does after a crash, when nobody knows for how long the owner had been gone.
+
+## What remains
+
+The next owner takes the hand-over itself for an outage, since the quiet log gets no further entry. On busy cores, where that takes about a second, the second tester saw results after 3.6 to 6.0 s, and one after 12.1 s in a rolling restart.
+The leaving owner could repeat its entry until it is fenced. That was not built. `QuietSendersScenariosTest.norIfTheNextOwnerNeedsOverASecond` is expected to fail.
 
 ## Cost
 

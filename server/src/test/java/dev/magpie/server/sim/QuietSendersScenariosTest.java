@@ -95,6 +95,21 @@ class QuietSendersScenariosTest {
     assertThat(resultsWithin(world, 11_000).get(0).lateMs()).isLessThan(PROMPT_MS + 3000);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The next owner takes the hand-over itself for an outage",
+      withExceptions = AssertionError.class)
+  void norIfTheNextOwnerNeedsOverASecond() {
+    Source sender = newPunctualSender();
+    world.hosts.forEach(host -> host.takeoverDelayMs = 1500);
+    runUntilWindowEnd(-2000);
+    world.stop(owner(), () -> {});
+    world.scheduler.runFor(2000);
+    sendABacklogFor(sender, 12_000);
+
+    assertThat(resultsWithin(world, 11_000).get(0).lateMs()).isLessThan(PROMPT_MS + 3000);
+  }
+
   /** Nobody can take the log meanwhile, and the owner is told to stop while it stands still. */
   @Test
   void butTheNextOwnerStillWaitsForWhatAPauseBeforeTheStopHeldUp() {
