@@ -25,3 +25,8 @@ None.
 ## Test
 
 That one. With a pause of 20 seconds before its first give-up, its old form failed in the same way and its new form passed, in one run each.
+
+## Review
+
+A tester who did not write the fix read it, and ran nothing. The old test was wrong, since the guide said before this change that logs are offered only just after a result.
+`awaitWhole` accepts no wait at all, so its callers demand just what they did. This one test no longer checks the shares while results wait, but still checks that every log has an owner that is awake.

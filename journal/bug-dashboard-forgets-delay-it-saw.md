@@ -27,3 +27,8 @@ Likewise, a browser that sleeps or is cut off marks the windows of the first nin
 
 `DashboardModulesIT.aPageThatIsOpenedDuringAStallMarksTheWindowsThatItAwaited` and `aWindowThatWasOverdueWhenTheStreamEndedStaysMarked` fail without the fix. `aMachineThatHasSleptMarksOnlyTheFirstSecondsOfItsSleep` bounds the cost.
 `DashboardIT` passed with the forced move. The tester's case was run again, and the window was marked.
+
+## Review
+
+A tester who did not write the fix found on real nodes that its second part could mark windows that were on time. A page was opened at a node that had been cut off, and needed five seconds to move, since the first node that it asked was silent.
+It then marked every window since the cut as delayed, up to 64 of them, in three of ten tries. The code before the fix marked none, nor did pages that moved within about two seconds.

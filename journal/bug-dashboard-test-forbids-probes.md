@@ -23,3 +23,8 @@ None.
 ## Test
 
 That one.
+
+## Review
+
+A second tester, who did not write the fix, read it and ran nothing. The old test was wrong, but the new one is less strict. It watches three more windows after any request, without checking that a result was late.
+So a page that asked for a result or reopened its stream now and then for no reason would pass. To be as strict, the test would have to allow such a request only beside a late result.

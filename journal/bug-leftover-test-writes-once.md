@@ -24,3 +24,7 @@ None.
 ## Test
 
 The three tests of that class, which all begin in this way.
+
+## Review
+
+A tester who did not write the fix read it, and ran nothing. The old test was wrong, since `Documents` lets a write fail. Only the preparation has changed, so the tests are as strict as before.

@@ -33,3 +33,5 @@ None.
 
 A tester who did not write the fix saw no false alarm in five minutes on three real nodes under load, with a retention of 8 s and a cap on their size, through 19 stops, three crashes and two pauses. By reading there can be none, since every commit makes both files, and the store deletes ledgers only on the thread that commits.
 The deletion of a new index was not staged on real nodes. `DeletedLedgerTest` only gained a demand, so it is as strict as before.
+
+A second tester who did not write the fix read the test's change, and agrees that the old test was wrong. The new wait has a minute of its own, so the file now has up to two minutes to return where it had one.

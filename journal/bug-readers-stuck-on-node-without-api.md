@@ -23,3 +23,8 @@ A page that has no result and no connection now asks the other nodes for their l
 ## Test
 
 Both tests of `ReplayCommandTest`, and `DashboardModulesIT.aPageMovesOnFromANodeWithoutTheRoleApi`, fail without the fix. The tester's case was run again: every `replay` succeeded, and the page went live.
+
+## Review
+
+A tester who did not write the fix ran `replay` at a real node without the role, also while another node was paused, cut off or dead, and it gave the rows. It failed once, when a node was killed just after another's cut had healed.
+As before the fix, it fails if the first node that is named is cut off from its peers, even if a good one is named second. The dashboard's part was only read.

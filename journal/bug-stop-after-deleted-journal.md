@@ -33,3 +33,6 @@ Each stop looks up a few files, and each new file of the journal takes a listing
 A tester who did not write the fix deleted the journals of three real storage nodes under load, and stopped the nodes at once, three times. Each stop took under a second, and no event with a receipt was missing. Nineteen ordinary stops under load took 0.4 to 1.9 s. A stop on a disk that hangs was not tried.
 
 The tester found that the fix missed a case, since it looked only for the newest file of the journal. If the journal began its next file between the deletion and the stop, no checkpoint was made. In two of three such rounds, entries were then lost on all three nodes. Three rounds without a deletion lost nothing. That is now fixed too.
+
+Another tester who did not write the fix tried to make its second part raise a false alarm, and could not. Three real storage nodes with journal files of 1 MB took 250,000 events a second until they reached their cap, through 322 files and 18 clean stops of a second at most.
+A store on its own was asked for a deleted file 4.4 million times across 1,363 files, and named none. A file system without space was not tried. The case of the next file was run again for three rounds, and no event with a receipt was missing.

@@ -26,3 +26,7 @@ In a cluster with fewer than five nodes that serve readers, each `top` or `verif
 ## Test
 
 `ClusterApiTest.aFeedAlsoListensToNodesThatAreListedOnlyLater` fails without the fix. The tester's case was run again, and the early `top` went on without its first node.
+
+## Review
+
+A tester who did not write the fix started `top` at one real node while the two other nodes that serve readers were down. They came back and the first was killed, and `top` went on printing.
