@@ -18,6 +18,9 @@ The page noted a delay only for a window that ended after its stream was opened.
 A delay is now also noted if the page was showing results as overdue when the result came. When a stream ends, the windows that were overdue then are noted at once, so they keep their mark also if results resume while the page reconnects.
 The page cannot know just when those came, so its banner now says "at least". A result that the page has had already gets no mark when a new stream repeats it.
 
+That brought a new bug, which a tester who did not write the fix found. A page that was opened at a cut-off node, and was slow to leave it, marked every window since the cut, although the cluster had published each in time.
+So once a page has moved to another node, it marks no window that ended before it was opened.
+
 ## Cost
 
 If a new stream needs over 1.5 s to bring the page up to date, the page says "Delayed" meanwhile, as it did before. The results that arrive in that state now keep the mark, although the cluster may have published them in time.
@@ -25,7 +28,7 @@ Likewise, a browser that sleeps or is cut off marks the windows of the first nin
 
 ## Test
 
-`DashboardModulesIT.aPageThatIsOpenedDuringAStallMarksTheWindowsThatItAwaited` and `aWindowThatWasOverdueWhenTheStreamEndedStaysMarked` fail without the fix. `aMachineThatHasSleptMarksOnlyTheFirstSecondsOfItsSleep` bounds the cost.
+`DashboardModulesIT.aPageThatIsOpenedDuringAStallMarksTheWindowsThatItAwaited` and `aWindowThatWasOverdueWhenTheStreamEndedStaysMarked` fail without the fix. `aMachineThatHasSleptMarksOnlyTheFirstSecondsOfItsSleep` bounds the cost, and `aPageThatIsOpenedAtANodeThatIsBehindBlamesNoEarlierWindow` fails without the rule for a move.
 `DashboardIT` passed with the forced move. The tester's case was run again, and the window was marked.
 
 ## Review

@@ -9,26 +9,31 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A voter that was down does not learn that another has moved](bug-absent-voter-misses-move.md)
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
+- [A step of one voter's clock just before another is lost stops the metadata](bug-clock-step-beside-crash.md)
 - [Segments that began while a zone was away stayed out of it](bug-copies-stay-in-two-zones.md)
 - [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
 - [An earlier cluster's note can still keep a voter out](bug-foreign-note-still-unseats.md)
 - [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
 - [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
-- [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
 - [A sender that has never been on time can pass for punctual](bug-late-sender-passes-for-punctual.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
 - [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
 - [After an outage of days, results take minutes to catch up](bug-long-outage-slow-catch-up.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
+- [A voter that is lost just after a pause of the others stops the metadata](bug-loss-before-election.md)
 - [Without a quorum of voters, a range that includes a lost window gets 503](bug-lost-range-needs-quorum.md)
+- [Results that were given up are published again if the time has gone back](bug-lost-results-and-time-set-back.md)
 - [A new publisher begins the wait for silent groups again](bug-new-publisher-waits-again.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
+- [After a give-up, a window that had not ended was called lost](bug-open-window-called-lost.md)
+- [A valid event is refused if a field that should be ignored exceeds the JSON parser's limits](bug-parser-limits-in-ignored-fields.md)
 - [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
 - [A node that starts beside a paused voter can set the cluster's time back](bug-paused-voter-sets-time-back.md)
 - [New ports for all voters cannot be rolled out](bug-port-change-strands-voter.md)
 - [A retry just before a takeover does not end a session's silence](bug-retrying-session-counts-as-silent.md)
+- [On busy processors, one sender can keep every result 3.5 s late](bug-short-pauses-keep-results-late.md)
 - [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
 - [A rollup of 4,096 regions is refused, although 20,000 are allowed](bug-wide-rollup-refused.md)
 - [After a short outage, a gap ends the wait for a backlog without watermarks](bug-young-backlog-cut-short.md)
@@ -38,17 +43,19 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A copy of the cluster took over the real logs in an external BookKeeper](bug-copy-writes-to-external-bookkeeper.md)
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
+- [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
 - [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
+- [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
 - [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
 - [On busy processors, an outage held windows for minutes after its end](bug-old-outage-holds-later-windows.md)
 - [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
 - [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
 - [A writer that was resumed from a snapshot wrote over its own entries](bug-resumed-writer.md)
-- [Ranges go on calling windows lost that have come back](bug-returned-windows-stay-lost.md)
 - [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
 - [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
 - [Storage believed metadata that had gone back in time](bug-second-line.md)
+- [After a clean stop, a sender could hold a window for ten seconds](bug-stop-lets-sender-hold-window.md)
 - [A node that stood still again and again held a window for as long as that went on](bug-stutter-holds-window.md)
 - [The time went back after the voters were suspended](bug-time-leaps-back.md)
 - [Two disks that go back together lose events without a sign](bug-two-bad-disks.md)
@@ -76,9 +83,11 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [After a gap of 15 minutes the Kafka bridge stopped, and the way on lost or doubled records](bug-bridge-doubt.md)
 - [A 502 or 504 from a proxy ended the Kafka bridge](bug-bridge-ends-on-502.md)
 - [The bridge exits if its topic is missing for some seconds before it is made anew](bug-bridge-exits-between-topics.md)
+- [The bridge exits if Kafka is away and the broker's name does not resolve](bug-bridge-exits-on-unresolved-broker.md)
 - [The bridge did not notice a new topic that was no longer than the old one](bug-bridge-misses-smaller-recreated-topic.md)
 - [Records with odd region names stopped the Kafka bridge at every start](bug-bridge-poison-regions.md)
 - [After a reset of the offsets, the bridge passed over deleted records of an added partition](bug-bridge-purge-after-reset.md)
+- [The bridge sets a record aside if a field that it ignores repeats a key](bug-bridge-refuses-repeated-ignored-key.md)
 - [After a reset of the offsets, `--since now` skips records in an added partition](bug-bridge-reset-skips-added-partition.md)
 - [With `--since now`, a bridge that took over could skip records](bug-bridge-since-now-skips-records.md)
 - [With a wrong clock, --in-doubt skip discarded the whole topic](bug-bridge-skip-discards-all.md)
@@ -106,10 +115,15 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A copy of the cluster saved its events in the real one](bug-copy-sends-to-real-nodes.md)
 - [A crash brought back tombstones that had been replaced](bug-crash-restores-tombstones.md)
 - [A voter that has missed a leap takes the time back](bug-cut-off-voter-undoes-leap.md)
+- [A test of damaged journals expected logs to be evened out while results stood still](bug-damaged-journal-test-expects-even-shares.md)
 - [The dashboard called a result lost that had only expired](bug-dashboard-calls-expired-lost.md)
 - [The dashboard called the counts of a partial result exact](bug-dashboard-calls-partial-exact.md)
+- [Some of the dashboard's charts lack the marks of delayed and redated windows](bug-dashboard-charts-drop-marks.md)
+- [A dashboard that is opened during a stall forgets the delay that it showed](bug-dashboard-forgets-delay-it-saw.md)
 - [The dashboard took another cluster's results for its own, and said "Live" while they stalled](bug-dashboard-live-on-other-cluster.md)
 - [The dashboard said "Live" while no result came, if its node's clock was behind](bug-dashboard-live-while-stalled.md)
+- [A test of the dashboard forbade the page to look for a late result](bug-dashboard-test-forbids-probes.md)
+- [A test of the dashboard took flowing results for a cluster that had recovered](bug-dashboard-test-races-election.md)
 - [In a large cluster, the roll call can take a dead node for a silent one](bug-dead-relay-counts-as-silent.md)
 - [`magpie demo` left files in the user's cache, and ran on when its output was closed](bug-demo-leaves-archive.md)
 - [A publisher with two bad links lost its log for detours that led nowhere](bug-detour-through-silent-node.md)
@@ -121,6 +135,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A drill's metadata was believed once it was 64 runs ahead](bug-drill-ahead-by-many-runs.md)
 - [One disk from a drill won, if the cluster had stood still meanwhile](bug-drill-beside-stopped-cluster.md)
 - [A drill cannot give up a voter that has ever moved](bug-drill-cannot-give-up-moved-voter.md)
+- [The disk of a drill moved the real cluster's time](bug-drill-disk-moves-time.md)
 - [A drill's disk served its own entries under the cluster's ledger id](bug-drill-ledger-has-same-id.md)
 - [A drill from a snapshot of running nodes exited](bug-drill-meets-running-original.md)
 - [The drill of a live ZooKeeper restore did not restart nodes](bug-drill-misses-restart.md)
@@ -158,10 +173,12 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A voter with another cluster's disk replaced the metadata](bug-foreign-disk-replaces-metadata.md)
 - [A node served the result of another cluster as its own](bug-foreign-node-answers.md)
 - [An earlier cluster's note kept a voter from voting](bug-foreign-note-unseats-voter.md)
+- [The seats of a foreign note stayed on disk after the node had forgotten them](bug-forgotten-note-stays-on-disk.md)
 - [A change to appends left the format as it was](bug-format-not-raised.md)
 - [A full manifest ended its log for good](bug-full-manifest.md)
 - [On full processors live owners lost their logs](bug-full-processors.md)
 - [`give-up` did nothing for a node that had dropped the role `storage`](bug-give-up-ignores-former-storage.md)
+- [After a restore, give-up refused a node that the metadata had never known](bug-give-up-refuses-forgotten-node.md)
 - [`give-up` failed when its node lost a connection to the voters](bug-give-up-tries-once.md)
 - [`give-up` made the damaged voter trust its own disk](bug-give-up-trusts-bad-disk.md)
 - [Giving up a voter could not revive two whose clocks disagreed](bug-give-up-with-clocks-apart.md)
@@ -169,6 +186,8 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A gzip body with very many members got 503](bug-gzip-many-members.md)
 - [`replace-voter` took a lagging voter for one that had caught up](bug-handover-drops-needed-copy.md)
 - [A crash of all in the middle of a handover stopped the metadata for good](bug-handover-known-only-to-leaver.md)
+- [Beside an external BookKeeper, a new voter with another port was out of reach](bug-heir-dialled-without-tls.md)
+- [A node kept going back to a voter whose large packets were lost](bug-heir-stuck-on-black-holed-voter.md)
 - [A hole in a voter's log went unnoticed after 255 elections](bug-hole-after-many-elections.md)
 - [Reads of results that a node cannot reach hold up those that it can](bug-hopeless-reads-hold-others-up.md)
 - [A host name with _ was accepted by the node, and by no caller](bug-host-with-underscore.md)
@@ -192,6 +211,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A crash of all nodes just after a leap took the time back](bug-leap-forgotten-after-crash.md)
 - [A leap was lost if the voter that made it crashed at once](bug-leaper-crashes-first.md)
 - [A snapshot that another history left in a voter's folder replaced the metadata](bug-leftover-snapshot-replaces-metadata.md)
+- [A test of leftover files did not repeat a write that lost its connection](bug-leftover-test-writes-once.md)
 - [A light sender got 429 while another source flooded its group](bug-light-sender-refused-under-flood.md)
 - [`magpie load` sent most events to another cluster, and counted them as saved](bug-load-sends-to-other-cluster.md)
 - [A node that had just restarted took its logs back while results were late](bug-log-moves-back-too-soon.md)
@@ -209,6 +229,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Without a UTF-8 locale, commands took a name for another](bug-names-garbled-by-locale.md)
 - [Replacing the authority locked out every running client](bug-new-authority-locks-out.md)
 - [A voter with a new epoch and an old log overwrote the good voters](bug-new-epoch-old-log.md)
+- [An index that was deleted as soon as it was made was never missed](bug-new-index-deleted-unnoticed.md)
 - [Spans were refused before the alert that should warn of it](bug-no-alert-before-spans-are-refused.md)
 - [A store that was out of inodes kept what had expired](bug-no-inodes-keeps-garbage.md)
 - [With an external ZooKeeper, a cluster never started once most of its first members were gone](bug-no-time-without-first-members.md)
@@ -229,6 +250,8 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A batch that was saved in part lost its other events](bug-partly-withdrawn-batch-given-up.md)
 - [One peer's word could make the publisher delete all old results](bug-peer-expiry-trims-results.md)
 - [A read could return an entry of another cluster's log](bug-plain-reads-name-no-addressee.md)
+- [A power cut just after an install left the host with empty files](bug-power-cut-after-install.md)
+- [A power cut just after the first `cluster start` emptied the configurations](bug-power-cut-empties-local-configs.md)
 - [A power cut brought a revoked token back](bug-power-cut-undoes-revoke.md)
 - [A slow machine made `fold` report progress on three events](bug-progress-on-a-short-file.md)
 - [After give-up, a window could be published a second time](bug-published-again-after-give-up.md)
@@ -236,6 +259,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A voter's purge could delete the log that it was writing](bug-purge-deletes-open-log.md)
 - [Questions piled up at an owner that could not write](bug-questions-pile-up-at-owner.md)
 - [A range of results was refused if its first result expired just as it was asked for](bug-range-at-expiry-gets-410.md)
+- [`magpie replay` and the dashboard stay with a node that lacks the role `api`](bug-readers-stuck-on-node-without-api.md)
 - [status said "ready" while the cluster refused every event](bug-ready-while-full.md)
 - [record(null) threw](bug-record-null.md)
 - [A dead node counted as silent where errors are not in English](bug-refusal-in-another-language.md)
@@ -264,12 +288,14 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A sender that tried the failed node again missed its window](bug-retry-after-failover-redated.md)
 - [A very old retry in the other protocol counted twice](bug-retry-in-other-protocol-counts-twice.md)
 - [A node that had returned since it was given up was still not waited for](bug-returned-node-stays-given-up.md)
+- [Ranges go on calling windows lost that have come back](bug-returned-windows-stay-lost.md)
 - [A token that was revoked through a symbolic link stayed valid](bug-revoke-through-link-keeps-token.md)
 - [A revoked token still saved batches on an open connection](bug-revoked-token-still-saves.md)
 - [In a large cluster, the roll call made a node talk to all others](bug-roll-call-asks-every-node.md)
 - [Healthy groups that waited for senders made a partial result late](bug-roll-call-delays-partial-result.md)
 - [A segment that comes of age during a stall makes results later still](bug-roll-over-doubles-stall.md)
 - [A rollup got 410 if its window expired while it was read](bug-rollup-refused-as-it-expires.md)
+- [A running voter loaded files that it had not written](bug-running-voter-loads-foreign-files.md)
 - [A page on another port of the same host could administer a cluster](bug-same-site-page-administers.md)
 - [A second hang of the compute threads was found late](bug-second-hang-found-late.md)
 - [A voter that moved took the cluster for a copy if it knew the others by second names](bug-second-name-looks-like-copy.md)
@@ -302,6 +328,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [magpie status always exited with 0](bug-status-exit-code.md)
 - [`status` showed no short segments while nodes gave up the role storage](bug-status-hides-dropped-storage.md)
 - [`status` does not say that results wait for lost windows](bug-status-hides-wait-for-lost-windows.md)
+- [A clean stop just after the journal was deleted lost the last entries](bug-stop-after-deleted-journal.md)
 - [A store that stopped on a full disk never deleted what had expired](bug-stopped-store-keeps-garbage.md)
 - [A node that was stopping sealed windows that its senders could no longer reach](bug-stopping-node-seals.md)
 - [A storage node did not notice that some of its files were deleted](bug-storage-files-deleted-unnoticed.md)
@@ -325,6 +352,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A token could run far ahead of its rate](bug-token-runs-ahead-of-rate.md)
 - [Tombstones hid the entries of a node that returned](bug-tombstone-hides-entry.md)
 - [A test of tombstones waited for a repair that needed a writer](bug-tombstone-test-races-write-off.md)
+- [`magpie top` listens to one node alone if that had not joined when it began](bug-top-listens-to-one-node.md)
 - [The torture failed by its own fault for about half of all seeds](bug-torture-regions-stay-full.md)
 - [A publisher did not notice that hung disks worked again](bug-trials-stop-after-hang.md)
 - [An heir that stalled earlier in the window does not keep its deadline](bug-troubled-heir-seals-late.md)
@@ -338,6 +366,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [One unreadable block kept a node's store down for good](bug-unreadable-index.md)
 - [A node that the metadata had forgotten could still be told to empty its folder](bug-unregistered-node-told-to-erase.md)
 - [A node never learnt a voter's address that was changed in all voters' configurations](bug-unseen-move.md)
+- [An upgrade within one format forgot the cluster's time](bug-upgrade-forgets-time.md)
 - [`magpie verify` called a true result false after spans were retried in other company](bug-verify-fails-regrouped-spans.md)
 - [verify --rollup passed windows that it did not check](bug-verify-rollup-passes-unchecked.md)
 - [One bad block kept a voter from serving](bug-voter-file-unreadable.md)

@@ -31,6 +31,7 @@ const cluster = {
   latestWindow: 100,
   /** The roles of n1, which has served the page. */
   roles: ["api"],
+  otherNodeIsAhead: false,
   endStream: () => stream.close(),
   publish: (...windows) =>
     stream.enqueue(
@@ -41,8 +42,11 @@ const cluster = {
 };
 
 Date.now = () => cluster.nowMs;
+// Nor does the page ever take a stream for silent, however slow the machine is.
+const realTimeout = setTimeout;
+window.setTimeout = (task, ms) => (ms >= 10_000 ? 0 : realTimeout(task, ms));
 
-window.fetch = async (address) => {
+window.fetch = async (address, { signal } = {}) => {
   const { pathname, searchParams } = new URL(address, location.href);
   const node = address.startsWith(OTHER_NODE) ? "n2" : "n1";
   if (pathname === "/v1/status") {
@@ -61,6 +65,8 @@ window.fetch = async (address) => {
   }
   if (pathname === "/v1/stream") {
     const body = new ReadableStream({ start: (controller) => (stream = controller) });
+    const own = stream;
+    signal?.addEventListener("abort", () => own.error(signal.reason));
     cluster.publish(cluster.latestWindow);
     return new Response(body);
   }
@@ -69,7 +75,7 @@ window.fetch = async (address) => {
     const points = stepsOf(from, to, step).map((at) => ({ ...at, count: 1, lower: 1, upper: 1 }));
     return Response.json({ merchant: searchParams.get("name"), points });
   }
-  const isPublished = pathname === "/v1/windows/latest";
+  const isPublished = pathname === "/v1/windows/latest" || cluster.otherNodeIsAhead;
   return Response.json({}, { status: isPublished ? 200 : 404 });
 };
 

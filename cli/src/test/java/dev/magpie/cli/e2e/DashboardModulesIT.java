@@ -68,6 +68,18 @@ class DashboardModulesIT {
   }
 
   @Test
+  void aPageThatIsOpenedAtANodeThatIsBehindBlamesNoEarlierWindow() throws Exception {
+    onAPage(
+        page -> {
+          page.run("test.cluster.nowMs = 110_000; test.stayConnected()");
+          await(page, "test.overdueMs()", "8000");
+          page.run("test.cluster.latestWindow = 102; test.cluster.otherNodeIsAhead = true");
+          await(page, "test.live.latest", "102");
+          assertThat(json(page, "[...test.live.delaysMs]")).isEqualTo("[]");
+        });
+  }
+
+  @Test
   void aMachineThatHasSleptMarksOnlyTheFirstSecondsOfItsSleep() throws Exception {
     onAPage(
         page -> {

@@ -39,6 +39,9 @@ export const live = {
 let nodes = [{ id: null, url: "" }];
 /** Ends the stream, or the pause before the next try. */
 let reconnect = () => {};
+let firstOpenedMs = null;
+/** What ended by then is never marked: a node that the page has left may have been late alone. */
+let unjudgedUntilMs = -Infinity;
 let skewMs = 0;
 let latestIsPartial = false;
 let hiddenSince = Date.now();
@@ -59,6 +62,12 @@ export function overdueMs() {
   return live.openedMs !== null && live.latest !== null && isDelay(waitedMs()) ? waitedMs() : 0;
 }
 
+function noteDelay(window, sinceEndMs) {
+  if ((window + 1) * live.settings.layout.window_ms > unjudgedUntilMs) {
+    live.delaysMs.set(window, sinceEndMs);
+  }
+}
+
 /** When a stream ends, what was overdue stays delayed, however its result then reaches the page. */
 function noteOverdueWindows() {
   if (overdueMs() === 0 || document.hidden) return;
@@ -66,7 +75,7 @@ function noteOverdueWindows() {
   const seenMs = Math.min(nowMs(), live.heardMs + SILENCE_MS);
   const sinceEndMs = (window) => seenMs - (window + 1) * live.settings.layout.window_ms;
   for (let window = live.latest + 1; isDelay(sinceEndMs(window)); window++) {
-    live.delaysMs.set(window, sinceEndMs(window));
+    noteDelay(window, sinceEndMs(window));
   }
 }
 
@@ -81,7 +90,7 @@ function accept(result) {
   skewMs += Math.max(0, result.end_ms - nowMs());
   const sinceEndMs = nowMs() - result.end_ms;
   if (wasAwaited && !document.hidden && isDelay(sinceEndMs)) {
-    live.delaysMs.set(result.window, sinceEndMs);
+    noteDelay(result.window, sinceEndMs);
   }
   remember(result);
   live.latest = result.window;
@@ -111,6 +120,7 @@ async function listen() {
   let connection, watchdog, settling;
   const opened = () => {
     live.openedMs ??= nowMs();
+    firstOpenedMs ??= live.openedMs;
     live.lost = null;
   };
   const heard = () => {
@@ -175,6 +185,7 @@ async function keepLookingElsewhere() {
     if (isThere && (live.lost || (wanted !== "latest" && live.latest < wanted))) {
       readFrom(url);
       live.node = id;
+      unjudgedUntilMs = firstOpenedMs ?? nowMs();
       reconnect();
     }
   }
