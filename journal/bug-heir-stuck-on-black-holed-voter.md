@@ -27,3 +27,13 @@ The head start is too short if every other voter is a round trip of over about 2
 
 `BlackHoleTest` reads a large value with ZooKeeper's real client, through a near relay that loses large answers and a far one that does not. `ServerPickerTest` checks when a server is asked last. Both fail without the head start.
 In four episodes of the tester's case on real nodes, no result was partial, and the slowest took 3.6 s.
+
+## Review
+
+A tester who did not write the fix ran four real nodes with 16 senders, and found no broken promise.
+
+- The voters' leader was killed four times and paused three times, in five of these after a follower had been paused for 4.2 s. Receipts stopped for 0.6 to 1.9 s, no result was partial, and the slowest took 3.1 s.
+  Before the fix, four such faults gave 0.6 to 2.6 s, on a busier machine. So few runs cannot show a difference of half a second.
+- A node that is paused for 4.2 s blames its healthy voter, and moved to another in four trials of four. With all the others then cut off, it was back after 0.6 to 1.2 s. One such move took 0.6 s before the fix.
+- Only read: an idle session asks ten times a second in a small cluster, so it does not look stalled. An election ends connections well within three seconds. Only the latest stall is remembered, so a second one clears the first.
+- Not tried: the first case again, TLS, a large cluster, and a slow disk at the leader, which can make every node blame its own voter.
