@@ -13,8 +13,9 @@ But once a result is a second later than the grace, the page asks another node f
 
 ## Fix
 
-The test still demands three windows in a row with no request but the status. If a result is late, it watches the next three. In all that time the page may ask for nothing but the status, a single result and a stream.
-The tester wrote that change, and the author, who did not, checked it: a page that asks for anything else fails at once, and one that asks for results at every window never has its three quiet windows.
+The test watches the same three windows, and judges each request as the page makes it. Beside the status it allows two: one for the very result that is late by then, and one new stream after that.
+
+The first replacement, which the review below judged less strict, watched three more windows after any request. It is gone.
 
 ## Cost
 
@@ -26,5 +27,5 @@ That one.
 
 ## Review
 
-A second tester, who did not write the fix, read it and ran nothing. The old test was wrong, but the new one is less strict. It watches three more windows after any request, without checking that a result was late.
+A second tester, who did not write the fix, read the first replacement and ran nothing. The old test was wrong, but the new one is less strict. It watches three more windows after any request, without checking that a result was late.
 So a page that asked for a result or reopened its stream now and then for no reason would pass. To be as strict, the test would have to allow such a request only beside a late result.

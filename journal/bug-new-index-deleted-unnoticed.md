@@ -19,7 +19,7 @@ The second was the test's. It took the file's return for the end of the repair, 
 
 After a checkpoint the watch expects both files, whether or not it has seen them.
 
-The test now first waits until the node has started its storage again. It demands all that it did before, within the same limits.
+The test now first waits until the node has started its storage again. It demands all that it did before. Each wait has its old limit, but with that new wait the file has up to two minutes to return, where it had one.
 
 ## Cost
 

@@ -279,18 +279,28 @@ class DashboardIT {
     page.open("");
     page.await("#connection", "Live");
     page.await("#timeline-note", "Click for a window");
-    int first = page.requests().size();
-    // While results are on time the stream is enough, but on a busy machine some are late.
-    eventually(
-        () -> {
-          int asked = page.requests().size();
-          page.awaitWindowAfter(page.window() + 2);
-          assertThat(page.requests().stream().skip(asked))
-              .filteredOn(url -> url.contains("/v1/"))
-              .allMatch(url -> url.endsWith("/v1/status"));
+    // On a busy machine a result may be late. Only then may the page ask another node for it, and
+    // move there. The window and the grace are the rig's.
+    page.run(
+        """
+        const app = document.querySelector("script[type=module]").src;
+        return import(new URL("live.js", app)).then(({ live, nowMs }) => {
+          const realFetch = fetch;
+          const isLate = () => nowMs() - (live.latest + 2) * 1000 > 300 + 1000;
+          let mayMove = isLate();
+          window.needless = [];
+          window.fetch = (url, options) => {
+            if (isLate() && url.endsWith(`v1/windows/${live.latest + 1}`)) mayMove = true;
+            else if (mayMove && url.includes("v1/stream?")) mayMove = false;
+            else if (!url.endsWith("v1/status")) needless.push(url);
+            return realFetch(url, options);
+          };
         });
-    // Even then the page only asks for the status, and looks for a node whose stream is ahead.
-    assertThat(page.requests().stream().skip(first))
+        """);
+    int asked = page.requests().size();
+    page.awaitWindowAfter(page.window() + 2);
+    assertThat(page.run("return needless")).isEqualTo(List.of());
+    assertThat(page.requests().stream().skip(asked))
         .filteredOn(url -> url.contains("/v1/"))
         .allMatch(url -> url.matches(".*/v1/(status|windows/\\d+|stream\\?from=\\d+)"));
   }
