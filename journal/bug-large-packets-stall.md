@@ -1,6 +1,6 @@
 # One node whose large packets were lost stalled all results
 
-Status: fixed.
+Status: partly fixed.
 
 Found by the checks from outside of commit d1b29dd.
 
@@ -34,3 +34,22 @@ amounts to.
 ## Review
 
 A second engineer only checked which messages are padded. The limits above stand.
+
+## What is still open
+
+Found by a tester who ran the old reproductions again, at commit 2e22a2a3. In 2 of 12 episodes of the original fault, results were partial and took up to 22.5 s and 33.3 s. The four episodes above had been too few to show that.
+
+The cause comes from the code and from the nodes' logs of one episode. Those show the failed terms, but neither votes nor a voter's verdict on its links, so the rest is inferred.
+
+1. A leader needs 0.7 s of late probes to find itself outclassed. Its followers leave after 0.5 s of silence, which begins with the first large write that is lost. So its term can end before its verdict, and it then enters the election without a pause.
+   Votes are small, and nobody has a longer history, so it can win. In the good episode of the same run the leader logged that it resigned, and in the bad one it did not.
+2. `GuardedPeer.resign` ends only a term that serves. The new term never does, because what the leader sends to its followers is stuck behind a large packet. It fails only at a timeout of five seconds.
+3. A voter is outclassed only while echoes say that the others are fit, and an echo counts for three seconds. Padded probes get no echo at all. So by the next election the voter takes itself for as good as any, and stands again at once.
+
+In the logs, at least three terms in a row failed, and another voter led only 24 s after the fault began. Takeovers need the metadata, so the node's groups had no working owner until then.
+
+No change was made to the product. A fix needs two parts: a voter must remember that it was outclassed until its links are good again, and it must give up a term that has not begun to serve as soon as it is outclassed.
+The first alone would leave one failed term of about seven seconds, which can still make a result partial. Both change when elections end after any fault, and a remembered verdict is wrong once one of the others has failed too.
+As the bug shows in one episode of six, it takes dozens of episodes on real nodes to tell a fix from luck, and there was no time for those before the release.
+
+`LeaderFitnessTest.soItDoesAfterATermThatItCouldNotBegin` shows the third step, and is expected to fail. With one second of lost probes in place of six, it passes. No test shows the first two steps.

@@ -15,13 +15,15 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Every probe takes four ticks, and the other voters say that they hear each other well. */
+/** The other voters say that they hear each other well. A probe takes four ticks by default. */
 class LeaderFitnessTest {
   private record Verdict(boolean resigns, int leaderSilenceMs) {}
 
   @TempDir Path dir;
   private final Map<Integer, List<Runnable>> answersByTick = new TreeMap<>();
+  private IntUnaryOperator ticksOfAProbe = sentAt -> 4;
   private int tick;
   private boolean resigned;
 
@@ -41,7 +43,44 @@ class LeaderFitnessTest {
     assertThat(after(tick -> tick % 2 * 250)).isEqualTo(new Verdict(false, 1000));
   }
 
+  @Test
+  void aVoterWhoseProbesAreLostLeavesTheElectionToOthers() throws IOException {
+    assertThat(standsAsideAfterLosingProbesFor(10)).isTrue();
+  }
+
+  /** A term in which the leader cannot reach its followers takes five seconds to fail. */
+  @Test
+  @ExpectedToFail(
+      value = "Only an echo says that the others are fit, and it counts for three seconds",
+      withExceptions = AssertionError.class)
+  void soItDoesAfterATermThatItCouldNotBegin() throws IOException {
+    assertThat(standsAsideAfterLosingProbesFor(60)).isTrue();
+  }
+
+  private boolean standsAsideAfterLosingProbesFor(int ticks) throws IOException {
+    int lostFrom = 20;
+    ticksOfAProbe = sentAt -> sentAt < lostFrom ? 1 : 1000;
+    try (LeaderFitness fitness = fitness()) {
+      run(fitness, lostFrom + ticks, tick -> 5);
+      return fitness.isOutclassed();
+    }
+  }
+
   private Verdict after(IntUnaryOperator latenessMs) throws IOException {
+    try (LeaderFitness fitness = fitness()) {
+      run(fitness, 60, latenessMs);
+      return new Verdict(resigned, GuardedPeer.leaderSilenceMs(fitness.usualStallMs()));
+    }
+  }
+
+  private void run(LeaderFitness fitness, int ticks, IntUnaryOperator latenessMs) {
+    for (tick = 0; tick < ticks; tick++) {
+      answersByTick.getOrDefault(tick, List.of()).forEach(Runnable::run);
+      fitness.tick(latenessMs.applyAsInt(tick));
+    }
+  }
+
+  private LeaderFitness fitness() throws IOException {
     StringBuilder toml = new StringBuilder("id = 'v1'\nmachine = 'm'\ndata_dir = 'd'\n");
     for (int voter = 1; voter <= 3; voter++) {
       toml.append("[[voters]]\nid = 'v%d'\nhost = '127.0.0.%d'\n".formatted(voter, voter));
@@ -56,14 +95,7 @@ class LeaderFitnessTest {
             new Roster(dir, Runnable::run, voter -> {}),
             new Attendance(dir),
             () -> System.nanoTime() / 1_000_000);
-    try (LeaderFitness fitness =
-        new LeaderFitness(others, peers, () -> true, () -> resigned = true)) {
-      for (tick = 0; tick < 60; tick++) {
-        answersByTick.getOrDefault(tick, List.of()).forEach(Runnable::run);
-        fitness.tick(latenessMs.applyAsInt(tick));
-      }
-      return new Verdict(resigned, GuardedPeer.leaderSilenceMs(fitness.usualStallMs()));
-    }
+    return new LeaderFitness(others, peers, () -> true, () -> resigned = true);
   }
 
   private final class SlowPeers implements Peers {
@@ -71,7 +103,7 @@ class LeaderFitnessTest {
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
       CompletableFuture<R> reply = new CompletableFuture<>();
       answersByTick
-          .computeIfAbsent(tick + 4, none -> new ArrayList<>())
+          .computeIfAbsent(tick + ticksOfAProbe.applyAsInt(tick), none -> new ArrayList<>())
           .add(() -> reply.complete(request.replyType().cast(new LeaderFitness.Echo(true))));
       return reply;
     }
