@@ -77,7 +77,7 @@ So a later fix may be the cause, and that was not traced. Through a kill, the sl
 
 ## Version 0.3.0
 
-The same commands ran in the same way for d1b29dd and fbe6aba, whose nodes are those of 0.3.0. Again only these two columns can be compared. Every result was complete and true.
+The same commands ran in the same way for d1b29dd and fbe6aba, whose nodes are those of 0.3.0 but for its last few fixes, which were not measured. Again only these two columns can be compared. Every result was complete and true.
 
 | | d1b29dd | fbe6aba |
 |---|---|---|

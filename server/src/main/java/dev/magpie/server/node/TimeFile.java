@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Remembers the cluster's time across a restart, which limits how far a start of the whole cluster
- * must trust the clocks. No answer depends on it, so it may be old, damaged or absent. But a leap
- * waits until most voters have it here. Thread-safe.
+ * must trust the clocks. Only the gap after lost results depends on it, so it may be old, damaged
+ * or absent. But a leap waits until most voters have it here. Thread-safe.
  */
 final class TimeFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TimeFile.class);
