@@ -44,6 +44,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
+- [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
 - [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
 - [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
 - [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
@@ -198,7 +199,6 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A lagging voter passed on the seats of a drill](bug-lagging-voter-passes-drill-seats.md)
 - [Blocks of over 3 MiB were not stored, although readers needed them](bug-large-blocks-not-stored.md)
 - [A large trace export got 429 at every try](bug-large-export-never-saved.md)
-- [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
 - [A large result could not be read from a node with a small heap](bug-large-result-unreadable.md)
 - [With an external ZooKeeper, the last node that was up could expire data early](bug-last-node-expires-early.md)
 - [After a pause of all machines, the last to wake could lose a log](bug-last-to-wake-loses-log.md)
