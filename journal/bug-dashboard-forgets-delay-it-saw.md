@@ -35,3 +35,9 @@ Likewise, a browser that sleeps or is cut off marks the windows of the first nin
 
 A tester who did not write the fix found on real nodes that its second part could mark windows that were on time. A page was opened at a node that had been cut off, and needed five seconds to move, since the first node that it asked was silent.
 It then marked every window since the cut as delayed, up to 64 of them, in three of ten tries. The code before the fix marked none, nor did pages that moved within about two seconds.
+
+Another tester, who did not write the change, only read the rule for a move (`dcd77c88`) and ran nothing. The rule can only withhold marks, so it brings no wrong one, and it covers the case above. **But it brings two cases of missing marks, and leaves one of wrong marks.** None of them was reproduced.
+
+- **Missing, and new.** If a page moves before its first stream has opened, as at a node without the role `api`, it does not know the cluster's time yet, and takes the limit from the browser's clock. If that is an hour ahead, no window keeps a mark for an hour, or until the next move. The page still says "Delayed" while it waits.
+- **Missing, and new.** A page that was opened during a stall of the whole cluster may move just as results resume. The windows that ended before it was opened, or up to 1.5 s later, then get no mark, although it showed them as overdue. So the first case of this entry can return.
+- **Wrong, and not new.** If the stream of a cut-off node ends before the page has moved, or that node catches up first, the windows since the cut are still marked. A later move removes no mark.
