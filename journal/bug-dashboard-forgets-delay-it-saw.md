@@ -41,3 +41,5 @@ Another tester, who did not write the change, only read the rule for a move (`dc
 - **Missing, and new.** If a page moves before its first stream has opened, as at a node without the role `api`, it does not know the cluster's time yet, and takes the limit from the browser's clock. If that is an hour ahead, no window keeps a mark for an hour, or until the next move. The page still says "Delayed" while it waits.
 - **Missing, and new.** A page that was opened during a stall of the whole cluster may move just as results resume. The windows that ended before it was opened, or up to 1.5 s later, then get no mark, although it showed them as overdue. So the first case of this entry can return.
 - **Wrong, and not new.** If the stream of a cut-off node ends before the page has moved, or that node catches up first, the windows since the cut are still marked. A later move removes no mark.
+
+The first of those is fixed: a page that moves before any stream has opened sets no limit. `DashboardModulesIT.aPageThatMovesBeforeItKnowsTheTimeStillMarksDelays` fails without that, and nobody else has tried it. The other two are among [the suspicions](suspicions.md).

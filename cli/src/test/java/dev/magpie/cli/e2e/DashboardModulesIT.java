@@ -79,6 +79,21 @@ class DashboardModulesIT {
         });
   }
 
+  /** Until its first stream, a page has only the browser's clock, which is an hour fast here. */
+  @Test
+  void aPageThatMovesBeforeItKnowsTheTimeStillMarksDelays() throws Exception {
+    onAPage(
+        page -> {
+          page.run("test.cluster.nowMs = 3_701_600; test.cluster.roles = []; test.stayConnected()");
+          await(page, "test.live.latest", "100");
+          page.run("test.cluster.nowMs = 110_000");
+          await(page, "test.overdueMs()", "8000");
+          page.run("test.cluster.publish(101)");
+          await(page, "test.live.latest", "101");
+          assertThat(json(page, "[...test.live.delaysMs]")).isEqualTo("[[101,8000]]");
+        });
+  }
+
   @Test
   void aMachineThatHasSleptMarksOnlyTheFirstSecondsOfItsSleep() throws Exception {
     onAPage(

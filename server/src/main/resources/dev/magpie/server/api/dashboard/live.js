@@ -185,7 +185,7 @@ async function keepLookingElsewhere() {
     if (isThere && (live.lost || (wanted !== "latest" && live.latest < wanted))) {
       readFrom(url);
       live.node = id;
-      unjudgedUntilMs = firstOpenedMs ?? nowMs();
+      unjudgedUntilMs = firstOpenedMs ?? -Infinity;
       reconnect();
     }
   }
