@@ -115,6 +115,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A copy of the cluster sent its clients to a real node](bug-copy-names-real-node.md)
 - [A copy of the cluster saved its events in the real one](bug-copy-sends-to-real-nodes.md)
 - [A crash brought back tombstones that had been replaced](bug-crash-restores-tombstones.md)
+- [A test waited for connections to members that the writer had left](bug-crowd-test-keeps-stale-members.md)
 - [A voter that has missed a leap takes the time back](bug-cut-off-voter-undoes-leap.md)
 - [A test of damaged journals expected logs to be evened out while results stood still](bug-damaged-journal-test-expects-even-shares.md)
 - [The dashboard called a result lost that had only expired](bug-dashboard-calls-expired-lost.md)

@@ -27,11 +27,11 @@ class CrowdTest extends StorageFixture {
     Client client = cluster.client();
     LogWriter writer = writeToThree(client, 1);
     written.append(writer, 100);
-    List<String> first = membersOf(client);
     assertThat(connected(idle)).isEmpty();
-    await(() -> connected(client).equals(first));
+    // On a busy machine a member can fall silent, and the writer then rightly moves to another.
+    await(() -> connected(client).equals(membersOf(client)));
 
-    String broken = first.get(0);
+    String broken = membersOf(client).get(0);
     cluster.stop(broken);
     written.append(writer, 100);
     await(() -> client.manifest(LOG).segmentsOn(broken) == 0);
