@@ -15,8 +15,7 @@ The failed run did not record the members, so that it had this cause is an infer
 
 ## Fix
 
-The test compares the connections with the members of the moment, as its last line always has, and breaks one of those. Its limits and its load are unchanged.
-It no longer demands, by the way, that the members stay the same for those five seconds.
+The test still demands connections to the first members alone, unless it has seen one of them be unfit. Only then do the members of the moment count. Its limits and its load are unchanged, and a failure now names the members and the connections.
 
 ## Cost
 
@@ -25,3 +24,8 @@ None.
 ## Test
 
 That one.
+
+## Review
+
+Someone who did not write the change read a first replacement, which allowed any move. That reader found the old test wrong and the replacement less strict, and proposed the present rule, but has not seen it.
+The reader also named another possible cause, which nobody has reproduced: `Health` hangs up only on nodes that it has probed since, so a request that comes just after that could leave a connection open.

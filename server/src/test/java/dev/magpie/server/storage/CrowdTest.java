@@ -9,6 +9,7 @@ import dev.magpie.server.storage.StorageCluster.Client;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -27,9 +28,18 @@ class CrowdTest extends StorageFixture {
     Client client = cluster.client();
     LogWriter writer = writeToThree(client, 1);
     written.append(writer, 100);
+    List<String> first = membersOf(client);
     assertThat(connected(idle)).isEmpty();
     // On a busy machine a member can fall silent, and the writer then rightly moves to another.
-    await(() -> connected(client).equals(membersOf(client)));
+    AtomicBoolean mayMove = new AtomicBoolean();
+    await(
+        () -> {
+          if (!first.stream().allMatch(node -> client.store.health().of(node).isFit())) {
+            mayMove.set(true);
+          }
+          return connected(client).equals(mayMove.get() ? membersOf(client) : first);
+        },
+        () -> first + ", now " + membersOf(client) + ", and not " + connected(client));
 
     String broken = membersOf(client).get(0);
     cluster.stop(broken);
