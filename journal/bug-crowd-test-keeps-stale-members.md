@@ -29,3 +29,4 @@ That one.
 
 Someone who did not write the change read a first replacement, which allowed any move. That reader found the old test wrong and the replacement less strict, and proposed the present rule, but has not seen it.
 The reader also named another possible cause, which nobody has reproduced: `Health` hangs up only on nodes that it has probed since, so a request that comes just after that could leave a connection open.
+The present form passed twelve runs, in ten of which a link was held for 0.9 to 3 s. It looks every 10 ms, so on a starved machine it could miss a short spell of unfitness.
