@@ -227,7 +227,7 @@ def one_run(name, seed, folder, own_network, only_faults):
     topic = Topic(cluster, load, folder) if name in KAFKA else None
     booted = time.time() - time.monotonic()
     try:
-        cluster.found(*map(str, ["--nodes", plan["nodes"], "--base-port", free_ports(40), "--spread", plan["spread"],
+        cluster.found(*map(str, ["--nodes", plan["nodes"], "--voters", len(cluster.voters), "--base-port", free_ports(40), "--spread", plan["spread"],
                                  "--window", f"{plan['window_ms']}ms", "--partial-after", plan["partial_after"],
                                  *["--secure"] * (name not in PLAIN)]))
         exercise(cluster, load, topic, record, folder, faults)

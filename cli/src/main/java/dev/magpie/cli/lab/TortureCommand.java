@@ -11,6 +11,7 @@ import dev.magpie.lab.traffic.Mix;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.config.VoterPlacement;
 import dev.magpie.summary.FoldSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Spec;
       "The last line is a JSON summary. The exit status is 1 unless every promise passes."
     },
     subcommands = {TortureRecordCommand.class, TortureCheckCommand.class},
-    footer = {"  magpie torture --seed 7", "  magpie torture --nodes 5 --voters 5 --duration 1h"})
+    footer = {"  magpie torture --seed 7", "  magpie torture --nodes 5 --duration 1h"})
 @SuppressWarnings("NullAway.Init")
 public final class TortureCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -59,8 +60,8 @@ public final class TortureCommand implements Callable<Integer> {
   @Option(names = "--nodes", paramLabel = "N", description = "At least 3 (3).")
   private int nodes = 3;
 
-  @Option(names = "--voters", paramLabel = "N", description = "3 or 5 (3).")
-  private int voters = 3;
+  @Option(names = "--voters", paramLabel = "N", description = "3 or 5 (5 with five or more nodes).")
+  private @Nullable Integer voters;
 
   @Option(names = "--rate", paramLabel = "R", description = "Events a second (30k).")
   private String rate = "30k";
@@ -158,6 +159,7 @@ public final class TortureCommand implements Callable<Integer> {
             Surges.NONE,
             Duration.ofMillis(Durations.parseMs(batchInterval)));
     long durationMs = duration == null ? 0 : Durations.parseMs(duration);
-    return new Torture(nodes, voters, settings, load, kinds, durationMs, secure, out);
+    int seats = voters != null ? voters : VoterPlacement.countFor(nodes);
+    return new Torture(nodes, seats, settings, load, kinds, durationMs, secure, out);
   }
 }

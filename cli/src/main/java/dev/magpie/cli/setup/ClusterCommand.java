@@ -17,6 +17,7 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
+import dev.magpie.server.config.VoterPlacement;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
 import java.io.IOException;
@@ -73,6 +74,12 @@ public final class ClusterCommand {
     private int nodes = 3;
 
     @Option(
+        names = "--voters",
+        paramLabel = "N",
+        description = "1, 3 or 5 (as many as there are nodes for).")
+    private @Nullable Integer voters;
+
+    @Option(
         names = "--base-port",
         paramLabel = "P",
         description = "The first node's port (7401). Six ports a node are taken from there on.")
@@ -125,7 +132,7 @@ public final class ClusterCommand {
         LocalCluster cluster =
             LocalCluster.existsIn(dir)
                 ? reopen()
-                : LocalCluster.create(dir, nodes, basePort, settings());
+                : LocalCluster.create(dir, nodes, seats(), basePort, settings());
         if (secure) {
           secure(cluster);
         }
@@ -173,6 +180,10 @@ public final class ClusterCommand {
       cluster.secure();
     }
 
+    private int seats() {
+      return voters != null ? voters : VoterPlacement.countFor(nodes);
+    }
+
     private ClusterSettings settings() {
       if (nodes < 1) {
         throw new IllegalArgumentException("--nodes must be at least 1");
@@ -186,6 +197,7 @@ public final class ClusterCommand {
       NodeConfig config = cluster.nodes().get(0).config();
       ClusterSettings settings = config.settings();
       requireSame("--base-port", config.ports().client());
+      requireSame("--voters", config.voters().size());
       requireSame("--shards", settings.layout().shards());
       requireSame("--spread", settings.layout().spread());
       requireSame("--groups", settings.layout().groups());

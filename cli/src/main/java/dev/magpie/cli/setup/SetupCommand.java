@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
     name = "setup",
     description = {
       "Makes a folder for each host in a list: configurations, certificates, systemd units, and a script that installs them.",
-      "Run again with a changed list, it keeps the secrets that it has made, and deletes the folders of hosts that are gone."
+      "Run again with a changed list, it keeps its secrets and voters, and deletes the folders of hosts that are gone."
     },
     footer = {"  magpie setup machines.toml --out fleet"})
 @SuppressWarnings("NullAway.Init")
@@ -54,7 +54,7 @@ public final class SetupCommand implements Callable<Integer> {
       names = "--out",
       required = true,
       paramLabel = "DIR",
-      description = "Gets hosts/ and secrets/.")
+      description = "Gets hosts/, secrets/ and the list of voters.")
   private Path out;
 
   @Override
@@ -62,7 +62,11 @@ public final class SetupCommand implements Callable<Integer> {
     if (!Files.isRegularFile(list)) {
       throw new IllegalArgumentException("cannot read " + list);
     }
-    Inventory inventory = Inventory.parse(Files.readString(list));
+    // A longer list must not change the voters of a cluster that exists.
+    Path voters = out.resolve("voters");
+    Inventory inventory =
+        Inventory.parse(
+            Files.readString(list), Files.exists(voters) ? Files.readAllLines(voters) : List.of());
     Map<String, List<Inventory.Node>> hosts =
         inventory.nodes().stream()
             .collect(
@@ -86,6 +90,8 @@ public final class SetupCommand implements Callable<Integer> {
               .replace("@DATA_DIR@", dataDir.toString()));
       Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"));
     }
+    Files.write(voters, inventory.voters());
+    inventory.voterWarnings().forEach(spec.commandLine().getErr()::println);
     deleteFoldersOfFormerHosts(hosts.keySet());
     json.print(
         Map.of(

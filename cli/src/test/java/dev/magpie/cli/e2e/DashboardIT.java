@@ -114,7 +114,7 @@ class DashboardIT {
 
   @Test
   void aPartialWindowIsUnmistakable() throws Exception {
-    try (Rig rig = new Rig(6, 16);
+    try (Rig rig = Rig.withThreeVoters(6, 16);
         Browser page = new Browser(rig.node(1).url())) {
       rig.assignRoles(
           "voter storage ingest api", "voter", "voter", "storage shard", "storage shard", "shard");
@@ -163,7 +163,7 @@ class DashboardIT {
 
   @Test
   void aPartialWindowIsNotCalledExact() throws Exception {
-    try (Rig rig = new Rig(6, 16);
+    try (Rig rig = Rig.withThreeVoters(6, 16);
         Browser page = new Browser(rig.node(1).url())) {
       rig.assignRoles(
           "voter storage ingest api", "voter", "voter", "storage shard", "storage shard", "shard");

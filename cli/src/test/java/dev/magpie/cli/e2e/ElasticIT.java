@@ -78,7 +78,7 @@ class ElasticIT {
 
   @Test
   void aDrainCanBeCancelledAndOutlivesACrashOfAllAndARemovedNodeStaysOut() throws Exception {
-    try (Rig rig = new Rig(5, 16)) {
+    try (Rig rig = Rig.withThreeVoters(5, 16)) {
       rig.cluster.start();
       rig.awaitWhole();
       URI url = rig.node(1).url();

@@ -25,7 +25,7 @@ class FullVotersIT {
 
   @Test
   void theVotersStopSayWhyAndResumeWithAllTheirData() throws Exception {
-    try (Rig rig = new Rig(6, 16, 3000);
+    try (Rig rig = Rig.withThreeVoters(6, 16, 3000);
         LoopDisks disks = new LoopDisks(rig.cluster, 900)) {
       rig.assignRoles("voter", "voter", "voter", "storage shard ingest api", "storage", "storage");
       List<LocalNode> voters = rig.cluster.nodes().subList(0, 3);

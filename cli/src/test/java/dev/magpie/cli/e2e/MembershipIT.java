@@ -60,7 +60,7 @@ class MembershipIT {
 
   @Test
   void rolesCanLiveOnSeparateNodes() throws Exception {
-    try (Rig rig = new Rig(7, 1)) {
+    try (Rig rig = Rig.withThreeVoters(7, 1)) {
       rig.assignRoles(
           "voter storage", "voter storage", "voter storage", "shard", "shard", "ingest", "api");
       rig.cluster.start();

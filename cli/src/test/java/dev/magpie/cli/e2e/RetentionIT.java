@@ -23,7 +23,7 @@ class RetentionIT {
   /** With two of three voters paused nobody can claim a log, so a dead owner's shards stay away. */
   @Test
   void whatAPartialResultLacksStaysForARetentionOnceItsGroupIsBack() throws Exception {
-    try (Rig rig = new Rig(6, 16, RETENTION_MS)) {
+    try (Rig rig = Rig.withThreeVoters(6, 16, RETENTION_MS)) {
       rig.assignRoles(
           "voter storage ingest api", "voter", "voter", "storage shard", "storage shard", "shard");
       WaitingIT.allowPartialResults(rig);

@@ -48,16 +48,16 @@ final class Rig implements AutoCloseable {
 
   /** Starts nothing, so that a test can first edit the nodes' files. */
   Rig(int nodes, int spread, long retentionMs) throws IOException {
-    // With no deadline for partial results, a slow machine makes a test slow and not wrong.
-    this(
-        nodes,
-        new ClusterSettings(
-            Layout.of(1000, 256, spread), "auto", "auto", 300, Durations.FOREVER_MS, retentionMs));
+    this(nodes, settingsOf(spread, retentionMs));
   }
 
   Rig(int nodes, ClusterSettings settings) throws IOException {
+    this(TemporaryCluster.create(nodes, settings), settings);
+  }
+
+  private Rig(TemporaryCluster temporary, ClusterSettings settings) {
     layout = settings.layout();
-    temporary = TemporaryCluster.create(nodes, settings);
+    this.temporary = temporary;
     cluster = temporary.cluster();
     // These nodes live for seconds, too briefly for the optimising compiler to pay.
     cluster.setJavaOptions(List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
@@ -66,6 +66,22 @@ final class Rig implements AutoCloseable {
 
   Rig(int nodes, int spread) throws IOException {
     this(nodes, spread, Durations.FOREVER_MS);
+  }
+
+  /** For a test that needs nodes without a vote. Five nodes or more would have five voters. */
+  static Rig withThreeVoters(int nodes, int spread, long retentionMs) throws IOException {
+    ClusterSettings settings = settingsOf(spread, retentionMs);
+    return new Rig(TemporaryCluster.create(nodes, 3, settings), settings);
+  }
+
+  static Rig withThreeVoters(int nodes, int spread) throws IOException {
+    return withThreeVoters(nodes, spread, Durations.FOREVER_MS);
+  }
+
+  private static ClusterSettings settingsOf(int spread, long retentionMs) {
+    // With no deadline for partial results, a slow machine makes a test slow and not wrong.
+    return new ClusterSettings(
+        Layout.of(1000, 256, spread), "auto", "auto", 300, Durations.FOREVER_MS, retentionMs);
   }
 
   static void edit(LocalNode node, UnaryOperator<String> change) throws IOException {

@@ -55,7 +55,7 @@ class WaitingIT {
   /** With two of three voters paused nobody can claim a log, so a dead owner's shards stay away. */
   @Test
   void unreachableShardsAreListedAndTheRestOfTheResultIsTrue() throws Exception {
-    try (Rig rig = new Rig(6, 16)) {
+    try (Rig rig = Rig.withThreeVoters(6, 16)) {
       rig.assignRoles(
           "voter storage ingest api", "voter", "voter", "storage shard", "storage shard", "shard");
       allowPartialResults(rig);
@@ -109,7 +109,7 @@ class WaitingIT {
    */
   @Test
   void losingTwoOfFiveNodesCostsNoEventAndNoTruth() throws Exception {
-    try (Rig rig = new Rig(5, 16)) {
+    try (Rig rig = Rig.withThreeVoters(5, 16)) {
       allowPartialResults(rig);
       rig.cluster.start();
       rig.awaitWhole();

@@ -11,6 +11,7 @@ import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
 import dev.magpie.server.config.SecurityFiles;
+import dev.magpie.server.config.VoterPlacement;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
 import java.io.IOException;
@@ -41,7 +42,6 @@ public final class LocalCluster {
   public static final int PORTS_PER_NODE = 6;
   public static final long READY_WITHIN_MS = 120_000;
 
-  private static final int VOTERS = 3;
   private static final String HOST = "127.0.0.1";
   private static final String SECRETS = "secrets";
   private static final int STATUS_SILENCE_MS = 3_000;
@@ -96,7 +96,7 @@ public final class LocalCluster {
     List<Endpoint> voters = sibling.voters();
     Ports first = voters.isEmpty() ? sibling.ports() : voters.get(0).ports();
     int firstNodes = first.peer() - first.client();
-    if (!voters.equals(votersOf(first.client(), firstNodes))) {
+    if (!voters.equals(votersOf(first.client(), firstNodes, voters.size())) || voters.isEmpty()) {
       // It has been edited, so the ports cannot be known.
       if (numbers.get(numbers.size() - 1) != numbers.size()) {
         throw new IOException(
@@ -134,8 +134,8 @@ public final class LocalCluster {
     }
   }
 
-  private static List<Endpoint> votersOf(int basePort, int nodes) {
-    return IntStream.range(0, nodes < VOTERS ? 1 : VOTERS)
+  private static List<Endpoint> votersOf(int basePort, int nodes, int voters) {
+    return IntStream.range(0, voters)
         .mapToObj(i -> endpoint("n" + (i + 1), basePort + i, nodes))
         .toList();
   }
@@ -151,15 +151,24 @@ public final class LocalCluster {
     return new LocalCluster(dir);
   }
 
-  /**
-   * Writes the configurations and starts nothing. The nodes' URLs have consecutive ports, and their
-   * other ports follow. With fewer than three nodes there is one voter and one copy.
-   */
+  /** With the default number of voters. */
   public static LocalCluster create(Path dir, int nodes, int basePort, ClusterSettings settings)
       throws IOException {
+    return create(dir, nodes, VoterPlacement.countFor(nodes), basePort, settings);
+  }
+
+  /**
+   * Writes the configurations and starts nothing. The nodes' URLs have consecutive ports, and their
+   * other ports follow. The first nodes are the voters. Fewer than three nodes keep one copy.
+   */
+  public static LocalCluster create(
+      Path dir, int nodes, int seats, int basePort, ClusterSettings settings) throws IOException {
     if (nodes < 1 || existsIn(dir)) {
       throw new IllegalArgumentException(
           nodes < 1 ? "a cluster needs a node" : dir + " already holds a cluster");
+    }
+    if (seats > nodes || seats != VoterPlacement.countFor(seats)) {
+      throw new IllegalArgumentException("there must be 1, 3 or 5 voters, and as many nodes");
     }
     List<Endpoint> all =
         IntStream.range(0, nodes)
@@ -170,10 +179,10 @@ public final class LocalCluster {
         throw new IOException("port " + port + " is in use; choose another base port");
       }
     }
-    List<Endpoint> voters = votersOf(basePort, nodes);
+    List<Endpoint> voters = votersOf(basePort, nodes, seats);
     LocalCluster cluster = new LocalCluster(Files.createDirectories(dir));
     for (Endpoint self : all) {
-      cluster.add(self, voters, voters.size(), settings);
+      cluster.add(self, voters, nodes < 3 ? 1 : 3, settings);
     }
     return cluster;
   }

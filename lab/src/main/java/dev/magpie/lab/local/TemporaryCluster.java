@@ -1,6 +1,7 @@
 package dev.magpie.lab.local;
 
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.server.config.VoterPlacement;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -24,25 +25,37 @@ public final class TemporaryCluster implements AutoCloseable {
   private final LocalCluster cluster;
   private final Thread atExit = new Thread(this::cleanUp, "remove-cluster");
 
-  private TemporaryCluster(Path dir, int nodes, ClusterSettings settings) throws IOException {
+  private TemporaryCluster(Path dir, int nodes, int voters, ClusterSettings settings)
+      throws IOException {
     ports = PortRange.reserve((nodes + SPARE_NODES) * LocalCluster.PORTS_PER_NODE);
     List<String> arguments =
         List.of("-Xmx64m", "-XX:+UseSerialGC", Cleaner.class.getName(), dir.toString());
     cleaner = Processes.detachedJava(arguments).start();
-    cluster = LocalCluster.create(dir, nodes, ports.first(), settings);
+    cluster = LocalCluster.create(dir, nodes, voters, ports.first(), settings);
     Runtime.getRuntime().addShutdownHook(atExit);
   }
 
   /** Configures the nodes under the system's temporary folder, and starts none. */
   public static TemporaryCluster create(int nodes, ClusterSettings settings) throws IOException {
-    return create(Path.of(System.getProperty("java.io.tmpdir")), nodes, settings);
+    return create(nodes, VoterPlacement.countFor(nodes), settings);
+  }
+
+  /** The same, with another number of voters than the default. */
+  public static TemporaryCluster create(int nodes, int voters, ClusterSettings settings)
+      throws IOException {
+    return new TemporaryCluster(
+        newFolderIn(Path.of(System.getProperty("java.io.tmpdir"))), nodes, voters, settings);
   }
 
   /** The same, in a new folder within {@code parent}. */
   public static TemporaryCluster create(Path parent, int nodes, ClusterSettings settings)
       throws IOException {
-    Path dir = Files.createDirectories(parent).toRealPath().resolve("magpie-" + UUID.randomUUID());
-    return new TemporaryCluster(dir, nodes, settings);
+    return new TemporaryCluster(
+        newFolderIn(parent), nodes, VoterPlacement.countFor(nodes), settings);
+  }
+
+  private static Path newFolderIn(Path parent) throws IOException {
+    return Files.createDirectories(parent).toRealPath().resolve("magpie-" + UUID.randomUUID());
   }
 
   public LocalCluster cluster() {

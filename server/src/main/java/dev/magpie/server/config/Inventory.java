@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A list of hosts and their roles, and the nodes that follow from it. docs/deploying.md describes
@@ -21,13 +22,27 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
   /** {@code javaOptions} overrule the launcher's. */
   public record Node(NodeConfig config, List<String> javaOptions) {}
 
-  private record Place(TomlTable group, String id, String host, int port, List<String> roles) {}
+  private record Place(TomlTable group, String id, String host, int port, List<String> roles) {
+    String zone() {
+      return group.text("zone", "");
+    }
+
+    Place voting() {
+      return new Place(
+          group, id, host, port, Stream.concat(Stream.of("voter"), roles.stream()).toList());
+    }
+  }
 
   // The default ports of a node lie 100 apart.
   private static final int MAX_NODES_ON_A_HOST = 100;
   private static final String SHARED = "insecure zookeeper storage cluster otlp";
 
   public static Inventory parse(String toml) {
+    return parse(toml, List.of());
+  }
+
+  /** {@code earlierVoters}: their ids, if the cluster has been set up before. */
+  public static Inventory parse(String toml, List<String> earlierVoters) {
     TomlTable file =
         TomlTable.parse(toml).only("machines port install_dir config_dir data_dir " + SHARED);
     Path configDir = folder(file, "config_dir", "/etc/magpie");
@@ -38,6 +53,16 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     requireDistinct(places, Place::id, "two nodes would be called ");
     requireDistinct(
         places, place -> place.host() + ":" + place.port(), "two nodes would listen at ");
+    if (!file.has("zookeeper") && places.stream().noneMatch(one -> one.roles().contains("voter"))) {
+      List<String> voters = earlierVoters.isEmpty() ? chooseVoters(places) : earlierVoters;
+      for (String voter : voters) {
+        NodeConfig.require(
+            places.stream().anyMatch(place -> place.id().equals(voter)),
+            "the voter %s is no longer listed; give today's voters the role voter"
+                .formatted(voter));
+      }
+      places.replaceAll(place -> voters.contains(place.id()) ? place.voting() : place);
+    }
     Inventory inventory =
         new Inventory(
             folder(file, "install_dir", "/opt/magpie"),
@@ -45,6 +70,46 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
             places.stream().map(place -> nodeAt(place, places, file, configDir)).toList());
     inventory.requireEveryRole();
     return inventory;
+  }
+
+  /** A voter needs a disk, so only storage nodes are chosen, and one on a host. */
+  private static List<String> chooseVoters(List<Place> places) {
+    Set<String> hosts = new HashSet<>();
+    List<Place> eligible =
+        places.stream()
+            .filter(place -> place.roles().contains("storage") && hosts.add(place.host()))
+            .toList();
+    return VoterPlacement.choose(eligible, VoterPlacement.countFor(eligible.size()), Place::zone)
+        .stream()
+        .map(Place::id)
+        .toList();
+  }
+
+  /** The ids of the voters, in the order of their seats. */
+  public List<String> voters() {
+    return nodes.get(0).config().voters().stream().map(Endpoint::id).toList();
+  }
+
+  /** What the number and the zones of the voters mean, where they are not the best possible. */
+  public List<String> voterWarnings() {
+    List<NodeConfig> configs = nodes.stream().map(Node::config).toList();
+    List<String> zones =
+        configs.stream()
+            .filter(node -> node.has(Role.VOTER))
+            .map(node -> String.valueOf(node.zone()))
+            .toList();
+    List<String> warnings = new ArrayList<>();
+    if (zones.size() == 3) {
+      warnings.add(
+          "With three voters, the metadata waits if one is lost and another restarts, and a machine"
+              + " must never be resumed from a snapshot. Five voters have neither limit.");
+    }
+    if (configs.stream().map(NodeConfig::zone).distinct().count() > 1) {
+      VoterPlacement.indispensable(zones)
+          .ifPresent(
+              zone -> warnings.add("The voters have no quorum without the zone " + zone + "."));
+    }
+    return warnings;
   }
 
   private static List<Place> placesOf(TomlTable group, TomlTable file) {

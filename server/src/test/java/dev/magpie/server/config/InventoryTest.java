@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class InventoryTest {
@@ -43,7 +44,7 @@ class InventoryTest {
     Map.of(
             THREE + THREE,
             "two nodes would be called a.example",
-            THREE.replace("\"voter\", ", ""),
+            THREE.replace("\"a.example\", ", ""),
             "1, 3 or 5 voters",
             THREE.replace("\"storage\", ", ""),
             "storage is on 0 hosts, and needs 3",
@@ -55,6 +56,39 @@ class InventoryTest {
             "unknown key cluster.shard")
         .forEach(
             (toml, reason) -> assertThatThrownBy(() -> configs(toml)).hasMessageContaining(reason));
+  }
+
+  @Test
+  void fiveMachinesOrMoreGetFiveVotersThatOutliveAnyOneZone() {
+    Inventory inventory = Inventory.parse(zone("a", 4) + zone("b", 2) + zone("c", 2));
+
+    assertThat(inventory.voters()).containsExactly("a1", "a2", "b1", "b2", "c1");
+    assertThat(inventory.voterWarnings()).isEmpty();
+  }
+
+  @Test
+  void votersThatBearLessComeWithAWarning() {
+    assertThat(Inventory.parse(zone("a", 4)).voterWarnings())
+        .singleElement()
+        .asString()
+        .contains("three voters");
+    assertThat(Inventory.parse(zone("a", 4) + zone("b", 1)).voterWarnings())
+        .containsExactly("The voters have no quorum without the zone a.");
+  }
+
+  @Test
+  void aChangedListKeepsTheVotersThatWereChosenOrIsRefused() {
+    List<String> chosen = Inventory.parse(zone("b", 3)).voters();
+
+    assertThat(Inventory.parse(zone("a", 3) + zone("b", 3), chosen).voters()).isEqualTo(chosen);
+    assertThatThrownBy(() -> Inventory.parse(zone("a", 3) + zone("b", 2), chosen))
+        .hasMessageContaining("the voter b3 is no longer listed");
+  }
+
+  private static String zone(String name, int hosts) {
+    return "[[machines]]\nzone = '%s'\nhosts = %s\nroles = ['storage', 'shard', 'ingest', 'api']\n"
+        .formatted(
+            name, IntStream.rangeClosed(1, hosts).mapToObj(i -> "'" + name + i + "'").toList());
   }
 
   private static List<NodeConfig> configs(String toml) {
