@@ -1,6 +1,6 @@
 # The client of 0.2 can move to another cluster
 
-Status: partly fixed.
+Status: fixed, by refusing that client. The last section has that fix, and the others tell of the first attempt.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -22,7 +22,7 @@ Putting the id into the URLs does not work: the client uses only their host and 
 
 What remains is a URL in the client's own settings that has come to lead to another cluster. Take a removed node's URL out of the settings, upgrade the client, or give each cluster its own authority.
 
-## Why no fix is possible
+## Why no fix seemed possible
 
 This is about what remains. Take two runs, in each of which a client of 0.2 has the single URL X.
 
@@ -49,3 +49,16 @@ What remains is shown by `OldClientIT.itGetsNoReceiptFromAnotherCluster`, which 
 ## Review
 
 Someone else read the fix and the argument, and found no hole in either.
+
+## The second fix: refuse it
+
+The proof assumes that the client of 0.2 must be served. No promise says so, and moving from 0.2 takes a new cluster anyway.
+
+The clients of 0.2 and 0.3.0 send the same opening, so raising its version alone would have shut out both. But that of 0.3.0 stamps every batch, and that of 0.2 none.
+So a node now ends a connection that sends an unstamped batch behind an opening of version 1. It refuses the connection and not the batch: by its source, the old client then
+keeps its events, and counts those that it must drop. Today's client opens with version 2, which a node of 0.3.0 refuses, so nodes are upgraded first.
+
+Refusing every unstamped batch would have needed no new version. It was not chosen, since the tests and the torture send such batches on purpose, and a sender in another language may too.
+
+The client's branches for nodes of 0.2 are gone. The three empty fields in the replies stay as a zero byte each, because the client of 0.3.0 reads them.
+`OldClientIT.itGetsNoReceiptFromAnyCluster` replaces both tests that are named above, and `FramesTest.noFieldThatTheOldClientReadsHasAnAddress` went with the mechanism.

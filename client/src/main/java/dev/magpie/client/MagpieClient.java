@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Sends one source's events to a Magpie cluster. Thread-safe.
  *
  * <pre>{@code
- * try (MagpieClient client = MagpieClient.builder("api-17", "http://magpie-1:7401").build()) {
+ * try (MagpieClient client =
+ *     MagpieClient.builder("api-17", "http://magpie-1:7401").cluster(clusterId).build()) {
  *   client.record("acct_5d8b", "eu-west-1", 8265);
  * }
  * }</pre>
@@ -233,8 +234,8 @@ public final class MagpieClient implements AutoCloseable {
     private long minTimeoutMs = 400;
     private boolean discover = true;
     // With an id, not even the first greeting can come from a wrong cluster; there is no gain to
-    // measure. Off, since a caller rarely knows the id. Give it if a URL may lead elsewhere, as
-    // through a tunnel. See journal/bug-load-sends-to-other-cluster.md.
+    // measure. Off, since programs that give none must go on working. Give it wherever you
+    // can: `magpie status` prints it. See journal/bug-load-sends-to-other-cluster.md.
     private @Nullable String clusterId;
     private BatchListener listener = (batch, outcome) -> {};
     private Credentials credentials = Credentials.fromEnvironment();
@@ -286,8 +287,8 @@ public final class MagpieClient implements AutoCloseable {
     }
 
     /**
-     * The id of the only cluster to send to, as in the header {@code Magpie-Cluster}. With null,
-     * the default, it is the cluster that greets first.
+     * The id of the only cluster to send to, as {@code magpie status} prints it. With null, the
+     * default, it is the cluster that greets first.
      */
     public Builder cluster(@Nullable String id) {
       clusterId = id;

@@ -43,6 +43,9 @@ final class Route {
   // lead to a node of another cluster, whose receipts would be for events that our results never
   // count.
   private @Nullable String clusterId;
+  // The latest that a node has told. Former voters that were restored from backups serve the past
+  // under the right id, and only this gives them away.
+  private long generation;
   private long connectAtMs;
   private long hintsFromMs;
   // True from the start, and from the current link's failure, until some node answers.
@@ -97,6 +100,9 @@ final class Route {
   /** Returns whether the link has become the current one. */
   boolean greeted(Link link, Reply.Greeting greeting, long nowMs) {
     if (!candidates.contains(link)) {
+      if (link.equals(current)) {
+        generation = Math.max(generation, greeting.generation());
+      }
       return false;
     }
     if (clusterId != null && !clusterId.equals(greeting.clusterId())) {
@@ -107,7 +113,16 @@ final class Route {
       broke(link, "it belongs to another cluster", nowMs);
       return false;
     }
+    if (greeting.generation() < generation) {
+      Warnings.OTHER_CLUSTER.warn(
+          "{} gets no events until it knows generation {} of the voters. If the whole cluster was restored from a backup, build a new client",
+          link.url(),
+          generation);
+      broke(link, "it knows only former voters", nowMs);
+      return false;
+    }
     clusterId = greeting.clusterId();
+    generation = greeting.generation();
     if (discover) {
       nodes.learn(greeting.nodes());
     }

@@ -71,7 +71,7 @@ final class Sender implements Host.Guest, EventLoop.Client {
   private long nextSequence;
   private long highestSaved = -1;
   private long linkedAtMs;
-  private long clusterTimeAtLinkMs = Batch.NO_STAMP;
+  private long clusterTimeAtLinkMs;
   private long sentMarkMs;
   private long progressAtMs;
   private long cutAtMs;
@@ -401,16 +401,13 @@ final class Sender implements Host.Guest, EventLoop.Client {
     return outbox.isClosed() && nextSequence > 0 ? Long.MAX_VALUE : watermark.ms();
   }
 
-  /** Whether the cluster has yet to hear that a window is done. Version 0.2 does not want to. */
+  /** Whether the cluster has yet to hear that a window is done. */
   private boolean owesWatermark() {
-    return clusterTimeAtLinkMs != Batch.NO_STAMP
-        && rhythm.windowEndsBetween(sentMarkMs, outbox.limit(watermarkMs()));
+    return rhythm.windowEndsBetween(sentMarkMs, outbox.limit(watermarkMs()));
   }
 
   private long stampAt(long nowMs) {
-    return clusterTimeAtLinkMs == Batch.NO_STAMP
-        ? Batch.NO_STAMP
-        : clusterTimeAtLinkMs + (nowMs - linkedAtMs);
+    return clusterTimeAtLinkMs + (nowMs - linkedAtMs);
   }
 
   private long settledBelow() {

@@ -57,7 +57,7 @@ final class ScriptedNode implements AutoCloseable {
       byte[] opening = new byte[Frames.OPENING_BYTES];
       in.readFully(opening);
       Frames.checkOpening(opening);
-      write(socket, new Reply.Greeting(10_000, List.of()).toBytes());
+      write(socket, new Reply.Greeting(10_000, List.of(), 0, "ours", 0).toBytes());
       while (true) {
         byte[] batch = new byte[in.readInt()];
         in.readFully(batch);

@@ -148,6 +148,39 @@ class SenderTest {
   }
 
   @Test
+  void restoredFormerVotersGetNoEventsFromAClientThatHeardOfAHandoverOnItsLink() {
+    for (long seed = 0; seed < 20; seed++) {
+      World world = new World(seed, 100);
+      world.load(1_000);
+      world.host.raiseGeneration("a");
+      world.load(1_000);
+      world.host.kill("a");
+      world.load(5_000);
+
+      assertThat(world.b.connections + world.c.connections).isPositive();
+      world.heal();
+
+      world.assertAllSavedOnce();
+      assertThat(world.b.batches + world.c.batches).isZero();
+    }
+  }
+
+  @Test
+  void aNodeThatLagsBehindAHandoverGetsTheEventsOnceItHasCaughtUp() {
+    World world = new World();
+    world.load(1_000);
+    world.host.raiseGeneration("a");
+    world.load(1_000);
+    world.host.kill("a");
+    world.load(2_000);
+
+    world.host.raiseGeneration("b");
+
+    world.assertAllSavedOnce();
+    assertThat(world.b.batches).isPositive();
+  }
+
+  @Test
   void aHealthyClusterGetsTenBatchesASecondAndNoRetry() {
     World world = new World();
     world.a.roundTripMs = 80;

@@ -30,6 +30,7 @@ final class SimulatedHost implements Host {
   static final class Node {
     State state = State.UP;
     String cluster = "ours";
+    long generation;
     long roundTripMs = 2;
     long saveMs = 15;
     @Nullable String hint;
@@ -120,10 +121,22 @@ final class SimulatedHost implements Host {
     if (node.state == State.DEAD) {
       pipe.reset();
     }
-    pipe.reply(
-        2 * node.roundTripMs,
-        new Reply.Greeting(WINDOW_MS, List.copyOf(nodes.keySet()), clusterTimeMs(), node.cluster));
+    pipe.reply(2 * node.roundTripMs, greetingOf(node));
     return pipe;
+  }
+
+  /** The node hears of a handover, and tells those that are connected. */
+  void raiseGeneration(String url) {
+    Node node = node(url);
+    node.generation++;
+    pipes.stream()
+        .filter(pipe -> pipe.url.equals(url))
+        .forEach(pipe -> pipe.reply(node.roundTripMs, greetingOf(node)));
+  }
+
+  private Reply greetingOf(Node node) {
+    return new Reply.Greeting(
+        WINDOW_MS, List.copyOf(nodes.keySet()), clusterTimeMs(), node.cluster, node.generation);
   }
 
   private final class Pipe implements Link {

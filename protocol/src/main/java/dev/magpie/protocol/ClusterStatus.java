@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One node's view of the cluster, as {@code /v1/status} gives it.
  *
  * @param node the node that answered
+ * @param clusterId absent until the node or its data folder has joined
  * @param ready whether it is serving, and every group has room for new events
  * @param serving whether every group has a serving owner and results are being published
  * @param waitingFor in plain words, whatever holds the cluster or this node up
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
     String node,
+    @Nullable String clusterId,
     boolean ready,
     boolean serving,
     List<String> waitingFor,

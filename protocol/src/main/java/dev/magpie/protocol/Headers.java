@@ -8,6 +8,13 @@ public final class Headers {
    */
   public static final String CLUSTER = "Magpie-Cluster";
 
+  /**
+   * The voters' generation, which rises with each handover of a seat. In an answer, the latest that
+   * the node knows. In a request, the latest that the caller has seen: a node that knows only an
+   * older one refuses it, since its voters may be former ones that were restored from backups.
+   */
+  public static final String GENERATION = "Magpie-Generation";
+
   /** The cluster's time in ms, on the stream and in the answer to a sender that asks for it. */
   public static final String TIME = "Magpie-Time";
 

@@ -8,19 +8,16 @@ import org.jspecify.annotations.Nullable;
  * What a node sends in one of the {@link Frames}.
  *
  * <pre>
- * greeting = 0 windowMs oldNodes [timeMs [clusterId [nodes]]]
- * saved    = 1 sequence oldBetterNode receipt [betterNode]
- * refused  = 2 sequence oldBetterNode status field detail [betterNode [withdrawnCount index* receipt]]
+ * greeting = 0 windowMs 0 timeMs clusterId nodes generation
+ * saved    = 1 sequence 0 receipt [betterNode]
+ * refused  = 2 sequence 0 status field detail [betterNode [withdrawnCount index* receipt]]
  * receipt  = saved redatedCount (index windowStep)*
  * nodes    = count url*
  * </pre>
  *
  * Numbers and text are written by {@link ByteSink}; absent text is empty. Sequences, times and
  * window steps are signed. Readers ignore bytes after these, so that later versions can add fields.
- *
- * <p>The old fields are where version 0.2 has its addresses, and today's nodes leave them empty.
- * The client of 0.2 cannot check a cluster's id, and an address that it learnt can pass to a
- * stranger.
+ * The zero after a window or a sequence is unused.
  */
 public sealed interface Reply {
   /** The frame's payload, without its length. */
@@ -28,10 +25,9 @@ public sealed interface Reply {
 
   /**
    * The URLs are of nodes that take events, and may be none. The time is the cluster's, for
-   * stamping batches. It is {@link Batch#NO_STAMP} from a node of version 0.2, which takes no
-   * stamps. Such a node names no cluster either, so its id is empty.
+   * stamping batches. The generation is that of {@link Headers#GENERATION}.
    */
-  record Greeting(long windowMs, List<String> nodes, long timeMs, String clusterId)
+  record Greeting(long windowMs, List<String> nodes, long timeMs, String clusterId, long generation)
       implements Reply {
     private static final int KIND = 0;
 
@@ -42,27 +38,20 @@ public sealed interface Reply {
       nodes = List.copyOf(nodes);
     }
 
-    public Greeting(long windowMs, List<String> nodes) {
-      this(windowMs, nodes, Batch.NO_STAMP, "");
-    }
-
     @Override
     public byte[] toBytes() {
-      ByteSink out = new ByteSink(64).unsigned(KIND).unsigned(windowMs);
-      if (timeMs != Batch.NO_STAMP) {
-        out.unsigned(0).signed(timeMs).text(clusterId);
-      }
-      out.unsigned(nodes.size());
+      ByteSink out = new ByteSink(64).unsigned(KIND).unsigned(windowMs).unsigned(0);
+      out.signed(timeMs).text(clusterId).unsigned(nodes.size());
       nodes.forEach(out::text);
-      return out.toBytes();
+      return out.unsigned(generation).toBytes();
     }
 
     private static Greeting read(ByteSource in) {
       long windowMs = in.unsigned();
-      List<String> oldNodes = readNodes(in);
-      long timeMs = in.hasMore() ? in.signed() : Batch.NO_STAMP;
-      String clusterId = in.hasMore() ? in.text() : "";
-      return new Greeting(windowMs, in.hasMore() ? readNodes(in) : oldNodes, timeMs, clusterId);
+      in.unsigned();
+      long timeMs = in.signed();
+      String clusterId = in.text();
+      return new Greeting(windowMs, readNodes(in), timeMs, clusterId, in.unsigned());
     }
 
     private static List<String> readNodes(ByteSource in) {
@@ -80,14 +69,14 @@ public sealed interface Reply {
 
     @Override
     public byte[] toBytes() {
-      ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).text("");
+      ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).unsigned(0);
       return endWith(betterNode, writeReceipt(receipt, out));
     }
 
     private static Saved read(ByteSource in) {
       long sequence = in.signed();
-      String oldBetterNode = in.text();
-      return new Saved(sequence, readReceipt(in, 0), readBetterNode(in, oldBetterNode));
+      in.unsigned();
+      return new Saved(sequence, readReceipt(in, 0), readBetterNode(in));
     }
   }
 
@@ -97,7 +86,7 @@ public sealed interface Reply {
 
     @Override
     public byte[] toBytes() {
-      ByteSink out = new ByteSink(128).unsigned(KIND).signed(sequence).text("");
+      ByteSink out = new ByteSink(128).unsigned(KIND).signed(sequence).unsigned(0);
       out.unsigned(refusal.status()).text(orEmpty(refusal.field())).text(refusal.detail());
       PartialReceipt partial = refusal.partialReceipt();
       if (partial == null) {
@@ -110,9 +99,9 @@ public sealed interface Reply {
 
     private static Refused read(ByteSource in) {
       long sequence = in.signed();
-      String oldBetterNode = in.text();
+      in.unsigned();
       Refusal refusal = new Refusal(atMost(999, in.unsigned()), orNull(in.text()), in.text());
-      String betterNode = readBetterNode(in, oldBetterNode);
+      String betterNode = readBetterNode(in);
       if (in.hasMore()) {
         List<Integer> withdrawn = new ArrayList<>();
         for (int left = in.count(); left > 0; left--) {
@@ -161,8 +150,8 @@ public sealed interface Reply {
     return (betterNode == null ? out : out.text(betterNode)).toBytes();
   }
 
-  private static @Nullable String readBetterNode(ByteSource in, String old) {
-    return orNull(in.hasMore() ? in.text() : old);
+  private static @Nullable String readBetterNode(ByteSource in) {
+    return in.hasMore() ? orNull(in.text()) : null;
   }
 
   private static int atMost(int limit, long number) {

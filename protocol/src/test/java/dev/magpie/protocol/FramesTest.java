@@ -16,8 +16,8 @@ class FramesTest {
   void repliesSurviveTheWire() {
     for (Reply reply :
         List.of(
-            new Reply.Greeting(10_000, List.of("http://a:1", "http://b:2")),
-            new Reply.Greeting(10_000, List.of(), 1_799_000_000_000L, "a-cluster"),
+            new Reply.Greeting(10_000, List.of("http://a:1", "http://b:2"), 0, "a-cluster", 0),
+            new Reply.Greeting(10_000, List.of(), 1_799_000_000_000L, "a-cluster", 300),
             new Reply.Saved(7, RECEIPT, "http://b:2"),
             new Reply.Saved(0, new Receipt(1, List.of()), null))) {
       assertThat(Reply.parse(reply.toBytes())).isEqualTo(reply);
@@ -29,28 +29,6 @@ class FramesTest {
     PartialReceipt partial = new PartialReceipt(List.of(0, 1), rest);
     byte[] bytes = new Reply.Refused(3, Refusal.conflict("in part").with(partial), null).toBytes();
     assertThat(((Reply.Refused) Reply.parse(bytes)).refusal().partialReceipt()).isEqualTo(partial);
-  }
-
-  /** That client would dial them without checking whose they have become. */
-  @Test
-  void noFieldThatTheOldClientReadsHasAnAddress() {
-    List<String> nodes = List.of("http://a:1");
-    Reply.Greeting greeting = new Reply.Greeting(10_000, nodes, 5, "a-cluster");
-    ByteSource fields = new ByteSource(greeting.toBytes());
-    assertThat(List.of(fields.unsigned(), fields.unsigned())).containsExactly(0L, 10_000L);
-    assertThat(fields.count()).as("addresses").isZero();
-    assertThat(Reply.parse(greeting.toBytes())).isEqualTo(greeting);
-
-    for (Reply reply :
-        List.of(
-            new Reply.Saved(7, RECEIPT, "http://b:2"),
-            new Reply.Refused(7, Refusal.overloaded("busy"), "http://b:2"))) {
-      fields = new ByteSource(reply.toBytes());
-      fields.unsigned();
-      assertThat(fields.signed()).isEqualTo(7);
-      assertThat(fields.text()).as("a better node").isEmpty();
-      assertThat(Reply.parse(reply.toBytes())).usingRecursiveComparison().isEqualTo(reply);
-    }
   }
 
   @Test

@@ -74,6 +74,9 @@ public final class StatusCommand implements Callable<Integer> {
         Objects.toString(status.latestWindow(), "none"),
         status.lagMs() / 1000.0,
         Objects.toString(status.publisher(), "none"));
+    if (status.clusterId() != null) {
+      out.println("cluster " + TextTable.printable(status.clusterId()));
+    }
     if (status.settings() != null) {
       out.println(describe(status.settings()));
     }

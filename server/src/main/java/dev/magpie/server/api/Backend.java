@@ -33,6 +33,9 @@ public interface Backend {
   /** Null until this node or its data directory has joined a cluster. It never refuses. */
   @Nullable String clusterId();
 
+  /** As in {@link dev.magpie.protocol.Headers#GENERATION}, or 0 until this node has joined. */
+  long generation();
+
   Layout layout();
 
   /** The cluster's first window, whether or not its result has expired. */

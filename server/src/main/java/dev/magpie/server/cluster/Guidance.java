@@ -38,6 +38,15 @@ public record Guidance(
     handicaps = Collections.unmodifiableSortedMap(new TreeMap<>(handicaps));
   }
 
+  /** Rises with each handover of a seat, and never falls while the metadata is kept. */
+  public long generation() {
+    long last = 0;
+    for (Seat seat : seats) {
+      last = Math.max(last, seat.handover());
+    }
+    return last;
+  }
+
   public boolean isDraining(String node) {
     return drains.containsKey(node);
   }

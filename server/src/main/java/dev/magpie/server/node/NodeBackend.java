@@ -71,6 +71,12 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public long generation() {
+    Joined parts = partsIfJoined();
+    return parts == null ? 0 : parts.metadata().directory().view().guidance().generation();
+  }
+
+  @Override
   public Layout layout() {
     return parts().core().context().layout();
   }
@@ -225,6 +231,7 @@ final class NodeBackend implements Backend {
     if (joined.isDone()) {
       return StatusSurvey.take(
           parts().core(),
+          clusterId(),
           parts().clock().status(),
           seatKeeper.seating(),
           config.copies(),
@@ -235,6 +242,7 @@ final class NodeBackend implements Backend {
     return CompletableFuture.completedFuture(
         new ClusterStatus(
             config.id(),
+            clusterId(),
             false,
             false,
             waitingFor,

@@ -61,14 +61,19 @@ final class StatusSurvey {
   }
 
   static CompletableFuture<ClusterStatus> take(
-      Core core, ClusterStatus.Clock clock, Seating seating, int copies, boolean selfReady) {
+      Core core,
+      @Nullable String clusterId,
+      ClusterStatus.Clock clock,
+      Seating seating,
+      int copies,
+      boolean selfReady) {
     Context context = core.context();
     return canvass(context)
         .ask(List.copyOf(context.directory().view().members().keySet()))
         .thenApply(
             reports ->
                 new StatusSurvey(context, seating, reports)
-                    .status(core.feed().latest(), clock, copies, selfReady));
+                    .status(clusterId, core.feed().latest(), clock, copies, selfReady));
   }
 
   static void serve(Context context, Supplier<Report> own) {
@@ -87,7 +92,11 @@ final class StatusSurvey {
   }
 
   private ClusterStatus status(
-      long latest, ClusterStatus.Clock clock, int copies, boolean selfReady) {
+      @Nullable String clusterId,
+      long latest,
+      ClusterStatus.Clock clock,
+      int copies,
+      boolean selfReady) {
     Layout layout = context.layout();
     int possibleCopies = (int) Math.min(copies, storageMachinesUp());
     List<ClusterStatus.Group> groups = new ArrayList<>();
@@ -133,6 +142,7 @@ final class StatusSurvey {
     Member publisher = view.ownerOf(Context.RESULTS_LOG);
     return new ClusterStatus(
         context.self(),
+        clusterId,
         selfReady && troubledLogs.isEmpty(),
         selfReady && troubledLogs.keySet().stream().allMatch(FULL::equals),
         waitingFor,

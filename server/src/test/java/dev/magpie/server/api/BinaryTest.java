@@ -54,7 +54,7 @@ class BinaryTest extends ServedApi {
       at += cut;
     }
     assertThat(read(socket))
-        .isEqualTo(new Reply.Greeting(10_000, List.of(OTHER_NODE), 0, MemoryBackend.CLUSTER));
+        .isEqualTo(new Reply.Greeting(10_000, List.of(OTHER_NODE), 0, MemoryBackend.CLUSTER, 0));
     for (int i = 0; i < 200; i++) {
       Reply.Saved saved = (Reply.Saved) read(socket);
       Batch batch = backend.received.take();
@@ -64,6 +64,18 @@ class BinaryTest extends ServedApi {
     }
     int seconds = (int) ((System.nanoTime() - startNanos) / 1_000_000_000);
     assertThat(backend.hintsAsked.get()).isBetween(1, seconds + 1);
+  }
+
+  @Test
+  void aConnectedSenderIsToldOnceOfAHandover() throws Exception {
+    Socket socket = open();
+    backend.generation = 3;
+
+    say(socket, frame(batch(0, 1)));
+    assertThat(((Reply.Greeting) read(socket)).generation()).isEqualTo(3);
+    assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
+    say(socket, frame(batch(1, 1)));
+    assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
   }
 
   @Test

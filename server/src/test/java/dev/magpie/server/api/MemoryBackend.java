@@ -47,6 +47,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   final AtomicInteger regionReads = new AtomicInteger();
   final AtomicInteger resultReads = new AtomicInteger();
   final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+  volatile long generation;
 
   volatile Function<Batch, CompletableFuture<Receipt>> saver =
       batch -> completedFuture(new Receipt(batch.size(), List.of()));
@@ -116,6 +117,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
 
   @Override
   public void describe(Page page) {}
+
+  @Override
+  public long generation() {
+    return generation;
+  }
 
   @Override
   public Layout layout() {
@@ -231,7 +237,8 @@ final class MemoryBackend implements Backend, RegionRegistry {
   public CompletableFuture<ClusterStatus> status() {
     return completedFuture(
         new ClusterStatus(
-            "n1", ready, ready, List.of(), null, null, null, 0, null, List.of(), List.of()));
+            "n1", CLUSTER, ready, ready, List.of(), null, null, null, 0, null, List.of(),
+            List.of()));
   }
 
   @Override
