@@ -30,7 +30,11 @@ final class ConfigReader {
         ENDPOINT_KEYS
             + " machine zone roles data_dir listen insecure voters zookeeper security storage cluster"
             + " otlp standby failure_timeout small");
-    TomlTable storage = file.table("storage").only("copies max_bytes replace_after bookkeeper");
+    NodeConfig.require(
+        !file.table("storage").has("bookkeeper"),
+        "storage.bookkeeper is no longer supported. Remove it, and move the logs of the stopped"
+            + " cluster to its own storage with `magpie migrate`");
+    TomlTable storage = file.table("storage").only("copies max_bytes replace_after");
     TomlTable cluster =
         file.table("cluster")
             .only(
@@ -41,7 +45,6 @@ final class ConfigReader {
     if (!file.has("voters") && !file.has("zookeeper")) {
       voters = List.of(self);
     }
-    String bookkeeper = storage.textOrNull("bookkeeper");
     return new NodeConfig(
         self,
         file.has("machine") ? file.text("machine") : hostName(),
@@ -52,7 +55,7 @@ final class ConfigReader {
         file.textOrNull("zone"),
         file.has("roles")
             ? Set.copyOf(file.list("roles", ConfigReader::role))
-            : NodeConfig.possibleRoles(self, voters, bookkeeper),
+            : NodeConfig.possibleRoles(self, voters),
         // Fits a shard node into 235 to 243 MiB instead of 886 to 1,239 (one run each). Off, since
         // it leaves the node one core and no optimising compiler, without which the code for each
         // event takes 1.9 times the CPU. Turn it on for many nodes that each do little, and neither
@@ -70,12 +73,10 @@ final class ConfigReader {
         // reaches. See journal/security.md.
         file.flag("insecure"),
         voters,
-        // An external ZooKeeper, and below an external BookKeeper, let you use servers that you
-        // already run. No gain was measured. Off, since Magpie cannot guard their disks against
-        // going back in time as it does its own. Set them only if you must use those servers. See
-        // journal/old-disk-voters.md and journal/bug-external-old-metadata.md.
+        // An external ZooKeeper lets you use servers that you already run. No gain was measured.
+        // Off, since Magpie cannot guard their disks against going back in time as it does its own.
+        // Set it only if you must use those servers. See journal/old-disk-voters.md.
         file.textOrNull("zookeeper"),
-        bookkeeper,
         storage.number("copies", 3),
         // A cap keeps room for others on a shared disk. Nothing was measured, and no journal entry
         // weighs it. Off, since a node at its cap refuses writes although its disk has room. Set it

@@ -56,7 +56,6 @@ final class ConfigWriter {
     line("\n[storage]");
     bare("copies", config.copies());
     text("replace_after", Durations.format(config.replaceAfterMs()));
-    text("bookkeeper", config.bookkeeper());
     if (config.maxStoredBytes() != NodeConfig.NO_CAP) {
       text("max_bytes", config.maxStoredBytes() + "B");
     }

@@ -201,7 +201,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     NodeConfig.require(!nodes.isEmpty(), "there are no [[machines]] with hosts");
     NodeConfig any = nodes.get(0).config();
     for (Role role : List.of(Role.INGEST, Role.SHARD, Role.STORAGE, Role.API)) {
-      int needed = role != Role.STORAGE ? 1 : any.bookkeeper() == null ? any.copies() : 0;
+      int needed = role == Role.STORAGE ? any.copies() : 1;
       long hosts =
           nodes.stream()
               .map(Node::config)

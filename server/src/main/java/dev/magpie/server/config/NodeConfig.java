@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * @param small the launcher, which reads the file too, fits the JVM into 256 MB
  * @param voters sorted by id; empty exactly when {@code zookeeper} names an external ensemble
  * @param zookeeper as {@code host:port,host:port/root}
- * @param bookkeeper the metadata URI of an external BookKeeper
  * @param maxStoredBytes {@link #NO_CAP}, or the most that this node's storage may hold
  * @param security null if every port is plain and open to whoever reaches it
  */
@@ -40,7 +39,6 @@ public record NodeConfig(
     boolean insecure,
     List<Endpoint> voters,
     @Nullable String zookeeper,
-    @Nullable String bookkeeper,
     int copies,
     long maxStoredBytes,
     long replaceAfterMs,
@@ -74,17 +72,10 @@ public record NodeConfig(
             + " lets anyone who reaches it read and change everything; add [security], for which"
             + " `magpie secrets` makes the files, or on a network that you trust set insecure = true");
     require(
-        insecure || security == null || (zookeeper == null && bookkeeper == null),
-        "[security] does not cover an external ZooKeeper or BookKeeper; set insecure = true to"
-            + " accept plain links to them");
+        insecure || security == null || zookeeper == null,
+        "[security] does not cover an external ZooKeeper; set insecure = true to"
+            + " accept plain links to it");
     checkMetadata(self, roles, voters, zookeeper);
-    if (bookkeeper != null) {
-      require(
-          bookkeeper.matches("[a-z+]+://.+/.+"),
-          "storage.bookkeeper must be a URI like zk+hierarchical://host:2181/ledgers");
-      require(
-          !roles.contains(Role.STORAGE), "with storage.bookkeeper, no node has the role storage");
-    }
     require(copies == 1 || copies == 3, "storage.copies must be 3, or 1 for a single node");
     require(copies == 3 || voters.size() <= 1, "storage.copies = 1 is only for a single node");
     require(maxStoredBytes > 0, "storage.max_bytes must be more than zero");
@@ -102,14 +93,13 @@ public record NodeConfig(
         self,
         self.id(),
         null,
-        possibleRoles(self, voters, null),
+        possibleRoles(self, voters),
         false,
         FailoverSettings.DEFAULT,
         dataDir,
         self.host(),
         false,
         voters,
-        null,
         null,
         copies,
         NO_CAP,
@@ -127,7 +117,7 @@ public record NodeConfig(
         sibling,
         sibling.id(),
         zone,
-        possibleRoles(sibling, voters, bookkeeper),
+        possibleRoles(sibling, voters),
         small,
         failover,
         itsDataDir,
@@ -135,7 +125,6 @@ public record NodeConfig(
         insecure,
         voters,
         zookeeper,
-        bookkeeper,
         copies,
         maxStoredBytes,
         replaceAfterMs,
@@ -157,10 +146,9 @@ public record NodeConfig(
         failover,
         dataDir,
         listen,
-        zookeeper != null || bookkeeper != null,
+        zookeeper != null,
         voters,
         zookeeper,
-        bookkeeper,
         copies,
         maxStoredBytes,
         replaceAfterMs,
@@ -227,14 +215,10 @@ public record NodeConfig(
             otlp.keys()));
   }
 
-  static Set<Role> possibleRoles(
-      Endpoint self, List<Endpoint> voters, @Nullable String bookkeeper) {
+  static Set<Role> possibleRoles(Endpoint self, List<Endpoint> voters) {
     Set<Role> roles = EnumSet.allOf(Role.class);
     if (voters.stream().noneMatch(voter -> voter.id().equals(self.id()))) {
       roles.remove(Role.VOTER);
-    }
-    if (bookkeeper != null) {
-      roles.remove(Role.STORAGE);
     }
     return roles;
   }

@@ -3,7 +3,6 @@ package dev.magpie.server.metadata;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.magpie.server.security.InnerPorts;
 import dev.magpie.server.security.NodeTls;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -193,7 +192,6 @@ final class ServerPicker implements HostProvider {
       Thread.sleep(firstProbeAfterMs(server));
       for (int pauseMs = HEAD_START_MS; !round.isDone(); pauseMs += pauseMs / 8) {
         if (probe(server, PROBE_MS) == Health.SERVING) {
-          InnerPorts.noteMetadataAt(server);
           round.complete(resolve(server));
           return;
         }

@@ -9,15 +9,12 @@ import org.jspecify.annotations.Nullable;
  * Where a cluster's logs are kept, and in how many copies. Any node may come to write any log, so a
  * receipt is only as good as the weakest node's setting, and all must have the same.
  *
- * @param bookkeeperRoot the path in the URI of an external BookKeeper, whose servers may change;
- *     null for the cluster's own storage
+ * @param bookkeeperRoot set in the charter of a cluster that Magpie 0.3 ran on an external
+ *     BookKeeper, until {@code magpie migrate} has moved its logs
  */
 record StorageKind(int copies, @Nullable String bookkeeperRoot) {
   static StorageKind of(NodeConfig config) {
-    String uri = config.bookkeeper();
-    return new StorageKind(
-        config.copies(),
-        uri == null ? null : uri.substring(uri.indexOf('/', uri.indexOf("//") + 2)));
+    return new StorageKind(config.copies(), null);
   }
 
   List<String> differencesFrom(StorageKind cluster) {
@@ -26,15 +23,11 @@ record StorageKind(int copies, @Nullable String bookkeeperRoot) {
       faults.add(
           "storage.copies is %d here, but %d in the cluster".formatted(copies, cluster.copies));
     }
-    if (!place().equals(cluster.place())) {
+    if (cluster.bookkeeperRoot != null) {
       faults.add(
-          "storage.bookkeeper is %s here, but %s in the cluster"
-              .formatted(place(), cluster.place()));
+          "the cluster's logs are in an external BookKeeper, which is no longer supported; stop all"
+              + " nodes, and move the logs with `magpie migrate`");
     }
     return faults;
-  }
-
-  private String place() {
-    return bookkeeperRoot == null ? "not set" : "at " + bookkeeperRoot;
   }
 }

@@ -21,7 +21,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,9 +28,6 @@ import java.util.function.Consumer;
 
 /** Daemon threads for sockets to share. Close it after everything that uses it. */
 public final class EventLoops implements AutoCloseable {
-  /** Marks the channels that are dialled from here, all of which lead to nodes. */
-  public static final AttributeKey<Boolean> TO_NODE = AttributeKey.valueOf("to-node");
-
   private static final int MAX_THREADS = 8;
   private static final int ACCEPTS_PER_ROUND = 4096;
   private static final boolean EPOLL = Epoll.isAvailable();
@@ -97,7 +93,6 @@ public final class EventLoops implements AutoCloseable {
     return new Bootstrap()
         .group(loop)
         .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
-        .attr(TO_NODE, true)
         .handler(initializer(setUp));
   }
 

@@ -67,9 +67,7 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
             parts -> {
               // A voter that never came up is no member.
               boolean member = parts.metadata().directory().view().members().containsKey(node);
-              return member && parts.storage().isEmbedded()
-                  ? parts.storage().logs().declareLost(node)
-                  : completedFuture(null);
+              return member ? parts.storage().logs().declareLost(node) : completedFuture(null);
             });
   }
 

@@ -2,7 +2,6 @@ package dev.magpie.server.node;
 
 import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
-import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Metadata;
@@ -11,14 +10,10 @@ import dev.magpie.server.storage.LedgerLogStore;
 import dev.magpie.server.storage.LogSettings;
 import dev.magpie.server.storage.bookie.StorageNode;
 import dev.magpie.server.storage.bookie.StorageSettings;
-import dev.magpie.server.storage.fleet.ExternalFleet.Tenant;
-import dev.magpie.server.storage.fleet.OwnFleet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The logs as this node reaches them, and its own share of their copies if it holds one. */
@@ -34,14 +29,6 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
             LogSettings.SEGMENT_BYTES,
             log -> segmentAge(config, log),
             log -> Placement.heirOf(log, metadata.directory().view(), names));
-    String external = config.bookkeeper();
-    if (external != null) {
-      Tenant tenant =
-          new Tenant(
-              metadata.clusterId(), config.member().peerAddress(), () -> addressesIn(metadata));
-      return new Storage(
-          LedgerLogStore.external(external, tenant, metadata.documents(), settings), null);
-    }
     LedgerLogStore logs =
         LedgerLogStore.embedded(
             config.id(),
@@ -62,12 +49,6 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
     return new Storage(logs, StorageNode.start(logs, disk));
   }
 
-  private static Set<String> addressesIn(Metadata metadata) {
-    return metadata.directory().view().members().values().stream()
-        .map(Member::peerAddress)
-        .collect(Collectors.toSet());
-  }
-
   /** Logs are trimmed by whole segments, so this is how long data may outlive its retention. */
   private static Duration segmentAge(NodeConfig config, String log) {
     long retentionMs =
@@ -81,10 +62,6 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
             : config.settings().retentionMs();
     return Duration.ofMillis(
         Math.max(MIN_SEGMENT_AGE_MS, Math.min(MAX_SEGMENT_AGE_MS, retentionMs / 4)));
-  }
-
-  boolean isEmbedded() {
-    return logs.fleet() instanceof OwnFleet;
   }
 
   long storedBytes() {

@@ -2,7 +2,6 @@ package dev.magpie.server.security;
 
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
-import dev.magpie.server.net.EventLoops;
 import io.netty.bootstrap.ChannelInitializerExtension;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,8 +15,6 @@ import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +29,6 @@ public final class InnerPorts extends ChannelInitializerExtension {
   private static final int MAX_CONNECTIONS = 8192;
   private static final int IDLE_SECONDS = 600;
   private static final AttributeKey<Semaphore> SLOTS = AttributeKey.valueOf("slots");
-  private static final Set<Integer> METADATA_PORTS = ConcurrentHashMap.newKeySet();
 
   private record Rules(NodeConfig node, @Nullable NodeTls tls) {}
 
@@ -79,9 +75,8 @@ public final class InnerPorts extends ChannelInitializerExtension {
 
   @Override
   public void postInitializeClientChannel(Channel channel) {
-    Rules now = rules;
     NodeTls tls = tls();
-    if (now != null && tls != null) {
+    if (tls != null) {
       channel
           .pipeline()
           .addLast(
@@ -92,32 +87,12 @@ public final class InnerPorts extends ChannelInitializerExtension {
                     SocketAddress remote,
                     SocketAddress local,
                     ChannelPromise promise) {
-                  if (leadsToNode(now.node, channel, remote)) {
-                    tls.dial(channel);
-                  }
+                  tls.dial(channel);
                   context.connect(remote, local, promise);
                   context.pipeline().remove(this);
                 }
               });
     }
-  }
-
-  /**
-   * All do, but for those to an external BookKeeper. An external ZooKeeper is not reached by Netty.
-   */
-  private static boolean leadsToNode(NodeConfig node, Channel channel, SocketAddress remote) {
-    return node.bookkeeper() == null
-        || channel.hasAttr(EventLoops.TO_NODE)
-        || leadsToMetadata(remote);
-  }
-
-  /** Call before a ZooKeeper client dials that server. Its channel does not tell what it is for. */
-  public static void noteMetadataAt(InetSocketAddress server) {
-    METADATA_PORTS.add(server.getPort());
-  }
-
-  public static boolean leadsToMetadata(SocketAddress remote) {
-    return METADATA_PORTS.contains(portOf(remote));
   }
 
   private static int portOf(SocketAddress address) {

@@ -15,7 +15,6 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.storage.fleet.BookieConnections;
-import dev.magpie.server.storage.fleet.ExternalFleet;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.Fleet.End;
 import dev.magpie.server.storage.fleet.Health;
@@ -27,7 +26,6 @@ import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
 import io.netty.channel.EventLoopGroup;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -117,24 +115,6 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
         documents,
         settings,
         loop);
-  }
-
-  /** Keeps them in the BookKeeper with this metadata URI, such as {@code zk://host/ledgers}. */
-  public static LedgerLogStore external(
-      String metadataUri, ExternalFleet.Tenant tenant, Documents documents, LogSettings settings)
-      throws IOException {
-    EventLoopGroup sockets = BookieConnections.newSockets();
-    ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT, sockets.next());
-    try {
-      return start(
-          new ExternalFleet(sockets, metadataUri, tenant, documents, loop),
-          documents,
-          settings,
-          loop);
-    } catch (IOException | RuntimeException e) {
-      loop.close();
-      throw e;
-    }
   }
 
   private static LedgerLogStore start(
@@ -252,7 +232,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   public CompletableFuture<Void> trim(String log, long before) {
     return manifests
         .update(log, manifest -> manifest.trimmedBefore(before))
-        .thenAccept(manifest -> fleet.changed(log, manifest));
+        .thenAccept(manifest -> {});
   }
 
   /**
@@ -262,16 +242,13 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
    * it be a member, if a segment names it.
    */
   public CompletableFuture<Void> declareLost(String node) {
-    if (!(fleet instanceof OwnFleet own)) {
-      return LogException.failed("an external BookKeeper looks after its own bookies");
-    }
-    boolean isMember = own.hasLeftStorage(node) || isStorageNode(node);
+    boolean isMember = own().hasLeftStorage(node) || isStorageNode(node);
     return (isMember ? completedFuture(true) : missesCopiesOf(node))
         .thenCompose(
             known ->
                 known
                     ? Retry.within(
-                        WRITE_OFF_FOR_MS, loop, () -> own.writeOffs().set(node, Long.MAX_VALUE))
+                        WRITE_OFF_FOR_MS, loop, () -> own().writeOffs().set(node, Long.MAX_VALUE))
                     : LogException.failed("the cluster has no storage node named " + node));
   }
 
@@ -280,18 +257,19 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
    * role, or have joined after the time to which the metadata has gone back.
    */
   public CompletableFuture<Boolean> missesCopiesOf(String node) {
-    if (!(fleet instanceof OwnFleet own) || isStorageNode(node)) {
+    if (isStorageNode(node)) {
       return completedFuture(false);
     }
-    return Retry.within(WRITE_OFF_FOR_MS, loop, () -> isInAnySegment(own, node));
+    return Retry.within(WRITE_OFF_FOR_MS, loop, () -> isInAnySegment(node));
   }
 
   private boolean isStorageNode(String node) {
     return fleet.sites().stream().anyMatch(site -> site.node().equals(node));
   }
 
-  private CompletableFuture<Boolean> isInAnySegment(OwnFleet own, String node) {
-    return own.ids()
+  private CompletableFuture<Boolean> isInAnySegment(String node) {
+    return own()
+        .ids()
         .read(true)
         .thenCompose(
             counter -> Futures.valuesOf(counter.logs().stream().map(manifests::read).toList()))
@@ -305,10 +283,8 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
    * @param expected logs to bar even if they have had no ledger yet
    */
   public CompletableFuture<Integer> release(String node, long drain, List<String> expected) {
-    if (!(fleet instanceof OwnFleet own)) {
-      return completedFuture(0);
-    }
-    return own.ids()
+    return own()
+        .ids()
         .read(true)
         .thenCompose(
             counter -> {
@@ -345,6 +321,11 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
 
   public Fleet fleet() {
     return fleet;
+  }
+
+  /** Only tests give a store another kind of fleet. */
+  public OwnFleet own() {
+    return (OwnFleet) fleet;
   }
 
   /** How many copies each segment should have. */
@@ -435,7 +416,6 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     if (manifest.openLedger() != segment.ledger()) {
       return null;
     }
-    fleet.changed(log, manifest);
     return new SegmentWriter(shared, log, old, manifest, segment, ledger);
   }
 

@@ -36,25 +36,7 @@ public final class SegmentReader {
    * of them are tombstones.
    */
   CompletableFuture<List<LedgerEntry>> read(Segment segment, long from, long to) {
-    return fleet
-        .holders(segment)
-        .thenCompose(
-            holders ->
-                new Read(segment, health.byPromise(holders), from, to)
-                    .start()
-                    .exceptionallyCompose(
-                        failure -> readIfMoved(segment, holders, from, to, failure)));
-  }
-
-  private CompletableFuture<List<LedgerEntry>> readIfMoved(
-      Segment segment, List<String> asked, long from, long to, Throwable failure) {
-    return fleet
-        .presentHolders(segment)
-        .thenCompose(
-            holders ->
-                asked.containsAll(holders)
-                    ? CompletableFuture.failedFuture(failure)
-                    : new Read(segment, health.byPromise(holders), from, to).start());
+    return new Read(segment, health.byPromise(segment.members()), from, to).start();
   }
 
   /** The same, for a node that lacks them. */

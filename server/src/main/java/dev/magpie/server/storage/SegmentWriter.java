@@ -357,7 +357,6 @@ final class SegmentWriter implements LogWriter {
       tailDelivered.cancel(false);
       tailDelivered = deliverTail(manifest, current.segment());
       current = successor;
-      shared.fleet().changed(log, manifest);
     } else if (manifest.openLedger() != current.segment().ledger()) {
       fail("was taken over");
       return;

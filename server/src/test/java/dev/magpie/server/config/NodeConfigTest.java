@@ -2,6 +2,7 @@ package dev.magpie.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
@@ -57,17 +58,24 @@ class NodeConfigTest {
   }
 
   @Test
-  void externalStoresTakeAwayTheirRoles() {
+  void anExternalZooKeeperTakesAwayTheVote() {
     NodeConfig config =
         parse(
             "zookeeper = 'a:1,b:2/x/y'; host = '::1'; port = 9000; machine = 'rack \"4\"';"
-                + " storage.bookkeeper = 'zk://a:1/ledgers'; storage.max_bytes = '2GiB';"
+                + " storage.max_bytes = '2GiB';"
                 + " cluster.partial_after = 'never'");
 
-    assertThat(config.roles()).containsExactlyInAnyOrder(Role.INGEST, Role.SHARD, Role.API);
+    assertThat(config.roles())
+        .containsExactlyInAnyOrder(Role.INGEST, Role.SHARD, Role.STORAGE, Role.API);
     assertThat(config.self().peerAddress()).isEqualTo("[::1]:9100");
     assertThat(config.maxStoredBytes()).isEqualTo(2L << 30);
     assertThat(NodeConfig.parse(config.toToml(), FOLDER)).isEqualTo(config);
+  }
+
+  @Test
+  void anExternalBookKeeperIsRefusedWithTheWayOut() {
+    assertThatThrownBy(() -> parse("storage.bookkeeper = 'zk://a:1/ledgers'"))
+        .hasMessageContainingAll("storage.bookkeeper", "`magpie migrate`");
   }
 
   @Test

@@ -247,14 +247,6 @@ class MetadataTest {
           .isInstanceOf(JoinRefused.class)
           .hasMessage("storage.copies is 1 here, but 3 in the cluster");
     }
-    String elsewhere =
-        toml.replace("copies = 3", "bookkeeper = \"zk://a:1;b:2/ledgers\"")
-            .replace("\"storage\", ", "");
-    try (TestNode external = start(elsewhere)) {
-      assertThatThrownBy(external::join)
-          .isInstanceOf(JoinRefused.class)
-          .hasMessage("storage.bookkeeper is at /ledgers here, but not set in the cluster");
-    }
     assertThat(first.directory().view().members()).containsOnlyKeys("v0");
   }
 

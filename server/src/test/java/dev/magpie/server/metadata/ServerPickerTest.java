@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.runtime.Threads;
-import dev.magpie.server.security.InnerPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,28 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ServerPickerTest {
-  /** Beside an external BookKeeper, only such a channel of a library gets TLS. */
-  @Test
-  void aVoterThatNoConfigurationListsIsDialledAsANode() throws Exception {
-    try (ServerSocket heir = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-      Threads.daemon("heir", () -> answerProbes(heir)).start();
-      InetSocketAddress address = (InetSocketAddress) heir.getLocalSocketAddress();
-      ServerPicker picker = new ServerPicker(() -> 1, () -> List.of(address), null);
-      FutureTask<Boolean> dial =
-          new FutureTask<>(
-              () -> {
-                InetSocketAddress picked;
-                do {
-                  picked = picker.next(0);
-                } while (!picked.equals(address));
-                return InnerPorts.leadsToMetadata(picked);
-              });
-      new SendThread(dial).start();
-
-      assertThat(dial.get()).isTrue();
-    }
-  }
-
   @Test
   void aServerThatPassesProbesButLeftTheSessionWithoutAnswersIsAskedLast() throws Exception {
     try (ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {

@@ -190,7 +190,6 @@ public record Torture(
               sandboxed,
               endpoints.subList(0, voters),
               null,
-              null,
               3,
               NodeConfig.NO_CAP,
               REPLACE_AFTER_MS,

@@ -65,10 +65,7 @@ public final class StorageNode implements AutoCloseable {
    */
   public static StorageNode start(LedgerLogStore store, StorageSettings settings)
       throws IOException {
-    if (!(store.fleet() instanceof OwnFleet fleet)) {
-      throw new IllegalArgumentException("an external BookKeeper needs no storage nodes");
-    }
-    StorageNode node = new StorageNode(store, fleet, settings);
+    StorageNode node = new StorageNode(store, store.own(), settings);
     node.supervisor.start();
     return node;
   }

@@ -158,12 +158,6 @@ public final class BookieConnections implements Bookies {
     return restore(node, entry, BookieProtocol.FLAG_RECOVERY_ADD, System.nanoTime());
   }
 
-  /** A stock bookie takes this even when it is read-only, while it has any room. */
-  CompletableFuture<Added> restoreUrgently(String node, LedgerEntry entry) {
-    short flags = BookieProtocol.FLAG_RECOVERY_ADD | BookieProtocol.FLAG_HIGH_PRIORITY;
-    return restore(node, entry, flags, System.nanoTime());
-  }
-
   private CompletableFuture<Added> restore(
       String node, LedgerEntry entry, short flags, long began) {
     return add(restorer, targetOf(node), entry, flags)
@@ -248,18 +242,6 @@ public final class BookieConnections implements Bookies {
         null,
         BookieProtocol.FLAG_NONE);
     return entries.completeOnTimeout(List.of(), TIMEOUT_SECONDS, SECONDS);
-  }
-
-  CompletableFuture<Long> freeBytes(String node) {
-    long freeDiskSpace = 2; // The protocol's flag for it.
-    CompletableFuture<Long> free = new CompletableFuture<>();
-    client.getBookieInfo(
-        targetOf(node).id(),
-        freeDiskSpace,
-        (code, info, context) ->
-            free.complete(code == BKException.Code.OK ? info.getFreeDiskSpace() : -1),
-        null);
-    return free.completeOnTimeout(-1L, TIMEOUT_SECONDS, SECONDS);
   }
 
   @Override

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The bookies that hold the logs: the cluster's own, or an external BookKeeper's. Thread-safe. */
+/** The bookies that hold the logs. Thread-safe. */
 public interface Fleet extends AutoCloseable {
   /**
    * A bookie.
@@ -134,17 +134,6 @@ public interface Fleet extends AutoCloseable {
 
   /** Tells it how far a writer on another node has called its log durable. */
   default void hear(DurableMark mark) {}
-
-  /** Where to look for a segment's entries. */
-  CompletableFuture<List<String>> holders(Segment segment);
-
-  /** The same after a read has failed, however much it costs to find out. */
-  default CompletableFuture<List<String>> presentHolders(Segment segment) {
-    return holders(segment);
-  }
-
-  /** Tells it of a change to a manifest, so that it can close and delete ledgers. */
-  void changed(String log, Manifest manifest);
 
   @Override
   void close();

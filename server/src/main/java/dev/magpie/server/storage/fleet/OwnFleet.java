@@ -273,11 +273,6 @@ public final class OwnFleet implements Fleet {
     }
   }
 
-  @Override
-  public CompletableFuture<List<String>> holders(Segment segment) {
-    return completedFuture(segment.members());
-  }
-
   /**
    * Tombstones for a closed segment's entries from this one on, as far as they are given up: no
    * member has them, and the operator has written off a quorum, and each that is damaged or silent.
@@ -319,9 +314,6 @@ public final class OwnFleet implements Fleet {
     }
     return Futures.valuesOf(lacking).thenApply(all -> !all.contains(false));
   }
-
-  @Override
-  public void changed(String log, Manifest manifest) {}
 
   @Override
   public void close() {

@@ -71,12 +71,6 @@ final class Recovery {
     this.quorum = Segment.quorumOf(segment.members().size());
   }
 
-  /** Spares it the entries up to this one, which are known to be durable. */
-  Recovery beyond(long entryId) {
-    confirmed.accumulateAndGet(entryId, Math::max);
-    return this;
-  }
-
   /** Where the segment may be closed. */
   CompletableFuture<End> run() {
     // Any last entry will do for a start. A better one that comes later lets the walk skip ahead.
