@@ -3,7 +3,9 @@ package dev.magpie.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -41,6 +43,9 @@ class ScriptOutputTest {
                         Map.of(
                             "node",
                             "n1",
+                            "settings",
+                            new ClusterSettings(
+                                Layout.of(10_000, 256, 16), "auto", "auto", 500, 8000, 60_000),
                             "ready",
                             ready,
                             "waiting_for",

@@ -33,11 +33,12 @@ class VerifyCommandTest {
 
   private final HttpServer node =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final ClusterSettings settings =
+      new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000);
   private final Map<String, Object> documents = new HashMap<>();
   private final StringWriter out = new StringWriter();
 
   VerifyCommandTest() throws IOException {
-    ClusterSettings settings = new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000);
     documents.put("/v1/status", Map.of("node", "n1", "nodes", List.of(), "settings", settings));
     publishEmpty(EXPIRED, 0);
     publishEmpty(2, 0);
@@ -56,6 +57,29 @@ class VerifyCommandTest {
   void aResultThatLacksEveryShardIsNoPass() {
     assertThat(verify(4, 4)).isEqualTo(1);
     assertThat(out.toString()).contains("window 4 NOT CHECKED", "lacks every shard");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1970-01-01T00:00:29.999Z", "-1m"})
+  void aTimeNamesItsWindowByTheClusterClock(String time) {
+    documents.put(
+        "/v1/status",
+        Map.of(
+            "node",
+            "n1",
+            "nodes",
+            List.of(),
+            "settings",
+            settings,
+            "clock",
+            Map.of("time_ms", 85_000)));
+    String url = "http://127.0.0.1:" + node.getAddress().getPort();
+    assertThat(
+            Magpie.commandLine()
+                .setOut(new PrintWriter(out))
+                .execute("verify", "--from", time, "--to", time, "--url", url))
+        .isZero();
+    assertThat(out.toString()).startsWith("window 2 ok").contains("1 windows");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.magpie.client;
 
 import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Frames;
+import dev.magpie.protocol.NodeUrls;
 import dev.magpie.protocol.Pem;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
@@ -47,11 +48,7 @@ final class Dialer {
   }
 
   static URI parse(String url) {
-    URI uri = URI.create(url);
-    if (uri.getHost() == null || !PORTS.containsKey(String.valueOf(uri.getScheme()))) {
-      throw new IllegalArgumentException("'" + url + "' is not a URL like https://host:7401");
-    }
-    return uri;
+    return NodeUrls.check(URI.create(url));
   }
 
   /** Refuses the other scheme, so that no node can lead a client into the clear. */

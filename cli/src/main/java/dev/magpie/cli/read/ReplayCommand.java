@@ -3,6 +3,7 @@ package dev.magpie.cli.read;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.cli.terminal.Terminal;
+import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.csv.EventCsv;
 import dev.magpie.protocol.ClusterStatus;
@@ -13,6 +14,7 @@ import dev.magpie.protocol.SavedBatch;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,26 +24,31 @@ import picocli.CommandLine.Option;
     name = "replay",
     description = {
       "Prints the saved events of some windows as CSV, one group of shards after another.",
-      "The output is whole only if the exit status is 0."
+      "The output is whole only if the exit status is 0.",
+      WindowOptions.HELP
     },
-    footer = {"  magpie replay --from 179900000 --to 179900005 > events.csv"})
+    footer = {"  magpie replay --from -5m --to -1m > events.csv"})
 @SuppressWarnings("NullAway.Init")
 public final class ReplayCommand implements Callable<Integer> {
   @Mixin private UrlOption url;
 
   @Option(names = "--from", required = true, paramLabel = "W", description = "The first window.")
-  private long from;
+  private String from;
 
   @Option(names = "--to", required = true, paramLabel = "W", description = "The last window.")
-  private long to;
+  private String to;
+
+  private long first;
+  private long last;
 
   @Override
-  public Integer call() throws IOException {
-    if (from > to) {
-      throw new IllegalArgumentException("--from must not be after --to");
-    }
+  public Integer call() throws IOException, InterruptedException {
+    ClusterApi cluster = url.discover();
     // One node for all of it: rows that are already printed could not be taken back for a retry.
-    NodeApi node = url.discover().readOnce(ReplayCommand::servingReaders);
+    NodeApi node = cluster.readOnce(ReplayCommand::servingReaders);
+    WindowOptions windows = WindowOptions.resolve(from, to, cluster);
+    first = Objects.requireNonNull(windows.from());
+    last = Objects.requireNonNull(windows.to());
     Layout layout = node.settings().layout();
     // System.out would hide a full disk or a closed pipe.
     EventCsv.Writer csv =
@@ -52,7 +59,7 @@ public final class ReplayCommand implements Callable<Integer> {
         if (activity != null) {
           activity.update("Replaying group " + (group + 1) + " of " + layout.groups());
         }
-        node.replay(group, from, to, saved -> write(saved, layout, csv));
+        node.replay(group, first, last, saved -> write(saved, layout, csv));
       }
     }
     csv.flush();
@@ -72,7 +79,7 @@ public final class ReplayCommand implements Callable<Integer> {
     String source = saved.batch().id().source();
     for (Event event : saved.batch().events()) {
       long window = saved.open().place(layout.windowOf(event.timeMs()));
-      if (from <= window && window <= to) {
+      if (first <= window && window <= last) {
         csv.write(source, event, layout.shardOf(source, event.merchant()), window);
       }
     }

@@ -25,11 +25,14 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "rollup",
-    description = "Shows one bounded answer for a range of the last 24 hours.",
+    description = {
+      "Shows one bounded answer for a range of the last 24 hours.",
+      WindowOptions.HELP
+    },
     footer = {
       "  magpie rollup --last 6h",
       "  magpie rollup --last 15m --merchant acct_5d8b",
-      "  magpie rollup --from 179900000 --to 179900359 --complete-only --json"
+      "  magpie rollup --from -2h --to -1h --complete-only --json"
     })
 @SuppressWarnings("NullAway.Init")
 public final class RollupCommand implements Callable<Integer> {
@@ -37,10 +40,10 @@ public final class RollupCommand implements Callable<Integer> {
   @Mixin private UrlOption url;
 
   @Option(names = "--from", paramLabel = "W", description = "The first window.")
-  private @Nullable Long from;
+  private @Nullable String from;
 
   @Option(names = "--to", paramLabel = "W", description = "The last window (the newest).")
-  private @Nullable Long to;
+  private @Nullable String to;
 
   @Option(names = "--last", paramLabel = "D", description = "Without --from: how far back (1h).")
   private @Nullable String last;
@@ -102,15 +105,16 @@ public final class RollupCommand implements Callable<Integer> {
   }
 
   private String range(ClusterApi cluster) throws IOException, InterruptedException {
+    WindowOptions windows = WindowOptions.resolve(from, to, cluster);
     long end =
-        to != null
-            ? to
+        windows.to() != null
+            ? windows.to()
             : cluster
                 .read(NodeApi::latest)
                 .map(WindowResult::window)
                 .orElseThrow(() -> new IOException("no window is published yet"));
     if (from != null) {
-      return "from=" + from + "&to=" + end;
+      return "from=" + windows.from() + "&to=" + end;
     }
     long lastMs = Durations.parseMs(last == null ? "1h" : last);
     long windowMs = cluster.read(NodeApi::settings).layout().windowMs();

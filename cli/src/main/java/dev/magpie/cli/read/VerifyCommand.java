@@ -36,7 +36,8 @@ import picocli.CommandLine.Spec;
     name = "verify",
     description = {
       "Checks published results against an exact replay of the saved events.",
-      "Exits with 1 if a claim is false, and also if a window cannot be checked."
+      "Exits with 1 if a claim is false, and also if a window cannot be checked.",
+      WindowOptions.HELP
     },
     footer = {
       "  magpie verify --follow",
@@ -62,13 +63,13 @@ public final class VerifyCommand implements Callable<Integer> {
   @Mixin private UrlOption url;
 
   @Option(names = "--from", paramLabel = "W", description = "The first window (the newest).")
-  private @Nullable Long from;
+  private @Nullable String from;
 
   @Option(
       names = "--to",
       paramLabel = "W",
       description = "The last window (the newest; with --follow, none).")
-  private @Nullable Long to;
+  private @Nullable String to;
 
   // For a standing check. Off, since it never ends and replays every event. It only chooses what
   // the command does, so it has no figures and no journal entry.
@@ -92,16 +93,14 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (from != null && to != null && from > to) {
-      throw new IllegalArgumentException("--from must not be after --to");
-    }
     if (rollup && follow) {
       throw new IllegalArgumentException("--rollup checks one range, so it cannot --follow");
     }
     ClusterApi cluster = url.discover();
+    WindowOptions windows = WindowOptions.resolve(from, to, cluster);
     try (ReplayVerifier verifier = new ReplayVerifier(cluster)) {
-      long last = to != null ? to : follow ? Long.MAX_VALUE : newest(cluster);
-      long first = from != null ? from : Math.min(last, newest(cluster));
+      long last = windows.to() != null ? windows.to() : follow ? Long.MAX_VALUE : newest(cluster);
+      long first = windows.from() != null ? windows.from() : Math.min(last, newest(cluster));
       if (rollup) {
         return verifyRollup(cluster, verifier, first, last);
       } else if (follow) {

@@ -20,7 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Callers that open thousands of connections and never read must not stop the senders. */
 @EndToEnd
 class HostileCallersIT {
-  private static final String STREAM = "GET /v1/stream?from=999999999999 HTTP/1.1\r\n";
+  // From a window that is a day away, so that the stream stays open and silent.
+  private static final String STREAM =
+      "GET /v1/stream?from=%012d HTTP/1.1\r\n"
+          .formatted(System.currentTimeMillis() / 1000 + 86_400);
 
   private final List<Socket> sockets = new ArrayList<>();
 

@@ -8,6 +8,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.NodeUrls;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.SavedBatch;
@@ -47,10 +48,7 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
   private static final Set<Integer> PROXY_FAILURES = Set.of(408, 500, 502, 504);
 
   public NodeApi {
-    if (url.getHost() == null
-        || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
-      throw new IllegalArgumentException("'" + url + "' is not a URL like http://127.0.0.1:7401");
-    }
+    NodeUrls.check(url);
   }
 
   public NodeApi(URI url, int silenceMs) {

@@ -92,15 +92,6 @@ public record Request(
     }
   }
 
-  /** Leaves room for arithmetic: no window of a valid time lies this far out. */
-  public static long window(String field, String text) {
-    long window = number(field, text);
-    if (window < -(1L << 62) || window > 1L << 62) {
-      return Long.signum(window) * (1L << 62);
-    }
-    return window;
-  }
-
   public @Nullable String parameter(String name) {
     List<String> values = query.getOrDefault(name, List.of());
     if (values.size() > 1) {
@@ -109,23 +100,13 @@ public record Request(
     return values.isEmpty() ? null : values.get(0);
   }
 
-  /** Windows, both ends included. */
-  public record Range(long from, long to) {}
-
-  public Range range() {
-    Range range = new Range(requiredWindow("from"), requiredWindow("to"));
-    if (range.to < range.from) {
-      throw Refusal.invalid("to", "must not be less than from");
+  /** False if it is absent. */
+  public boolean flag(String name) {
+    String value = parameter(name);
+    if (value != null && !value.equals("true") && !value.equals("false")) {
+      throw Refusal.invalid(name, "must be true or false");
     }
-    return range;
-  }
-
-  private long requiredWindow(String name) {
-    String text = parameter(name);
-    if (text == null) {
-      throw Refusal.invalid(name, "is missing: give a window's number");
-    }
-    return window(name, text);
+    return "true".equals(value);
   }
 
   public boolean gzipped() {

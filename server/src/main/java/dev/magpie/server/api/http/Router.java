@@ -32,37 +32,49 @@ public final class Router {
 
   private final List<Route> routes = new ArrayList<>();
   private final AuditLog audit;
+  private final QueryParameters parameters;
   private final Predicate<String> isNode;
   private final Supplier<@Nullable String> clusterId;
 
   /** {@code isNode} tells whether a URL is that of one of the cluster's nodes. */
-  public Router(AuditLog audit, Predicate<String> isNode, Supplier<@Nullable String> clusterId) {
+  public Router(
+      AuditLog audit,
+      Predicate<String> isNode,
+      Supplier<@Nullable String> clusterId,
+      QueryParameters parameters) {
+    this.parameters = parameters;
     this.clusterId = clusterId;
     this.isNode = isNode;
     this.audit = audit;
   }
 
   public void ingest(String path, Handler handler) {
-    add("POST", path, Scope.INGEST, handler);
+    add("POST", path, Scope.INGEST, parameters.checking("POST", path, handler));
   }
 
   public void read(String path, Handler handler) {
-    add("GET", path, Scope.READ, handler);
+    add("GET", path, Scope.READ, parameters.checking("GET", path, handler));
   }
 
   public void replay(String path, Handler handler) {
-    add("GET", path, Scope.REPLAY, handler);
+    add("GET", path, Scope.REPLAY, parameters.checking("GET", path, handler));
   }
 
   /** Each call of such a route is logged and counted. */
   public void admin(String method, String path, Handler handler) {
     String act = method + " " + path;
     audit.declare(act);
-    add(method, path, Scope.ADMIN, (request, name) -> audited(act, handler, request, name));
+    Handler checked = parameters.checking(method, path, handler);
+    add(method, path, Scope.ADMIN, (request, name) -> audited(act, checked, request, name));
   }
 
   /** Needs no token, so it must tell nothing of the events or the cluster. */
   public void anyone(String path, Handler handler) {
+    add("GET", path, null, parameters.checking("GET", path, handler));
+  }
+
+  /** The same for a browser's files. Their query is ignored, since mail and chat add to links. */
+  public void file(String path, Handler handler) {
     add("GET", path, null, handler);
   }
 

@@ -7,6 +7,7 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
+import dev.magpie.server.api.routes.WindowParameters.Range;
 import dev.magpie.server.rollup.Rollups;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +25,12 @@ final class RangeReads {
   }
 
   CompletableFuture<Response> rollup(Request request) {
-    Request.Range range = request.range();
+    Range range = new WindowParameters(backend).range(request);
     return respond(isCompleteOnly(request), backend.rollups().rollup(range.from(), range.to()));
   }
 
   CompletableFuture<Response> series(Request request) {
-    Request.Range range = request.range();
+    Range range = new WindowParameters(backend).range(request);
     return respond(
         isCompleteOnly(request),
         backend.rollups().series(range.from(), range.to(), stepOf(request)));
@@ -37,14 +38,10 @@ final class RangeReads {
 
   /** The name may come in the query, since browsers rewrite a path that ends in dots. */
   CompletableFuture<Response> merchant(Request request, String inPath) {
-    Request.Range range = request.range();
+    Range range = new WindowParameters(backend).range(request);
     String name = inPath.isEmpty() ? request.parameter("name") : inPath;
     if (name == null) {
       throw Refusal.invalid("name", "is missing: give a merchant's name");
-    }
-    if (inPath.isEmpty() && request.query().containsValue(List.of(""))) {
-      throw Refusal.invalid(
-          "name", "comes with a parameter that has no value; write & in a name as %26");
     }
     return respond(
         isCompleteOnly(request),
@@ -69,14 +66,6 @@ final class RangeReads {
             });
   }
 
-  /** For reads that stream: they could only break off, so they do not pretend to obey. */
-  static Request withoutCompleteOnly(Request request) {
-    if (isCompleteOnly(request)) {
-      throw Refusal.invalid(COMPLETE_ONLY, "does not apply to a stream: read each result's status");
-    }
-    return request;
-  }
-
   private static CompletableFuture<Response> respond(
       boolean completeOnly, CompletableFuture<Rollups.Answer> asked) {
     return asked.thenApply(
@@ -98,11 +87,7 @@ final class RangeReads {
     // look for gaps. Nothing was measured. Off, since an answer that lists its gaps is of more use
     // during an outage than none. Turn it on in programs that would not read that list.
     // journal/rollup.md has the design of ranges, but does not weigh this.
-    String value = request.parameter(COMPLETE_ONLY);
-    if (value != null && !value.equals("true") && !value.equals("false")) {
-      throw Refusal.invalid(COMPLETE_ONLY, "must be true or false");
-    }
-    return "true".equals(value);
+    return request.flag(COMPLETE_ONLY);
   }
 
   private static Refusal incomplete(List<Missing> missing) {

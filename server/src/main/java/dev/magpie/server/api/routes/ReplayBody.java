@@ -46,9 +46,9 @@ final class ReplayBody implements StreamedBody {
   /** Opens every group first, so that a refusal by any of them becomes the answer's status. */
   static CompletableFuture<Response> open(
       Request request, Backend backend, Executor workers, Budget replays) {
-    Request.Range range = request.range();
+    WindowParameters.Range range = new WindowParameters(backend).range(request);
     Layout layout = backend.layout();
-    ReplayBody body = new ReplayBody(workers, replays, formatOf(request, layout));
+    ReplayBody body = new ReplayBody(workers, replays, formatOf(request, layout, range));
     List<Integer> groups = groupsOf(request, layout);
     if (!replays.tryTake(1)) {
       throw Refusal.overloaded("this node is serving too many replays");
@@ -87,10 +87,11 @@ final class ReplayBody implements StreamedBody {
             });
   }
 
-  private static ReplayFormat formatOf(Request request, Layout layout) {
+  private static ReplayFormat formatOf(
+      Request request, Layout layout, WindowParameters.Range range) {
     String format = request.parameter("format");
     return switch (format == null ? "csv" : format) {
-      case "csv" -> new ReplayFormat.Csv(layout, request.range());
+      case "csv" -> new ReplayFormat.Csv(layout, range);
       case "binary" -> new ReplayFormat.Binary();
       default -> throw Refusal.invalid("format", "must be csv or binary");
     };

@@ -6,7 +6,6 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
-import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.StreamedBody;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -59,7 +58,7 @@ interface ReplayFormat {
   }
 
   /** A row for each event that counts in one of the windows. */
-  record Csv(Layout layout, Request.Range range) implements ReplayFormat {
+  record Csv(Layout layout, WindowParameters.Range range) implements ReplayFormat {
     @Override
     public String contentType() {
       return "text/csv; charset=utf-8; header=present";

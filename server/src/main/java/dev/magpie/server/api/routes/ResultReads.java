@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.WindowName;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Backend.Published;
 import dev.magpie.server.api.http.Request;
@@ -68,10 +69,16 @@ final class ResultReads {
             : failure);
   }
 
-  CompletableFuture<Response> window(long window) {
+  /** A time ago will name another window soon, so that answer must not be cached. */
+  CompletableFuture<Response> window(WindowName name) {
+    CompletableFuture<Response> result = window(new WindowParameters(backend).window(name));
+    return name.form() == WindowName.Form.AGO ? result : result.thenApply(ResultReads::immutable);
+  }
+
+  private CompletableFuture<Response> window(long window) {
     Published known = backend.known();
     if (known.first() <= window && window <= known.latest()) {
-      return single(window).thenApply(ResultReads::immutable);
+      return single(window);
     }
     return backend
         .published()
@@ -83,7 +90,7 @@ final class ResultReads {
               if (window < published.first()) {
                 throw beforeOldest(window, published);
               }
-              return single(window).thenApply(ResultReads::immutable);
+              return single(window);
             });
   }
 
@@ -97,7 +104,8 @@ final class ResultReads {
             "window " + window + " has expired; the oldest is " + published.first());
   }
 
-  CompletableFuture<Response> range(Request.Range range) {
+  CompletableFuture<Response> range(Request request) {
+    WindowParameters.Range range = new WindowParameters(backend).openRange(request);
     Published known = backend.known();
     boolean covered = known.first() <= known.latest() && range.to() <= known.latest();
     return (covered ? completedFuture(known) : backend.published())
@@ -113,12 +121,12 @@ final class ResultReads {
   CompletableFuture<Response> stream(Request request) {
     // A browser that reconnects repeats its first URL, so the header must win.
     String lastSeen = request.headers().get("Last-Event-ID", "");
-    String from = request.parameter("from");
     CompletableFuture<Long> start;
     if (!lastSeen.isEmpty()) {
-      start = completedFuture(Request.window("Last-Event-ID", lastSeen) + 1);
-    } else if (from != null) {
-      start = completedFuture(Request.window("from", from));
+      start = completedFuture(WindowName.clamp(Request.number("Last-Event-ID", lastSeen)) + 1);
+    } else if (request.parameter("from") != null) {
+      WindowName from = WindowParameters.required(request, "from");
+      start = completedFuture(new WindowParameters(backend).window(from));
     } else {
       start = backend.published().thenApply(Published::latest);
     }

@@ -8,10 +8,12 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.WindowName;
 import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
+import dev.magpie.server.api.http.QueryParameters;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.Router;
@@ -36,12 +38,14 @@ public final class Routes {
   private static final int DRAIN_READS_AT_ONCE = 4;
 
   private final Budget drainReads = new Budget(DRAIN_READS_AT_ONCE);
+  private final byte[] description = Dashboard.read("/dev/magpie/server/api/openapi.json");
   private final Backend backend;
   private final Executor workers;
   private final Router router;
 
   private Routes(Backend backend, Executor workers, AuditLog audit) {
-    this.router = new Router(audit, backend::isNodeUrl, backend::clusterId);
+    this.router =
+        new Router(audit, backend::isNodeUrl, backend::clusterId, new QueryParameters(description));
     this.backend = backend;
     this.workers = workers;
   }
@@ -73,9 +77,7 @@ public final class Routes {
     router.ingest(
         "/v1/withdrawals",
         (request, none) ->
-            "true".equals(request.parameter("time_only"))
-                ? tellTime(request)
-                : withdraw.handle(request, none));
+            request.flag("time_only") ? tellTime(request) : withdraw.handle(request, none));
     router.ingest(Traces.PATH, (request, none) -> traces.export(request));
   }
 
@@ -86,12 +88,10 @@ public final class Routes {
     router.read("/v1/windows/latest", (request, none) -> ranges.single(request, results::latest));
     router.read(
         "/v1/windows/*",
-        (request, w) -> ranges.single(request, () -> results.window(Request.window("window", w))));
-    router.read(
-        "/v1/windows",
-        (request, none) -> results.range(RangeReads.withoutCompleteOnly(request).range()));
-    router.read(
-        "/v1/stream", (request, none) -> results.stream(RangeReads.withoutCompleteOnly(request)));
+        (request, w) ->
+            ranges.single(request, () -> results.window(WindowName.parse("window", w))));
+    router.read("/v1/windows", (request, none) -> results.range(request));
+    router.read("/v1/stream", (request, none) -> results.stream(request));
     router.read("/v1/rollup", (request, none) -> ranges.rollup(request));
     router.read("/v1/series", (request, none) -> ranges.series(request));
     router.read("/v1/merchants", ranges::merchant);
@@ -123,14 +123,13 @@ public final class Routes {
   }
 
   private void forAnyone() {
-    Response openApi =
-        Response.of(200, Response.JSON, Dashboard.read("/dev/magpie/server/api/openapi.json"));
+    Response openApi = Response.of(200, Response.JSON, description);
     Dashboard dashboard = new Dashboard();
     router.anyone("/-/healthy", (request, none) -> text("healthy"));
     router.anyone("/-/ready", (request, none) -> ready());
     router.anyone("/openapi.json", (request, none) -> completedFuture(openApi));
-    router.anyone("/", (request, none) -> completedFuture(dashboard.page(request)));
-    router.anyone(
+    router.file("/", (request, none) -> completedFuture(dashboard.page(request)));
+    router.file(
         "/assets/*/*", (request, version) -> completedFuture(dashboard.asset(request, version)));
   }
 

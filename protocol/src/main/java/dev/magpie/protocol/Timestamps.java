@@ -1,0 +1,46 @@
+package dev.magpie.protocol;
+
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Times as RFC 3339 writes them, and as databases do: {@code 2027-01-08 09:30:00.5+01}. */
+public final class Timestamps {
+  public static final String EXAMPLE = "2027-01-08T09:30:00Z";
+
+  private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final int DATE_LENGTH = 10;
+  private static final DateTimeFormatter FORM =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .appendPattern("[' ']")
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
+  private Timestamps() {}
+
+  public static boolean beginsWithDate(String text) {
+    return DATE.matcher(text).lookingAt();
+  }
+
+  /** A time without a zone is refused, since its reader may be in another than its writer. */
+  public static long parseMs(String text) {
+    String strict =
+        text.startsWith(" ", DATE_LENGTH)
+            ? text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1)
+            : text;
+    try {
+      return OffsetDateTime.parse(strict.replace("UTC", "Z"), FORM).toInstant().toEpochMilli();
+    } catch (DateTimeException | ArithmeticException bad) {
+      throw new IllegalArgumentException(
+          "needs a valid date, a time of day and a time zone, as in " + EXAMPLE, bad);
+    }
+  }
+}
