@@ -64,6 +64,7 @@ The README lists what is still broken, worst first, among its [known issues](../
 
 ## Fixed
 
+- [A host with a slow clock and no instance id lost every span](bug-slow-clock-without-a-source.md)
 - [Requests whose callers hung up filled a node's heap](bug-abandoned-reads-fill-heap.md)
 - [Senders that gave up during an outage used up a node's connections](bug-abandoned-sends-use-up-slots.md)
 - [A node stays connected to the wrong member after an address has changed hands](bug-address-passes-to-another-member.md)

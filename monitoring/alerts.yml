@@ -199,6 +199,24 @@ groups:
           summary: "Callers keep being refused with {{ $labels.status }}."
           runbook: docs/operations.md#magpiecallersrefused
 
+      - alert: MagpieSpansRejected
+        expr: sum by (cluster, reason) (increase(magpie_rejected_spans_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests are not counted, since their spans are rejected for {{ $labels.reason }}."
+          runbook: docs/operations.md#magpiespansrejected
+
+      # Spans of other kinds come with most requests, so they matter only when no span counts.
+      - alert: MagpieSpansIgnored
+        expr: |
+          sum by (cluster, reason) (increase(magpie_ignored_spans_total{reason!="not_server"}[10m])) > 0
+          or sum by (cluster, reason) (increase(magpie_ignored_spans_total[10m])) > 0
+          and on (cluster) sum by (cluster) (increase(magpie_accepted_spans_total[10m])) == 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Spans are not taken for requests, for {{ $labels.reason }}."
+          runbook: docs/operations.md#magpiespansignored
+
       - alert: MagpieManyConnections
         expr: magpie_connections / magpie_connections_limit > 0.8
         for: 5m

@@ -331,3 +331,28 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, certificate: node, severity: warning}
             exp_annotations: {summary: "The node certificate of n1 expires within 30 days.", runbook: "docs/operations.md#magpiecertificateexpiring"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_accepted_spans_total{cluster="main",instance="n1"}', values: 0+100x20 2000x20}
+      - {series: 'magpie_rejected_spans_total{cluster="main",instance="n1",reason="no_region"}', values: 0x5 3x35}
+      - {series: 'magpie_ignored_spans_total{cluster="main",instance="n1",reason="nested"}', values: 0x5 1x35}
+      - {series: 'magpie_ignored_spans_total{cluster="main",instance="n1",reason="not_server"}', values: 0+500x40}
+    alert_rule_test:
+      - {alertname: MagpieSpansRejected, eval_time: 5m}
+      - alertname: MagpieSpansRejected
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, reason: no_region, severity: warning}
+            exp_annotations: {summary: "Requests are not counted, since their spans are rejected for no_region.", runbook: "docs/operations.md#magpiespansrejected"}
+      - {alertname: MagpieSpansIgnored, eval_time: 5m}
+      - alertname: MagpieSpansIgnored
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, reason: nested, severity: warning}
+            exp_annotations: {summary: "Spans are not taken for requests, for nested.", runbook: "docs/operations.md#magpiespansignored"}
+      - alertname: MagpieSpansIgnored
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {cluster: main, reason: not_server, severity: warning}
+            exp_annotations: {summary: "Spans are not taken for requests, for not_server.", runbook: "docs/operations.md#magpiespansignored"}

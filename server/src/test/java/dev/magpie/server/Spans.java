@@ -23,6 +23,8 @@ public final class Spans {
       SpanIds.write(ids, event.timeMs(), Hashing.sha256().hashBytes(content.toBytes()).asBytes());
       builder.add(event);
     }
-    return Fingerprint.batchOf(source, builder, new SpanIds(ids.toBytes()));
+    SpanIds spanIds = new SpanIds(ids.toBytes());
+    return Batch.parse(builder.toBytes(Fingerprint.toId(source, spanIds.fingerprint(0)), 0))
+        .withSpans(spanIds);
   }
 }

@@ -2,10 +2,12 @@ package dev.magpie.server.otlp;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks a message in either encoding, and builds nothing of what is not asked for. Each method
- * reads the value at which the decoder stands, and throws if that is malformed.
+ * reads the value at which the decoder stands, and throws if the body is broken there. A value that
+ * merely has the wrong type is skipped and read as an empty one, and leaves a fault.
  */
 interface Decoder {
   interface Visitor {
@@ -21,5 +23,16 @@ interface Decoder {
 
   long number() throws IOException;
 
+  /** An enum's number. Takes the names of its values, in their order. */
+  long constant(List<String> names) throws IOException;
+
   byte[] id() throws IOException;
+
+  void skip() throws IOException;
+
+  /** The first fault since the last call, if any. */
+  @Nullable String takeFault();
+
+  /** Whether any field was not wanted. */
+  boolean hasSkippedFields();
 }

@@ -38,9 +38,9 @@ public enum Encoding {
     return contentType;
   }
 
-  /** An {@code ExportTraceServiceResponse}. */
+  /** An {@code ExportTraceServiceResponse}. A message without rejected spans is a warning. */
   public byte[] success(int rejected, String reason) {
-    if (rejected == 0) {
+    if (reason.isEmpty()) {
       return this == JSON ? "{}".getBytes(UTF_8) : new byte[0];
     }
     if (this == JSON) {

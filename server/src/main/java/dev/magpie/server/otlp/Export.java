@@ -1,11 +1,10 @@
 package dev.magpie.server.otlp;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
@@ -13,11 +12,12 @@ import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.cluster.AttributeSchedule;
-import dev.magpie.server.otlp.SpanReader.Span;
 import dev.magpie.server.runtime.HeapShares;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +41,9 @@ public final class Export {
   /** Beyond this many batches, a source's regions are joined, or tiny ones could fill the heap. */
   private static final int MAX_BATCHES_APART = 4_096;
 
+  /** Resources without a source never share a batch, and each has up to 256. */
+  private static final int MAX_BATCHES = MAX_SOURCES + MAX_BATCHES_APART + 1_000;
+
   /** A span's event and its identity, without their names. */
   private static final int SPAN_BYTES = 48;
 
@@ -50,15 +53,49 @@ public final class Export {
    */
   private static final int MAX_BYTES = HeapShares.ofThisProcess().largestBody();
 
-  private static final String UNNAMED = "";
   private static final String ANY_REGION = "";
 
   /** The cluster refuses a region for a whole batch, so each region gets batches of its own. */
-  private record Key(String source, String region) implements Comparable<Key> {
+  private record Key(Sender sender, String region) implements Comparable<Key> {
+    private static final Comparator<Key> ORDER =
+        Comparator.<Key, String>comparing(key -> key.sender.source)
+            .thenComparing(key -> key.sender.exporter)
+            .thenComparing(Key::region);
+
     @Override
     public int compareTo(Key other) {
-      int bySource = source.compareTo(other.source);
-      return bySource != 0 ? bySource : region.compareTo(other.region);
+      return ORDER.compare(this, other);
+    }
+  }
+
+  /**
+   * Whose a batch is. Under one name, all spans that have no source would crowd into one row of
+   * shards, so they share 256 names. But each host has a clock of its own, so the batch also names
+   * its {@linkplain Fingerprint#exporterOf exporter}.
+   */
+  private record Sender(String source, String exporter) {
+    static Sender of(String source, long resourceHash, byte[] digest) {
+      return source.equals(Resource.UNNAMED)
+          ? new Sender(
+              "otlp-" + Byte.toUnsignedInt(digest[Fingerprint.BYTES]),
+              HexFormat.of().toHexDigits(resourceHash))
+          : new Sender(source, "");
+    }
+
+    BatchId idOf(byte[] digest) {
+      return Fingerprint.toId(source, digest, exporter);
+    }
+  }
+
+  /** A span cannot become an event. */
+  private static final class Unusable extends Exception {
+    private static final long serialVersionUID = 1;
+
+    final Omission reason;
+
+    Unusable(Omission reason, String detail) {
+      super(detail, null, false, false);
+      this.reason = reason;
     }
   }
 
@@ -67,9 +104,8 @@ public final class Export {
   private final Map<String, DraftWithoutIds> withoutIds = new LinkedHashMap<>();
   private final List<Batch> batches = new ArrayList<>();
   private final Set<String> sources = new HashSet<>();
+  private final ExportReport report = new ExportReport();
   private long bytes;
-  private int rejected;
-  private String reason = "";
 
   private Export(AttributeSchedule attributes) {
     this.attributes = attributes;
@@ -81,16 +117,14 @@ public final class Export {
     try {
       // An empty request is a success, in JSON too.
       if (body.length > 0) {
-        new SpanReader(encoding.decoderOf(body), attributes).read(export::add);
+        export.addAll(new SpanReader(encoding.decoderOf(body), attributes));
       }
     } catch (IOException malformed) {
       String fault = String.valueOf(malformed.getMessage()).lines().findFirst().orElse("");
-      // It may quote the caller's input, lone surrogates included.
-      byte[] printable = fault.substring(0, Math.min(200, fault.length())).getBytes(UTF_8);
       throw new Refusal(
           Refusal.INVALID,
           null,
-          "the body is not an export of traces: " + new String(printable, UTF_8));
+          "the body is not an export of traces: " + ExportReport.printable(fault));
     }
     export.drafts.values().forEach(Draft::finish);
     export.drafts.clear();
@@ -112,31 +146,34 @@ public final class Export {
     return taken;
   }
 
-  /** Notes spans that will never be saved. Thread-safe. */
-  public synchronized void reject(int spans, String why) {
-    reason = rejected == 0 ? why : reason;
-    rejected += spans;
+  public ExportReport report() {
+    return report;
   }
 
-  public synchronized int rejected() {
-    return rejected;
+  private void addAll(SpanReader reader) throws IOException {
+    reader.read(this::add);
+    if (reader.otherSpans() > 0) {
+      report.omit(Omission.NOT_SERVER, reader.otherSpans(), "only server spans are requests");
+    }
+    if (reader.foundOnlyUnknownFields()) {
+      report.omit(
+          Omission.UNKNOWN_FIELDS,
+          1,
+          "the export has no spans under resourceSpans, scopeSpans and spans, but other fields");
+    }
   }
 
-  /** Why the first rejected span was. */
-  public synchronized String reason() {
-    return reason;
-  }
-
-  private void add(Map<String, String> resource, Span span) {
+  private void add(Resource resource, Span span) {
     SpanAttributes keys;
     Event event;
     try {
-      keys = keysOf(span);
+      keys = keysOf(resource, span);
       event = eventOf(resource, span, keys);
-    } catch (Refusal unusable) {
-      reject(1, "a server span's " + unusable.detail());
+    } catch (Unusable unusable) {
+      report.omit(unusable.reason, 1, String.valueOf(unusable.getMessage()));
       return;
     }
+    report.accept(span.sampled);
     bytes += SPAN_BYTES + Utf8.encodedLength(event.merchant()) + Utf8.encodedLength(event.region());
     if (bytes > MAX_BYTES) {
       throw new Refusal(
@@ -144,10 +181,10 @@ public final class Export {
           null,
           "an export's events take at most " + MAX_BYTES + " bytes; send fewer spans");
     }
-    String source = sourceOf(resource.get(keys.source()));
+    String source = resource.source(keys.source());
     if (span.hasId()) {
       byte[] digest = digestOf(describe(span, event, new ByteSink(128).text(source)));
-      draftFor(nameOf(source, digest), event.region()).add(event, digest);
+      draftFor(Sender.of(source, resource.hash(), digest), event.region()).add(event, digest);
     } else {
       withoutIds.computeIfAbsent(source, DraftWithoutIds::new).add(span, event);
     }
@@ -155,13 +192,19 @@ public final class Export {
       throw new Refusal(
           Refusal.TOO_LARGE, null, "an export holds at most " + MAX_SOURCES + " sources");
     }
+    if (drafts.size() > MAX_BATCHES) {
+      throw new Refusal(
+          Refusal.TOO_LARGE,
+          null,
+          "too many spans lack " + keys.source() + "; set it, or send fewer spans at once");
+    }
   }
 
-  private Draft draftFor(String source, String region) {
-    Key key = new Key(source, region);
+  private Draft draftFor(Sender sender, String region) {
+    Key key = new Key(sender, region);
     boolean apart = drafts.size() < MAX_BATCHES_APART || drafts.containsKey(key);
     return drafts.computeIfAbsent(
-        apart ? key : new Key(source, ANY_REGION), first -> new Draft(source));
+        apart ? key : new Key(sender, ANY_REGION), first -> new Draft(sender));
   }
 
   /** With more than the ids, so that spans with careless ids are not taken for one. */
@@ -174,62 +217,78 @@ public final class Export {
     return Hashing.sha256().hashBytes(content.array(), 0, content.size()).asBytes();
   }
 
-  /** Under one name, all spans that have no source would crowd into one row of shards. */
-  private static String nameOf(String source, byte[] digest) {
-    return source.equals(UNNAMED)
-        ? "otlp-" + Byte.toUnsignedInt(digest[Fingerprint.BYTES])
-        : source;
-  }
-
-  private SpanAttributes keysOf(Span span) {
+  private SpanAttributes keysOf(Resource resource, Span span) throws Unusable {
+    if (span.nested) {
+      throw new Unusable(
+          Omission.NESTED,
+          "a server span has a parent in its own process, and only the outermost one is a request");
+    }
+    String fault = span.fault != null ? span.fault : resource.fault;
+    if (fault != null) {
+      throw new Unusable(Omission.MALFORMED, fault);
+    }
     if (span.startNanos <= 0 || span.endNanos < span.startNanos) {
-      throw Refusal.invalid("times", "are missing, or it ends before it starts");
+      throw new Unusable(
+          Omission.BAD_TIMES,
+          "a server span's times are missing or out of range, or it ends before it starts");
     }
     if (span.keys == null) {
-      boolean ahead = span.endNanos / 1_000_000 >= attributes.decidedBelowMs();
-      throw Refusal.invalid(
-          "time",
-          ahead
-              ? "is too far ahead for a retry to be recognised"
-              : "is too old to tell if it is saved");
+      throw span.endNanos / 1_000_000 >= attributes.decidedBelowMs()
+          ? new Unusable(
+              Omission.TOO_FAR_AHEAD,
+              "a server span's time is too far ahead for a retry to be recognised")
+          : new Unusable(
+              Omission.TOO_OLD, "a server span's time is too old to tell if it is saved");
     }
     return span.keys;
   }
 
   /** Dated by its end, so that the grace need not cover the request's own duration. */
-  private static Event eventOf(Map<String, String> resource, Span span, SpanAttributes keys) {
+  private static Event eventOf(Resource resource, Span span, SpanAttributes keys) throws Unusable {
+    Value merchant =
+        firstOf(span.merchant, resource.attributes.get(keys.merchant()), span.innerMerchant);
+    Value region = firstOf(span.region, resource.attributes.get(keys.region()), span.innerRegion);
+    long latencyUs = (span.endNanos - span.startNanos) / 1000;
+    if (latencyUs >= Event.LATENCY_LIMIT_US) {
+      throw new Unusable(Omission.BAD_TIMES, "a server span lasts for over twelve days");
+    }
     return new Event(
         span.endNanos / 1_000_000,
-        name(
-            keys.merchant(), span.merchant != null ? span.merchant : resource.get(keys.merchant())),
-        name(keys.region(), span.region != null ? span.region : resource.get(keys.region())),
-        (span.endNanos - span.startNanos) / 1000);
+        name(keys.merchant(), merchant, Omission.NO_MERCHANT, Omission.BAD_MERCHANT),
+        name(keys.region(), region, Omission.NO_REGION, Omission.BAD_REGION),
+        latencyUs);
   }
 
-  private static String name(String key, @Nullable String value) {
+  private static @Nullable Value firstOf(
+      @Nullable Value own, @Nullable Value ofResource, @Nullable Value inner) {
+    return own != null ? own : ofResource != null ? ofResource : inner;
+  }
+
+  private static String name(String key, @Nullable Value value, Omission missing, Omission invalid)
+      throws Unusable {
+    String subject = "a server span's attribute " + key;
     if (value == null) {
-      throw Refusal.invalid("attribute " + key, "is missing, on its resource too");
+      throw new Unusable(missing, subject + " is missing, on its resource too");
     }
-    return Names.check("attribute " + key, value);
-  }
-
-  /** A source only picks the shards, so a bad one is no reason to lose the span. */
-  static String sourceOf(@Nullable String value) {
+    if (!value.canBeName()) {
+      throw new Unusable(
+          invalid, subject + " is " + value.type() + ", and must be a string or an integer");
+    }
     try {
-      return value == null ? UNNAMED : Names.check("source", value);
-    } catch (Refusal invalid) {
-      return UNNAMED;
+      return Names.check(subject, value.text());
+    } catch (Refusal refusal) {
+      throw new Unusable(invalid, refusal.detail());
     }
   }
 
-  /** One source's next batch. */
+  /** One sender's next batch. */
   private final class Draft {
-    private final String source;
+    private final Sender sender;
     private final BatchBuilder events = new BatchBuilder();
     private final ByteSink ids = new ByteSink(SpanIds.BYTES_EACH);
 
-    Draft(String source) {
-      this.source = source;
+    Draft(Sender sender) {
+      this.sender = sender;
     }
 
     void add(Event event, byte[] digest) {
@@ -242,7 +301,9 @@ public final class Export {
 
     void finish() {
       if (events.size() > 0) {
-        batches.add(Fingerprint.batchOf(source, events, new SpanIds(ids.toBytes())));
+        SpanIds spans = new SpanIds(ids.toBytes());
+        BatchId id = sender.idOf(spans.fingerprint(0));
+        batches.add(Batch.parse(events.toBytes(id, 0)).withSpans(spans));
         events.clear();
         ids.clear();
       }
@@ -273,8 +334,8 @@ public final class Export {
         return;
       }
       byte[] ofAll = digestOf(content.text(source).unsigned(earlierBatches++));
-      String name = nameOf(source, ofAll);
-      Batch batch = Batch.parse(events.toBytes(Fingerprint.toId(name, ofAll), 0));
+      // They may be of several resources, which then count as one exporter.
+      Batch batch = Batch.parse(events.toBytes(Sender.of(source, 0, ofAll).idOf(ofAll), 0));
       ByteSink ids = new ByteSink(batch.size() * SpanIds.BYTES_EACH);
       for (Batch.Cursor event = batch.cursor(); event.next(); ) {
         byte[] digest = digestOf(new ByteSink(48).sized(ofAll).unsigned(event.index()));

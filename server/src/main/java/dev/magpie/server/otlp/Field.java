@@ -1,8 +1,11 @@
 package dev.magpie.server.otlp;
 
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+
+import com.google.common.base.CaseFormat;
 
 /** The fields of OTLP's trace messages that Magpie reads, as both encodings name them. */
 enum Field {
@@ -13,6 +16,9 @@ enum Field {
   SPANS(2, "spans", WIRETYPE_LENGTH_DELIMITED),
   TRACE_ID(1, "traceId", WIRETYPE_LENGTH_DELIMITED),
   SPAN_ID(2, "spanId", WIRETYPE_LENGTH_DELIMITED),
+  TRACE_STATE(3, "traceState", WIRETYPE_LENGTH_DELIMITED),
+  PARENT_ID(4, "parentSpanId", WIRETYPE_LENGTH_DELIMITED),
+  FLAGS(16, "flags", WIRETYPE_FIXED32),
   KIND(6, "kind", WIRETYPE_VARINT),
   START(7, "startTimeUnixNano", WIRETYPE_FIXED64),
   END(8, "endTimeUnixNano", WIRETYPE_FIXED64),
@@ -20,14 +26,23 @@ enum Field {
   KEY(1, "key", WIRETYPE_LENGTH_DELIMITED),
   VALUE(2, "value", WIRETYPE_LENGTH_DELIMITED),
   STRING_VALUE(1, "stringValue", WIRETYPE_LENGTH_DELIMITED),
-  INT_VALUE(3, "intValue", WIRETYPE_VARINT);
+  BOOL_VALUE(2, "boolValue", WIRETYPE_VARINT),
+  INT_VALUE(3, "intValue", WIRETYPE_VARINT),
+  DOUBLE_VALUE(4, "doubleValue", WIRETYPE_FIXED64),
+  ARRAY_VALUE(5, "arrayValue", WIRETYPE_LENGTH_DELIMITED),
+  MAP_VALUE(6, "kvlistValue", WIRETYPE_LENGTH_DELIMITED),
+  BYTES_VALUE(7, "bytesValue", WIRETYPE_LENGTH_DELIMITED);
 
   final int tag;
   final String jsonName;
 
+  /** OTLP forbids it in JSON, but protobuf's own printers can write it, and its parsers take it. */
+  final String protoName;
+
   Field(int number, String jsonName, int wireType) {
     this.tag = number << 3 | wireType;
     this.jsonName = jsonName;
+    this.protoName = CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, jsonName);
   }
 
   boolean isRepeated() {

@@ -9,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.CodingErrorAction;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,8 +21,12 @@ final class JsonDecoder implements Decoder {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
   private static final int MAX_NUMBER_CHARS = 32;
+  private static final BigDecimal TWO_TO_THE_63 = new BigDecimal(BigInteger.ONE.shiftLeft(63));
+  private static final BigDecimal TWO_TO_THE_64 = new BigDecimal(BigInteger.ONE.shiftLeft(64));
 
   private final JsonParser json;
+  private @Nullable String fault;
+  private boolean skippedFields;
 
   JsonDecoder(byte[] body) throws IOException {
     json =
@@ -37,18 +42,20 @@ final class JsonDecoder implements Decoder {
 
   @Override
   public void message(List<Field> wanted, Visitor visitor) throws IOException {
-    expect(JsonToken.START_OBJECT, "an object");
+    if (!expect(JsonToken.START_OBJECT, "an object")) {
+      return;
+    }
     for (String key; (key = json.nextFieldName()) != null; ) {
       Field field = named(wanted, key);
       if (json.nextToken() == JsonToken.VALUE_NULL || field == null) {
-        json.skipChildren();
-      } else if (field.isRepeated()) {
-        expect(JsonToken.START_ARRAY, "an array");
+        skippedFields |= field == null;
+        skip();
+      } else if (!field.isRepeated()) {
+        visitor.visit(field);
+      } else if (expect(JsonToken.START_ARRAY, "an array")) {
         while (json.nextToken() != JsonToken.END_ARRAY) {
           visitor.visit(field);
         }
-      } else {
-        visitor.visit(field);
       }
     }
     if (json.getParsingContext().inRoot() && json.nextToken() != null) {
@@ -58,7 +65,7 @@ final class JsonDecoder implements Decoder {
 
   private static @Nullable Field named(List<Field> fields, String key) {
     for (Field field : fields) {
-      if (field.jsonName.equals(key)) {
+      if (field.jsonName.equals(key) || field.protoName.equals(key)) {
         return field;
       }
     }
@@ -67,40 +74,72 @@ final class JsonDecoder implements Decoder {
 
   @Override
   public String text() throws IOException {
-    expect(JsonToken.VALUE_STRING, "a string");
-    return json.getText();
+    return expect(JsonToken.VALUE_STRING, "a string") ? json.getText() : "";
   }
 
+  /** An unsigned number of 2^63 or more comes out negative, as it does from protobuf. */
   @Override
   public long number() throws IOException {
     String digits = json.getText();
     try {
-      if (digits.length() <= MAX_NUMBER_CHARS) {
-        return new BigDecimal(digits).longValueExact();
+      if (digits != null && digits.length() <= MAX_NUMBER_CHARS) {
+        BigDecimal number = new BigDecimal(digits);
+        return number.compareTo(TWO_TO_THE_63) >= 0 && number.compareTo(TWO_TO_THE_64) < 0
+            ? number.subtract(TWO_TO_THE_64).longValueExact()
+            : number.longValueExact();
       }
-    } catch (NumberFormatException | ArithmeticException e) {
-      throw mustBe("a whole number of 64 bits");
+    } catch (NumberFormatException | ArithmeticException notWhole) {
+      // Noted below.
     }
-    throw mustBe("a shorter number");
+    mustBe("a whole number of 64 bits");
+    return 0;
   }
 
   @Override
+  public long constant(List<String> names) throws IOException {
+    int named = json.hasToken(JsonToken.VALUE_STRING) ? names.indexOf(json.getText()) : -1;
+    return named >= 0 ? named : number();
+  }
+
+  /** An id only tells spans apart, so any text will do, such as the Base64 of protobuf's JSON. */
+  @Override
   public byte[] id() throws IOException {
-    try {
-      return HexFormat.of().parseHex(text());
-    } catch (IllegalArgumentException e) {
-      throw mustBe("hexadecimal");
-    }
+    String text = text();
+    return text.length() % 2 == 0 && text.chars().allMatch(HexFormat::isHexDigit)
+        ? HexFormat.of().parseHex(text)
+        : text.getBytes(UTF_8);
   }
 
-  private void expect(JsonToken token, String kind) throws IOException {
-    if (!json.hasToken(token)) {
-      throw mustBe(kind);
-    }
+  @Override
+  public void skip() throws IOException {
+    json.skipChildren();
   }
 
-  private IOException mustBe(String kind) {
-    String path = json.getParsingContext().pathAsPointer().toString();
-    return new IOException((path.isEmpty() ? "it" : path) + " must be " + kind);
+  @Override
+  public @Nullable String takeFault() {
+    String taken = fault;
+    fault = null;
+    return taken;
+  }
+
+  @Override
+  public boolean hasSkippedFields() {
+    return skippedFields;
+  }
+
+  private boolean expect(JsonToken token, String kind) throws IOException {
+    boolean found = json.hasToken(token);
+    if (!found) {
+      mustBe(kind);
+    }
+    return found;
+  }
+
+  private void mustBe(String kind) throws IOException {
+    skip();
+    if (fault == null) {
+      String path = json.getParsingContext().pathAsPointer().toString();
+      fault = (path.isEmpty() ? "it" : path) + " must be " + kind;
+    }
   }
 }

@@ -12,6 +12,7 @@ final class ProtobufDecoder implements Decoder {
   private final CodedInputStream in;
   private final int size;
   private boolean begun;
+  private boolean skippedFields;
 
   ProtobufDecoder(byte[] body) {
     in = CodedInputStream.newInstance(body);
@@ -28,8 +29,9 @@ final class ProtobufDecoder implements Decoder {
       Field field = withTag(wanted, tag);
       if (field != null) {
         visitor.visit(field);
-      } else if (!in.skipField(tag)) {
-        throw new IOException("a group ends that never began");
+      } else {
+        skippedFields = true;
+        skip();
       }
     }
     in.popLimit(outerLimit);
@@ -52,13 +54,38 @@ final class ProtobufDecoder implements Decoder {
 
   @Override
   public long number() throws IOException {
-    return WireFormat.getTagWireType(in.getLastTag()) == WireFormat.WIRETYPE_FIXED64
-        ? in.readFixed64()
-        : in.readInt64();
+    return switch (WireFormat.getTagWireType(in.getLastTag())) {
+      case WireFormat.WIRETYPE_FIXED64 -> in.readFixed64();
+      case WireFormat.WIRETYPE_FIXED32 -> in.readFixed32();
+      default -> in.readInt64();
+    };
+  }
+
+  @Override
+  public long constant(List<String> names) throws IOException {
+    return number();
   }
 
   @Override
   public byte[] id() throws IOException {
     return in.readByteArray();
+  }
+
+  @Override
+  public void skip() throws IOException {
+    if (!in.skipField(in.getLastTag())) {
+      throw new IOException("a group ends that never began");
+    }
+  }
+
+  /** To protobuf, a field of the wrong type is an unknown field. */
+  @Override
+  public @Nullable String takeFault() {
+    return null;
+  }
+
+  @Override
+  public boolean hasSkippedFields() {
+    return skippedFields;
   }
 }

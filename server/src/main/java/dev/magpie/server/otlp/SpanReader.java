@@ -14,15 +14,20 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Finds the server spans of one export. */
 final class SpanReader {
   /** Twelve times a Collector's usual batch. It bounds the memory that tiny spans can claim. */
   static final int MAX_SERVER_SPANS = 100_000;
 
-  private static final int SERVER_KIND = 2;
-  private static final byte[] NO_ID = {};
+  /** Spans of other kinds are kept only for {@link Nesting}, which does without further ones. */
+  private static final int MAX_OTHER_SPANS = 20_000;
+
+  private static final List<String> KINDS =
+      Stream.of("UNSPECIFIED", "INTERNAL", "SERVER", "CLIENT", "PRODUCER", "CONSUMER")
+          .map(kind -> "SPAN_KIND_" + kind)
+          .toList();
 
   private static final List<Field> EXPORT = List.of(Field.RESOURCE_SPANS);
   private static final List<Field> RESOURCE_SPANS = List.of(Field.RESOURCE, Field.SCOPE_SPANS);
@@ -30,47 +35,40 @@ final class SpanReader {
   private static final List<Field> SCOPE_SPANS = List.of(Field.SPANS);
   private static final List<Field> SPAN =
       List.of(
-          Field.SPAN_ATTRIBUTES, Field.TRACE_ID, Field.SPAN_ID, Field.KIND, Field.START, Field.END);
+          Field.SPAN_ATTRIBUTES,
+          Field.TRACE_ID,
+          Field.SPAN_ID,
+          Field.KIND,
+          Field.START,
+          Field.END,
+          Field.PARENT_ID,
+          Field.FLAGS,
+          Field.TRACE_STATE);
   private static final List<Field> ATTRIBUTE = List.of(Field.KEY, Field.VALUE);
-  private static final List<Field> VALUE = List.of(Field.STRING_VALUE, Field.INT_VALUE);
-
-  /** Nothing in it is checked yet. */
-  static final class Span {
-    /** Those of its time, or null if the schedule has none for it. */
-    @Nullable SpanAttributes keys;
-
-    @Nullable String merchant;
-    @Nullable String region;
-    byte[] traceId = NO_ID;
-    byte[] spanId = NO_ID;
-    long kind;
-    long startNanos;
-    long endNanos;
-
-    /** OpenTelemetry takes an id of zeros for none. */
-    boolean hasId() {
-      for (byte each : spanId) {
-        if (each != 0) {
-          return true;
-        }
-      }
-      return false;
-    }
-  }
+  private static final List<Field> VALUE =
+      List.of(
+          Field.STRING_VALUE,
+          Field.INT_VALUE,
+          Field.BOOL_VALUE,
+          Field.DOUBLE_VALUE,
+          Field.ARRAY_VALUE,
+          Field.MAP_VALUE,
+          Field.BYTES_VALUE);
 
   private static final class Attribute {
     String key = "";
-    String value = "";
+    Value value = Value.EMPTY;
   }
 
   private final Decoder in;
   private final NavigableMap<Long, SpanAttributes> keysFromMs = new TreeMap<>();
   private final long decidedBelowMs;
   // A span's time may follow its attributes, so those of every period are kept until its end.
-  private final Set<String> wantedKeys = new HashSet<>();
+  private final Set<String> wantedKeys = new HashSet<>(Set.of(Sampling.RATE_ATTRIBUTE));
   private final Predicate<String> isWanted = wantedKeys::contains;
-  private final Map<String, String> ofSpan = new HashMap<>();
+  private final Map<String, Value> ofSpan = new HashMap<>();
   private int serverSpans;
+  private int otherSpans;
 
   SpanReader(Decoder in, AttributeSchedule schedule) {
     this.in = in;
@@ -83,17 +81,28 @@ final class SpanReader {
 
   /**
    * Gives each server span after its resource's attributes, which the message may hold in either
-   * order.
+   * order. A span that cannot be read may have been a server's, and is given too.
    */
-  void read(BiConsumer<Map<String, String>, Span> sink) throws IOException {
+  void read(BiConsumer<Resource, Span> sink) throws IOException {
     in.message(
         EXPORT,
         resourceSpans -> {
-          Map<String, String> resource = new HashMap<>();
-          List<Span> spans = new ArrayList<>();
-          readResource(attribute -> readAttribute(resource), span -> readSpan(spans));
-          spans.forEach(span -> sink.accept(resource, span));
+          List<Span> servers = new ArrayList<>();
+          List<Span> others = new ArrayList<>();
+          Resource resource = readResource(span -> readSpan(servers, others));
+          Nesting.mark(servers, others);
+          servers.forEach(span -> sink.accept(resource, span));
         });
+    requireNoFault();
+  }
+
+  /** How many spans {@link #read} has not given. */
+  int otherSpans() {
+    return otherSpans;
+  }
+
+  boolean foundOnlyUnknownFields() {
+    return serverSpans + otherSpans == 0 && in.hasSkippedFields();
   }
 
   /**
@@ -104,79 +113,105 @@ final class SpanReader {
     in.message(
         EXPORT,
         resourceSpans -> {
-          Map<String, String> resource = new HashMap<>();
-          long[] hash = {0};
           int[] spans = {0};
-          readResource(
-              field -> {
-                Attribute attribute = readAttribute(key -> true);
-                hash[0] += (long) attribute.key.hashCode() * attribute.value.hashCode();
-                if (attribute.key.equals(sourceKey)) {
-                  resource.put(sourceKey, attribute.value);
-                }
-              },
-              span -> {
-                spans[0]++;
-                in.message(List.of(), none -> {});
-              });
-          String source = Export.sourceOf(resource.get(sourceKey));
-          sink.accept(source.isEmpty() ? "\n" + hash[0] : source, spans[0]);
+          Resource resource =
+              readResource(
+                  span -> {
+                    spans[0]++;
+                    in.skip();
+                  });
+          String source = resource.source(sourceKey);
+          sink.accept(source.isEmpty() ? "\n" + resource.hash() : source, spans[0]);
         });
   }
 
-  private void readResource(Decoder.Visitor attributes, Decoder.Visitor spans) throws IOException {
+  private Resource readResource(Decoder.Visitor spans) throws IOException {
+    Resource resource = new Resource();
     in.message(
         RESOURCE_SPANS,
         field -> {
+          requireNoFault();
           if (field == Field.RESOURCE) {
-            in.message(RESOURCE, attributes);
+            in.message(RESOURCE, attribute -> readAttributeOf(resource));
+            resource.fault = in.takeFault();
           } else {
             in.message(SCOPE_SPANS, spans);
           }
         });
+    return resource;
   }
 
-  private void readSpan(List<Span> kept) throws IOException {
+  /** Outside a span or a resource, nobody can tell how many spans a fault hides. */
+  private void requireNoFault() throws IOException {
+    String fault = in.takeFault();
+    if (fault != null) {
+      throw new IOException(fault);
+    }
+  }
+
+  private void readSpan(List<Span> servers, List<Span> others) throws IOException {
+    requireNoFault();
     Span span = new Span();
     ofSpan.clear();
-    in.message(
-        SPAN,
-        field -> {
-          switch (field) {
-            case TRACE_ID -> span.traceId = in.id();
-            case SPAN_ID -> span.spanId = in.id();
-            case KIND -> span.kind = in.number();
-            case START -> span.startNanos = in.number();
-            case END -> span.endNanos = in.number();
-            default -> readAttribute(ofSpan);
-          }
-        });
-    if (span.kind == SERVER_KIND) {
-      if (++serverSpans > MAX_SERVER_SPANS) {
-        throw new Refusal(
-            Refusal.TOO_LARGE,
-            null,
-            "an export holds at most " + MAX_SERVER_SPANS + " server spans");
+    in.message(SPAN, field -> readField(field, span));
+    // Each field's fault is taken already, so this says that the span is no object.
+    String fault = in.takeFault();
+    span.fault = fault != null ? fault : span.fault;
+    if (span.kind != Span.SERVER && (span.kind != 0 || span.fault == null)) {
+      otherSpans++;
+      if (others.size() < MAX_OTHER_SPANS) {
+        others.add(span);
       }
-      long timeMs = span.endNanos / 1_000_000;
-      Map.Entry<Long, SpanAttributes> period = keysFromMs.floorEntry(timeMs);
-      if (period != null && timeMs < decidedBelowMs) {
-        span.keys = period.getValue();
-        span.merchant = ofSpan.get(span.keys.merchant());
-        span.region = ofSpan.get(span.keys.region());
-      }
-      kept.add(span);
+      return;
     }
+    if (++serverSpans > MAX_SERVER_SPANS) {
+      throw new Refusal(
+          Refusal.TOO_LARGE, null, "an export holds at most " + MAX_SERVER_SPANS + " server spans");
+    }
+    long timeMs = span.endNanos / 1_000_000;
+    Map.Entry<Long, SpanAttributes> period = keysFromMs.floorEntry(timeMs);
+    if (period != null && timeMs < decidedBelowMs) {
+      span.keys = period.getValue();
+      span.merchant = ofSpan.get(span.keys.merchant());
+      span.region = ofSpan.get(span.keys.region());
+    }
+    span.sampled |= Sampling.isStatedBy(ofSpan.get(Sampling.RATE_ATTRIBUTE));
+    servers.add(span);
   }
 
-  private void readAttribute(Map<String, String> owner) throws IOException {
-    Attribute attribute = readAttribute(isWanted);
+  private void readField(Field field, Span span) throws IOException {
+    switch (field) {
+      case TRACE_ID -> span.traceId = in.id();
+      case SPAN_ID -> span.spanId = in.id();
+      case KIND -> span.kind = in.constant(KINDS);
+      case START -> span.startNanos = in.number();
+      case END -> span.endNanos = in.number();
+      case PARENT_ID -> span.parentId = in.id();
+      case FLAGS -> span.flags = in.number();
+      case TRACE_STATE -> span.sampled = Sampling.isStatedBy(in.text());
+      default -> {
+        Attribute attribute = readAttribute(isWanted);
+        if (isWanted.test(attribute.key)) {
+          ofSpan.put(attribute.key, attribute.value);
+        }
+      }
+    }
+    String fault = in.takeFault();
+    // The event can be made without these.
+    boolean optional =
+        field == Field.PARENT_ID || field == Field.FLAGS || field == Field.TRACE_STATE;
+    span.fault = span.fault != null || optional ? span.fault : fault;
+  }
+
+  private void readAttributeOf(Resource resource) throws IOException {
+    Attribute attribute = readAttribute(any -> true);
+    resource.addToHash(attribute.key, attribute.value);
     if (isWanted.test(attribute.key)) {
-      owner.put(attribute.key, attribute.value);
+      resource.attributes.put(attribute.key, attribute.value);
     }
   }
 
-  /** A value of another type is read as an empty name, which is invalid. */
+  /** A fault stays in its attribute, which then has no key or a value that is no name. */
   private Attribute readAttribute(Predicate<String> ofInterest) throws IOException {
     Attribute attribute = new Attribute();
     in.message(
@@ -184,16 +219,35 @@ final class SpanReader {
         field -> {
           if (field == Field.KEY) {
             attribute.key = in.text();
+          } else if (attribute.key.isEmpty() || ofInterest.test(attribute.key)) {
+            in.message(VALUE, type -> attribute.value = readValue(type));
           } else {
             // Most attributes are of no interest, and the key usually comes first.
-            boolean wanted = attribute.key.isEmpty() || ofInterest.test(attribute.key);
-            in.message(wanted ? VALUE : List.of(), type -> attribute.value = readValue(type));
+            in.skip();
           }
         });
+    String fault = in.takeFault();
+    if (fault != null) {
+      attribute.value = Value.ofOtherType("malformed (" + fault + ")");
+    }
     return attribute;
   }
 
-  private String readValue(Field type) throws IOException {
-    return type == Field.STRING_VALUE ? in.text() : Long.toString(in.number());
+  private Value readValue(Field type) throws IOException {
+    if (type == Field.STRING_VALUE) {
+      return Value.of(in.text());
+    }
+    if (type == Field.INT_VALUE) {
+      return Value.of(in.number());
+    }
+    in.skip();
+    return Value.ofOtherType(
+        switch (type) {
+          case BOOL_VALUE -> "a boolean";
+          case DOUBLE_VALUE -> "a double";
+          case ARRAY_VALUE -> "an array";
+          case MAP_VALUE -> "a map";
+          default -> "bytes";
+        });
   }
 }

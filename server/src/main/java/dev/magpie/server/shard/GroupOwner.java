@@ -243,7 +243,7 @@ final class GroupOwner {
             Sessions sessions = group.state.sessions();
             boolean saved =
                 Fingerprint.namesSpans(query.id())
-                    ? sessions.hasSaved(query.id().source(), new SpanIds(query.spans()))
+                    ? sessions.hasSaved(query.id(), new SpanIds(query.spans()))
                     : sessions.hasSaved(query.id(), query.label());
             return saved
                 ? whenDurable().thenApply(durable -> true)

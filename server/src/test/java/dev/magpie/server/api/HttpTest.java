@@ -158,7 +158,8 @@ class HttpTest extends ServedApi {
   void aWrongEncodingIsNamed() throws Exception {
     for (String encoding : List.of("gzip", "br")) {
       HttpRequest.Builder request = chunked(batchJson(0, 1).getBytes(UTF_8));
-      assertThat(problem(400, send(request.header("Content-Encoding", encoding))).path("field"))
+      int status = encoding.equals("gzip") ? 400 : 415;
+      assertThat(problem(status, send(request.header("Content-Encoding", encoding))).path("field"))
           .hasToString("\"Content-Encoding\"");
     }
   }

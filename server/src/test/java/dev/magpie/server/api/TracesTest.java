@@ -20,6 +20,7 @@ import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.shard.session.NewSpans;
 import dev.magpie.server.shard.session.Sessions;
 import io.opentelemetry.proto.collector.trace.v1.ExportTracePartialSuccess;
 import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
@@ -275,6 +276,51 @@ class TracesTest extends ServedApi {
     return merchants;
   }
 
+  /** One group stands for all, and is restored from its checkpoint after each minute. */
+  @Test
+  void hostsWithoutASourceAreEachHeldToTheirOwnClock() {
+    Layout layout = Layout.of(60_000, 16, 16);
+    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000);
+    long first = layout.windowOf(START_NANOS / 1_000_000);
+    Sessions group = new Sessions(settings, 20 << 20);
+    for (int minute = 0; minute < 14; minute++) {
+      OpenWindows open = new OpenWindows(first + minute, first + minute + 1);
+      for (int offMinutes : List.of(0, 3, -10)) {
+        for (Batch batch : batchesOfHost("host" + offMinutes, minute + offMinutes)) {
+          assertThat(group.newSpansOf(batch, open).batch()).as("minute %d", minute).isSameAs(batch);
+          group.add(batch, open);
+          assertThat(group.newSpansOf(batch, open)).isEqualTo(new NewSpans(null, null));
+        }
+      }
+      group.age(first + minute + 1);
+      List<byte[]> checkpoint = group.checkpoint();
+      group = new Sessions(settings, 20 << 20);
+      checkpoint.forEach(group::load);
+    }
+
+    OpenWindows open = new OpenWindows(first + 14, first + 15);
+    for (Batch forgotten : batchesOfHost("host-10", -10)) {
+      assertThat(group.newSpansOf(forgotten, open).batch()).isNull();
+      assertThat(group.newSpansOf(forgotten, open).rejection()).hasMessageContaining("too old");
+    }
+    // A Collector may add attributes to one try and not to another.
+    for (Batch retried : batchesOfHost("renamed", 13)) {
+      assertThat(group.newSpansOf(retried, open)).isEqualTo(new NewSpans(null, null));
+    }
+  }
+
+  private static List<Batch> batchesOfHost(String host, int minute) {
+    long startNanos = START_NANOS + TimeUnit.MINUTES.toNanos(minute);
+    Span.Builder[] spans =
+        IntStream.range(0, 200)
+            .mapToObj(i -> span(i, host.equals("renamed") ? "host0" : host))
+            .map(span -> span.setStartTimeUnixNano(startNanos).setEndTimeUnixNano(startNanos + 9))
+            .toArray(Span.Builder[]::new);
+    ResourceSpans.Builder unnamed = resource("", "eu", spans).toBuilder();
+    unnamed.getResourceBuilder().setAttributes(0, attribute("host.name", host));
+    return read(export(unnamed.build())).takeBatches();
+  }
+
   @Test
   void exportsWithoutASourceAreSpread() {
     assertThat(
@@ -317,6 +363,38 @@ class TracesTest extends ServedApi {
     assertThat(backend.received.stream().flatMap(batch -> batch.events().stream()))
         .extracting(event -> event.merchant() + " " + event.region())
         .containsExactly("acct us", "42 eu", "acct mars", "acct mars");
+    assertThat(get("/metrics").body().lines())
+        .contains(
+            "magpie_accepted_spans_total 2.0",
+            "magpie_rejected_spans_total{reason=\"no_merchant\"} 1.0",
+            "magpie_rejected_spans_total{reason=\"bad_merchant\"} 1.0",
+            "magpie_rejected_spans_total{reason=\"bad_times\"} 1.0",
+            "magpie_rejected_spans_total{reason=\"region_refused\"} 2.0",
+            "magpie_rejected_spans_total{reason=\"no_region\"} 0.0",
+            "magpie_ignored_spans_total{reason=\"not_server\"} 1.0");
+  }
+
+  @Test
+  void aSenderOfSampledSpansIsWarnedThoughNoneIsRejected() throws Exception {
+    byte[] body = export(resource("api-1", "eu", span(1, "a").setTraceState("ot=th:f")));
+
+    ExportTracePartialSuccess partial =
+        ExportTraceServiceResponse.parseFrom(bodyOf(post(PROTOBUF, body), 200, PROTOBUF))
+            .getPartialSuccess();
+
+    assertThat(partial.getRejectedSpans()).isZero();
+    assertThat(partial.getErrorMessage()).contains("1 sampled", "always_on");
+  }
+
+  @Test
+  void aServerSpanWithALocalParentIsNoRequestInProtobufEither() {
+    Span.Builder outer = span(1, "outer").setParentSpanId(span(9, "").getSpanId()).setFlags(0x301);
+    Span.Builder inner = span(2, "inner").setParentSpanId(outer.getSpanId()).setFlags(0x101);
+
+    assertThat(
+            merchantsSavedOf(
+                export(resource("api-1", "eu", inner)), export(resource("api-1", "eu", outer))))
+        .containsExactly("outer");
   }
 
   @Test
@@ -367,8 +445,9 @@ class TracesTest extends ServedApi {
     assertThat(messageOf(post(PROTOBUF, bomb, "gzip"), 413)).contains("bytes");
     assertThat(messageOf(post(PROTOBUF, crowd), 413)).contains("server spans");
     assertThat(bodyOf(post("text/plain", ONE_SPAN), 415, JSON)).asString(UTF_8).contains("message");
-    byte[] named = ONE_SPAN_JSON.replace("\"kind\": 2", "\"kind\": \"SERVER\"").getBytes(UTF_8);
-    assertThat(bodyOf(post(JSON, named), 400, JSON)).asString(UTF_8).contains("spans/0/kind");
+    assertThat(messageOf(post(PROTOBUF, ONE_SPAN, "zstd"), 415)).contains("Content-Encoding");
+    byte[] flat = "{\"resourceSpans\": [{\"scopeSpans\": {}}]}".getBytes(UTF_8);
+    assertThat(bodyOf(post(JSON, flat), 400, JSON)).asString(UTF_8).contains("0/scopeSpans");
     assertThat(backend.received).isEmpty();
   }
 
@@ -430,7 +509,7 @@ class TracesTest extends ServedApi {
     assertThat(across.takeBatches())
         .map(batch -> batch.id().source())
         .containsExactly("api-1", "eu");
-    assertThat(across.rejected()).isOne();
+    assertThat(across.report().rejected()).isOne();
   }
 
   @Test

@@ -50,7 +50,7 @@ class GroupStateTest {
     for (nowMs++; nowMs <= savedMs + Fingerprints.REMEMBERED_MS; nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE);
     }
-    assertThat(state.sessions().hasSaved("api-1", export.spans())).isTrue();
+    assertThat(state.sessions().hasSaved(export.id(), export.spans())).isTrue();
 
     for (int more = 0; more < 2; more++, nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE);
@@ -119,6 +119,6 @@ class GroupStateTest {
     for (long window = 1; window < 1000; window++) {
       state.sealBelow(window, 0, true, Long.MAX_VALUE);
     }
-    assertThat(state.sessions().hasSaved("api-1", export.spans())).isTrue();
+    assertThat(state.sessions().hasSaved(export.id(), export.spans())).isTrue();
   }
 }

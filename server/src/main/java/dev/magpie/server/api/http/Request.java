@@ -113,7 +113,8 @@ public record Request(
     return switch (headers.get("Content-Encoding", "").toLowerCase(Locale.ROOT)) {
       case "", "identity" -> false;
       case "gzip", "x-gzip" -> true;
-      default -> throw Refusal.invalid("Content-Encoding", "must be gzip or identity");
+      default ->
+          throw new Refusal(415, "Content-Encoding", "Content-Encoding must be gzip or identity");
     };
   }
 

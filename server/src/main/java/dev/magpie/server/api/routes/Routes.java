@@ -19,6 +19,7 @@ import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.Router;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.metrics.Page;
+import dev.magpie.server.otlp.SpanCounts;
 import dev.magpie.server.security.AuditLog;
 import dev.magpie.server.time.ClusterClock;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class Routes {
   private final Backend backend;
   private final Executor workers;
   private final Router router;
+  private final SpanCounts spans = new SpanCounts();
 
   private Routes(Backend backend, Executor workers, AuditLog audit) {
     this.router =
@@ -61,13 +63,13 @@ public final class Routes {
     Routes routes = new Routes(backend, workers, audit);
     routes.forSenders(new Parsers(limits, pacer));
     routes.forReaders(limits);
-    routes.forOperators(new Scrapes(backend, workers, port));
+    routes.forOperators(new Scrapes(backend, workers, port.andThen(routes.spans::writeTo)));
     routes.forAnyone();
     return routes.router;
   }
 
   private void forSenders(Parsers parsers) {
-    Traces traces = new Traces(backend, parsers);
+    Traces traces = new Traces(backend, parsers, spans);
     router.ingest("/v1/events", withBatch(parsers, backend::save));
     // With time_only, the route tells the cluster's time and withdraws nothing, so a sender with a
     // wrong clock can still number its batches. Nothing was measured. Off, since the route is there

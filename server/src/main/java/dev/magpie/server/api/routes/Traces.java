@@ -14,17 +14,21 @@ import dev.magpie.server.api.http.Response;
 import dev.magpie.server.ingest.Rounds;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
+import dev.magpie.server.otlp.ExportReport;
 import dev.magpie.server.otlp.MainSource;
+import dev.magpie.server.otlp.Omission;
+import dev.magpie.server.otlp.SpanCounts;
 import dev.magpie.server.security.Grant;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** OpenTelemetry's OTLP/HTTP, for traces. */
-public record Traces(Backend backend, Parsers parsers) {
+public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
   static final String PATH = "/v1/traces";
 
   private static final Pattern TARGET = Pattern.compile("(https?://[^/]*)?" + PATH + "(\\?.*)?");
@@ -41,12 +45,14 @@ public record Traces(Backend backend, Parsers parsers) {
     }
     request.grant().checkRate();
     Grant grant = request.grant();
+    SocketAddress caller = request.caller();
     return parsers.pacedBySource(
         request,
         content -> MainSource.of(encoding, content, backend.proposeAttributes()),
         content -> {
           Export export = Export.read(encoding, content, backend.proposeAttributes());
-          return saveAll(export, grant).thenApply(saved -> success(encoding, export));
+          return saveAll(export, grant)
+              .thenApply(saved -> success(encoding, export.report(), caller));
         });
   }
 
@@ -80,13 +86,15 @@ public record Traces(Backend backend, Parsers parsers) {
               if (refusal.status() != Refusal.INVALID && refusal.status() != Refusal.TOO_OLD) {
                 throw refusal;
               }
-              export.reject(batch.size() - refusal.savedEvents(), refusal.detail());
+              int lost = batch.size() - refusal.savedEvents();
+              export.report().refuse(Omission.of(refusal), lost, refusal.detail());
               return null;
             });
   }
 
-  private static Response success(Encoding encoding, Export export) {
-    byte[] body = encoding.success(export.rejected(), export.reason());
+  private Response success(Encoding encoding, ExportReport report, SocketAddress caller) {
+    counts.add(report, caller);
+    byte[] body = encoding.success(report.rejected(), report.message());
     return Response.of(200, encoding.contentType(), body);
   }
 

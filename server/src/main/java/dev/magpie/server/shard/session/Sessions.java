@@ -25,6 +25,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -211,10 +212,22 @@ public final class Sessions {
   }
 
   /** Whether all of these spans are known as saved. */
-  public boolean hasSaved(String source, SpanIds spans) {
-    long hash = ForgottenTimes.hashOf(source);
-    return IntStream.range(0, spans.size())
-        .allMatch(i -> fingerprints.contains(hash, spans.timeMs(i), spans.fingerprint(i)));
+  public boolean hasSaved(BatchId id, SpanIds spans) {
+    return IntStream.range(0, spans.size()).allMatch(savedAmong(id, spans));
+  }
+
+  private IntPredicate savedAmong(BatchId id, SpanIds spans) {
+    long exporter = hashOfExporter(id);
+    // A batch that was stored without an exporter's name went by its source.
+    long source = ForgottenTimes.hashOf(id.source());
+    return i ->
+        fingerprints.contains(exporter, spans.timeMs(i), spans.fingerprint(i))
+            || (source != exporter
+                && fingerprints.contains(source, spans.timeMs(i), spans.fingerprint(i)));
+  }
+
+  private static long hashOfExporter(BatchId id) {
+    return ForgottenTimes.hashOf(Fingerprint.exporterOf(id));
   }
 
   /**
@@ -223,14 +236,18 @@ public final class Sessions {
    */
   public NewSpans newSpansOf(Batch batch, OpenWindows open) {
     SpanIds spans = batch.spans();
-    String source = batch.id().source();
-    long hash = ForgottenTimes.hashOf(source);
-    long knownFromMs = Math.max(fingerprints.forgottenBelowMs(source), lostBelowMs);
+    long hash = hashOfExporter(batch.id());
+    IntPredicate isSaved = savedAmong(batch.id(), spans);
+    long forgottenBelowMs =
+        Math.max(
+            fingerprints.forgottenBelowMs(Fingerprint.exporterOf(batch.id())),
+            fingerprints.forgottenBelowMs(batch.id().source()));
+    long knownFromMs = Math.max(forgottenBelowMs, lostBelowMs);
     List<Integer> unknown = new ArrayList<>();
     List<Long> distantTimesMs = new ArrayList<>();
     for (int i = 0; i < spans.size(); i++) {
       long timeMs = spans.timeMs(i);
-      if (!fingerprints.contains(hash, timeMs, spans.fingerprint(i))) {
+      if (!isSaved.test(i)) {
         unknown.add(i);
         if (isDistant(timeMs, open) && !isFarAhead(timeMs, open)) {
           distantTimesMs.add(timeMs);
@@ -401,7 +418,7 @@ public final class Sessions {
     String token = batch.label().token();
     checkShare(token, freeFor(fingerprints.bytes()), "spans", Reason.EXPORTS_FULL);
     Account account = accountOrEmpty(token);
-    Account.Exporter exporter = account.exporters.get(ForgottenTimes.hashOf(batch.id().source()));
+    Account.Exporter exporter = account.exporters.get(hashOfExporter(batch.id()));
     double room = SHARE_OF_EACH * budgetBytes;
     // However small the room is, an empty one takes any batch.
     double added = Math.min(FingerprintSet.BYTES_EACH * batch.size(), LITTLE_FREE * room);
@@ -497,7 +514,7 @@ public final class Sessions {
       String source = batch.id().source();
       Account account = accountOf(batch.label().token());
       fingerprints.add(
-          batch.spans(), ForgottenTimes.hashOf(source), account, layout.endOf(open.newest()));
+          batch.spans(), hashOfExporter(batch.id()), account, layout.endOf(open.newest()));
       untrackedWindow = open.newest() - 1;
       fingerprints.noteLive(source, untrackedWindow, account);
     } else {

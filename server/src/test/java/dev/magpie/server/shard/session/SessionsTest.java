@@ -805,8 +805,12 @@ class SessionsTest {
       }
       int known = window - (int) (Fingerprints.REMEMBERED_MS / windowMs);
       int forgotten = known - (int) (25_000 / windowMs);
-      assertThat(known < 0 || table.hasSaved("api", sent.get(known).spans())).isTrue();
-      assertThat(forgotten >= 0 && table.hasSaved("api", sent.get(forgotten).spans())).isFalse();
+      assertThat(known < 0 || table.hasSaved(sent.get(known).id(), sent.get(known).spans()))
+          .isTrue();
+      assertThat(
+              forgotten >= 0
+                  && table.hasSaved(sent.get(forgotten).id(), sent.get(forgotten).spans()))
+          .isFalse();
     }
   }
 
