@@ -1,6 +1,6 @@
 # The disk of a drill moved the real cluster's time
 
-Status: fixed.
+Status: fixed. [The floor in the metadata](time-floor.md) has since replaced both this fix and the one that caused the bug.
 
 ## How it showed
 

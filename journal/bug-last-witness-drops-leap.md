@@ -1,6 +1,6 @@
 # A leap is lost with one of the two voters that knew of it
 
-Status: partly fixed.
+Status: fixed by [the floor in the metadata](time-floor.md), which replaced the first fix. The rest of this entry tells of that first fix and of the three cases that it left.
 
 ## How it showed
 

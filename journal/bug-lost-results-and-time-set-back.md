@@ -1,6 +1,6 @@
 # Results that were given up are published again if the time has gone back
 
-Status: open.
+Status: fixed by [reserving windows](reserved-windows.md), which also says what was wrong with the argument below.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a give-up, a window that had not ended was called lost
 
-Status: open.
+Status: fixed for a window that is over a minute from its end, and stated behaviour otherwise. [Reserving windows](reserved-windows.md) has the proof that some must be skipped. The rest of this entry is from before.
 
 ## How it showed
 

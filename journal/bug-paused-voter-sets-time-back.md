@@ -1,6 +1,6 @@
 # A node that starts beside a paused voter can set the cluster's time back
 
-Status: open.
+Status: fixed.
 
 Found by the simulation's random runs.
 
@@ -21,8 +21,9 @@ If no such node starts in between, the voters go by their clocks, and the time i
 
 ## Fix
 
-None was tried, since it was found just before a release. A node that learns its time from a voter in doubt could inherit the doubt, and offer that time to nobody until a quorum has confirmed it.
-Or it could wait for a better answer, but then it could not start while the voters have no quorum. Either changes how every cluster starts, and needs many seeds and a review.
+A node that starts no longer takes the time of a voter that is in doubt, unless a quorum answers (`Poll.estimates`). It waits for a better answer.
+We had feared that it then could not start while the voters have no quorum. But it cannot join without one either, so the wait costs nothing.
+Handing the doubt on would have worked too, and needed a new state. [The floor](time-floor.md) alone does not mend this, since it stood still with the voters.
 
 ## Cost
 
@@ -30,4 +31,4 @@ None.
 
 ## Test
 
-`PausedVoterScenariosTest.soTheyAreIfANodeWithoutAVoteStartedBeforeThatCrash` is expected to fail. `resultsAreOnTime90SecondsAfterAllHaveStartedAgain` has the same faults without that node's start, and passes.
+`PausedVoterScenariosTest.aNodeThatStartedBesideThePausedVoterDoesNotSetTheTimeBack` was expected to fail, and passes with only its name changed. `resultsAreOnTime90SecondsAfterAllHaveStartedAgain` has the same faults without that node's start, and passes.

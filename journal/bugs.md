@@ -24,13 +24,10 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
 - [A voter that is lost just after a pause of the others stops the metadata](bug-loss-before-election.md)
 - [Without a quorum of voters, a range that includes a lost window gets 503](bug-lost-range-needs-quorum.md)
-- [Results that were given up are published again if the time has gone back](bug-lost-results-and-time-set-back.md)
 - [A new publisher begins the wait for silent groups again](bug-new-publisher-waits-again.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
-- [After a give-up, a window that had not ended was called lost](bug-open-window-called-lost.md)
 - [A valid event is refused if a field that should be ignored exceeds the JSON parser's limits](bug-parser-limits-in-ignored-fields.md)
 - [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
-- [A node that starts beside a paused voter can set the cluster's time back](bug-paused-voter-sets-time-back.md)
 - [New ports for all voters cannot be rolled out](bug-port-change-strands-voter.md)
 - [A retry just before a takeover does not end a session's silence](bug-retrying-session-counts-as-silent.md)
 - [On busy processors, one sender can keep every result 3.5 s late](bug-short-pauses-keep-results-late.md)
@@ -46,7 +43,6 @@ The README lists what is still broken, worst first, among its [known issues](../
 - [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
 - [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
 - [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
-- [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
 - [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
 - [On busy processors, an outage held windows for minutes after its end](bug-old-outage-holds-later-windows.md)
 - [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
@@ -64,6 +60,10 @@ The README lists what is still broken, worst first, among its [known issues](../
 
 ## Fixed
 
+- [A node that starts beside a paused voter can set the cluster's time back](bug-paused-voter-sets-time-back.md)
+- [After a give-up, a window that had not ended was called lost](bug-open-window-called-lost.md)
+- [Results that were given up are published again if the time has gone back](bug-lost-results-and-time-set-back.md)
+- [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
 - [A host with a slow clock and no instance id lost every span](bug-slow-clock-without-a-source.md)
 - [Requests whose callers hung up filled a node's heap](bug-abandoned-reads-fill-heap.md)
 - [Senders that gave up during an outage used up a node's connections](bug-abandoned-sends-use-up-slots.md)

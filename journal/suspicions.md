@@ -17,7 +17,6 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 
 - What a node [passes on for others](bug-bad-link-stops-forwarding.md) is bounded for each connection, but has no share of its heap.
 - A Kafka broker with stale metadata may give the bridge the id of a deleted topic.
-- A voter counts as uncontradicted if no proven voter answers in time, as during an election. The timeline of [a drill's disk](bug-drill-disk-moves-time.md) might then be believed. So it might at a second start, if a full disk kept the node from forgetting it.
 - A group that refuses its senders for lack of memory counts as [quiet at a clean stop](bug-stop-lets-sender-hold-window.md), so its next owner may wait less for their backlog.
 - The bridge looks for further nodes only when it starts, as `top` [once did](bug-top-listens-to-one-node.md).
 - Nodes of 0.2 that still run can write their presence into a new cluster's metadata at the same addresses, which a tester saw. They might write a manifest too. Stop them all before an upgrade.

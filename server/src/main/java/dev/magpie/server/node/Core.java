@@ -1,6 +1,7 @@
 package dev.magpie.server.node;
 
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.fold.NodeFold;
@@ -44,6 +45,7 @@ public final class Core {
   private final Context context;
   private final WatchedExecutor compute;
   private final Loop control;
+  private final Documents documents;
   private final List<Loop> groupLoops;
   private final List<String> logs;
   private final List<Tenure> groupTenures = new ArrayList<>();
@@ -69,6 +71,7 @@ public final class Core {
       List<Loop> groupLoops,
       Loop rollupLoop,
       RegionRegistry regions,
+      Documents documents,
       boolean ownsShards,
       FailoverSettings failoverSettings,
       long resultsRetentionMs,
@@ -77,6 +80,7 @@ public final class Core {
     this.compute = new WatchedExecutor(given.compute(), control::nowMs, processors::computedMs);
     this.context = given.withCompute(compute);
     this.control = control;
+    this.documents = documents;
     this.leadsVoters = leadsVoters;
     this.groupLoops = groupLoops;
     logs = Context.logsOf(context.layout());
@@ -153,7 +157,7 @@ public final class Core {
     public Tenure beginTenure(String log, long epoch) {
       if (log.equals(Context.RESULTS_LOG)) {
         Tenure tenure = new Tenure(log, epoch, control, context.directory()::isReplaced);
-        Publisher.start(context, tenure, feed);
+        Publisher.start(context, documents, tenure, feed);
         rollups.accompany(tenure);
         return tenure;
       }

@@ -85,7 +85,7 @@ public final class Node implements AutoCloseable {
       InnerPorts.confirm();
       lockDataDir();
       seating = new Seating(config);
-      timeFile = own(TimeFile.open(config, seating));
+      timeFile = own(new TimeFile(config.dataDir()));
       clock =
           new ClusterClock(
               control,
@@ -93,8 +93,7 @@ public final class Node implements AutoCloseable {
               wall,
               config.member(),
               config.settings().layout().windowMs(),
-              timeFile.atStart(),
-              timeFile::announce,
+              timeFile.read(),
               this::timeReferences,
               this::timeDeputies,
               () -> requireNonNull(metadata).storeClockMs(),
@@ -158,12 +157,12 @@ public final class Node implements AutoCloseable {
     while (seatKeeper.hasAnotherHistory()) {
       Thread.sleep(1000);
     }
-    clock.trustDisk();
     Storage storage = own(Storage.open(config, member));
     backend.waitFor("the voters to agree on the time");
     clock.settleForQuorum();
     clock.whenAgreed().get();
-    timeFile.follow(clock::toRemember);
+    clock.keepFloorIn(member.documents()).get();
+    timeFile.follow(clock::timeMs);
 
     int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
     OwnProcessors processors = new OwnProcessors(threads);
@@ -188,6 +187,7 @@ public final class Node implements AutoCloseable {
             groupLoops,
             loop("rollup"),
             member.regions(),
+            member.documents(),
             config.has(Role.SHARD),
             config.failover(),
             config.resultsRetentionMs(),

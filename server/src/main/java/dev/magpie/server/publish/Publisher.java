@@ -5,6 +5,7 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.fold.FoldLimits;
 import dev.magpie.server.fold.Gathering;
 import dev.magpie.server.fold.SecondRound;
@@ -32,7 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: the result of window {@code firstWindow + i} is entry {@code i} of the log. A log
  * has one entry at an index for ever, so a window has one result for ever, whoever wrote it. No
- * reader sees a result before it is durable.
+ * reader sees a result before it is durable. A result is appended only for a window that the {@link
+ * Reservation} covers, so that holds even if the end of the log is lost.
  */
 public final class Publisher {
   /** More overdue windows than this take megabytes, though most of their results are empty. */
@@ -70,6 +72,7 @@ public final class Publisher {
   private final ResultExpiry expiry;
   private final Overflow overflow;
   private final Ration ration;
+  private final Reservation reservation;
   // Consecutive windows, of which the first is the next to publish.
   private final Deque<Gathering> gatherings = new ArrayDeque<>();
   // For each group, since when it could have been delivering the next window to publish.
@@ -87,7 +90,13 @@ public final class Publisher {
   private long inReachMs;
   private boolean folding;
 
-  private Publisher(Context context, Tenure tenure, ResultFeed feed, ResultEntry.Head last) {
+  private Publisher(
+      Context context,
+      Tenure tenure,
+      Reservation reservation,
+      ResultFeed feed,
+      ResultEntry.Head last) {
+    this.reservation = reservation;
     this.context = context;
     this.layout = context.layout();
     this.tenure = tenure;
@@ -111,15 +120,26 @@ public final class Publisher {
     this.allowance = new OutageAllowance(layout.groups());
   }
 
-  public static void start(Context context, Tenure tenure, ResultFeed feed) {
+  public static void start(Context context, Documents documents, Tenure tenure, ResultFeed feed) {
+    tenure.after(
+        Reservation.takeOver(context, documents, tenure),
+        reservation -> takeOverLog(context, tenure, reservation, feed));
+  }
+
+  private static void takeOverLog(
+      Context context, Tenure tenure, Reservation reservation, ResultFeed feed) {
     Runnable resume =
         () ->
             tenure.after(
                 feed.headOf(context.firstWindow() + tenure.nextIndex() - 1),
-                last -> new Publisher(context, tenure, feed, last).begin(last.expired()));
-    // If the log's end is lost, any window that has ended may have been published.
-    LongUnaryOperator pastLoss = lost -> context.currentWindow() - context.firstWindow();
-    tenure.loop().execute(() -> tenure.takeOver(context.logs(), pastLoss, resume));
+                last ->
+                    new Publisher(context, tenure, reservation, feed, last).begin(last.expired()));
+    // If the log's end is lost, any reserved window may have been published. So may any that has
+    // ended, if the operator has given up the latest metadata with it.
+    long reserved = reservation.belowWindow();
+    LongUnaryOperator pastLoss =
+        lost -> Math.max(reserved, context.currentWindow()) - context.firstWindow();
+    tenure.takeOver(context.logs(), pastLoss, resume);
   }
 
   private void begin(Expired expired) {
@@ -148,6 +168,7 @@ public final class Publisher {
   }
 
   private void tick() {
+    reservation.keepAhead();
     followOutages();
     long unpublished = context.firstWindow() + tenure.nextIndex();
     tenure.setDueIn(layout.endOf(unpublished) + context.graceMs() - context.timeMs());
@@ -201,18 +222,25 @@ public final class Publisher {
     if (next != null && !folding) {
       next.becomeNext();
     }
-    if (next != null && !folding && !next.awaitsLargeParts() && hasWaitedEnough(next)) {
+    if (next != null
+        && !folding
+        && reservation.covers(next.window())
+        && !next.awaitsLargeParts()
+        && hasWaitedEnough(next)) {
       publish(gatherings.removeFirst());
     }
     gatherings.forEach(Gathering::pursue);
     // A result is small beside its parts, so a link may carry the one and not the others.
     boolean unheard = gatherings.stream().anyMatch(Gathering::isUnheard);
     tenure.setHindrance(unheard ? "the owners' parts do not arrive" : null);
-    feed.setWaitingFor(gatherings.stream().limit(1).flatMap(this::explainLoss).toList());
+    feed.setWaitingFor(gatherings.stream().limit(1).flatMap(this::explainWait).toList());
   }
 
   /** The groups serve, so nothing else shows why results stand still. */
-  private Stream<String> explainLoss(Gathering next) {
+  private Stream<String> explainWait(Gathering next) {
+    if (!reservation.covers(next.window())) {
+      return Stream.of("results wait for the voters to reserve window " + next.window());
+    }
     List<Integer> lost = next.missingGroups().stream().filter(next::hasLost).toList();
     if (lost.isEmpty()) {
       return Stream.empty();
@@ -319,6 +347,9 @@ public final class Publisher {
     byte[] json = prepared.json();
     if (window != context.firstWindow() + tenure.nextIndex()) {
       throw new IllegalStateException("window " + window + " is out of order");
+    }
+    if (!reservation.covers(window)) {
+      throw new IllegalStateException("window " + window + " is not reserved");
     }
     explainIfLate(gathering);
     ResultEntry.Head head = expiry.head(ration.spell());

@@ -239,7 +239,10 @@ public final class ResultFeed {
     return CompletableFuture.failedFuture(
         LostEntries.in(failure) == null
             ? failure
-            : new Refusal(Refusal.EXPIRED, null, "the result of window " + window + " is lost"));
+            : new Refusal(
+                Refusal.EXPIRED,
+                null,
+                "window " + window + " may have been published, but its result is lost"));
   }
 
   /** The summaries' places, by one or more of the results log's entries {@code [from, end)}. */

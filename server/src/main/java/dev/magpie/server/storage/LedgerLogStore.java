@@ -58,7 +58,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private record Takeover(String log, long epoch, LongUnaryOperator pastLoss, long began) {
     Segment segmentAfter(End end, LedgerWriter ledger) {
       long lost =
-          end.mayHaveGoneOn() ? Math.max(1, pastLoss.applyAsLong(end.index()) - end.index()) : 0;
+          end.mayHaveGoneOn() ? Math.max(0, pastLoss.applyAsLong(end.index()) - end.index()) : 0;
       return new Segment(ledger.ledger(), end.index() + lost, ledger.members(), lost);
     }
   }

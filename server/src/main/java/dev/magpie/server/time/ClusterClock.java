@@ -7,6 +7,7 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
@@ -14,7 +15,6 @@ import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.TimeOfDay;
 import dev.magpie.server.time.Stopwatch.Reading;
 import java.time.InstantSource;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,7 +24,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +39,10 @@ import org.slf4j.LoggerFactory;
  *   <li>It slews by a millisecond towards their clocks, if those are near.
  *   <li>If it is a voter, and all clocks have agreed for minutes that the time is wrong, it leaps.
  * </ol>
+ *
+ * <p>The voters keep a {@link TimeFloor} in the metadata just behind the time, and a leap is
+ * written there before it happens. If they find their time behind the floor, then none of them has
+ * kept it, and they start it again from the floor. A node does no work before it has checked that.
  *
  * <p>A gap in the elapsed time, as {@link Stopwatch} finds it, does not count until a poll has set
  * the time again. Jumps of one machine's clock source thus move the time by a second at most.
@@ -102,14 +105,6 @@ public final class ClusterClock implements TimeOfDay {
   /** Passes an operator's order on to a voter. */
   record LeapOrder(long maxWindows) implements Peers.Request<Leapt> {}
 
-  /** Asks that voter to put the time of a coming leap on its disk. */
-  record LeapNotice(String voter, long timeMs) implements Peers.Request<Noted> {}
-
-  /** Tells a voter that most voters have that time on their disks, so that it may leap. */
-  record LeapDecision(Voter from, long timeMs) implements Peers.Request<Noted> {}
-
-  record Noted() {}
-
   /** How far the voters' clocks were ahead of the cluster's time when the order was carried out. */
   public record Leapt(long aheadMs) {}
 
@@ -128,8 +123,8 @@ public final class ClusterClock implements TimeOfDay {
   private static final long POLL_MS = 250;
   private static final long MAX_ROUND_TRIP_MS = 500;
 
-  /** How long the voters may take to put a leap on their disks. */
-  private static final long NOTICE_MS = 3000;
+  /** How long the metadata may take to store a leap. */
+  private static final long STORE_MS = 3000;
 
   /** A clock that is further off than this is wrong rather than drifting, and draws no slew. */
   private static final long SLEW_REACH_MS = 10_000;
@@ -149,14 +144,11 @@ public final class ClusterClock implements TimeOfDay {
   private final Member self;
   private final long windowMs;
   private final @Nullable Long rememberedMs;
-  // When the timeline began on which this node last ran, as a member of its present cluster.
-  private final long rememberedBeganMs;
   private final Supplier<List<Voter>> voters;
   private final Supplier<List<Voter>> deputies;
   private final Supplier<CompletableFuture<Long>> storeClock;
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
   private final Stopwatch stopwatch;
-  private final long bootMs;
   private final AtomicReference<@Nullable String> keeper = new AtomicReference<>();
   // Since the last poll, a voter has asked whose clock disagrees with this one's.
   private final AtomicBoolean heardDissent = new AtomicBoolean();
@@ -164,7 +156,7 @@ public final class ClusterClock implements TimeOfDay {
   private volatile @Nullable Kept kept;
   private volatile Poll lastPoll = Poll.NONE;
   private volatile double pace;
-  private volatile boolean trustsDisk;
+  private @Nullable TimeFloor floor;
   private Poll lastDeputiesPoll = Poll.NONE;
   // For how long all clocks have agreed on one that the time does not follow, and on which.
   private volatile long agreedForMs;
@@ -181,8 +173,7 @@ public final class ClusterClock implements TimeOfDay {
   /**
    * Starts at once.
    *
-   * @param remembered the cluster's time when this node last ran, if it knows
-   * @param remember completes once this node would remember at least that time after a crash
+   * @param rememberedMs the cluster's time when this node last ran, if it knows
    * @param voters an odd number of nodes, the same on every node
    * @param deputies those that measure the {@link #pace} while no quorum of the voters answers, if
    *     the cluster can work without one. They start the time if no node keeps it, and have no
@@ -197,8 +188,7 @@ public final class ClusterClock implements TimeOfDay {
       InstantSource wall,
       Member self,
       long windowMs,
-      @Nullable RememberedTime remembered,
-      LongFunction<CompletableFuture<Void>> remember,
+      @Nullable Long rememberedMs,
       Supplier<List<Voter>> voters,
       Supplier<List<Voter>> deputies,
       Supplier<CompletableFuture<Long>> storeClock,
@@ -208,13 +198,11 @@ public final class ClusterClock implements TimeOfDay {
     this.wall = wall;
     this.self = self;
     this.windowMs = windowMs;
-    this.rememberedMs = remembered == null ? null : remembered.timeMs();
-    this.rememberedBeganMs = remembered != null && peers.hasCluster() ? remembered.beganMs() : 0;
+    this.rememberedMs = rememberedMs;
     this.voters = voters;
     this.deputies = deputies;
     this.storeClock = storeClock;
-    this.bootMs = loop.nowMs();
-    this.startMs = bootMs;
+    this.startMs = loop.nowMs();
     this.stopwatch = new Stopwatch(loop::nowMs);
     peers.serve(TimeQuery.class, query -> CompletableFuture.completedFuture(answer(query)));
     peers.serve(
@@ -223,14 +211,6 @@ public final class ClusterClock implements TimeOfDay {
           long gapsMs = stopwatch.read().gapsMs();
           return pollVoters().thenComposeAsync(poll -> obey(order, poll, gapsMs), loop);
         });
-    peers.serve(
-        LeapNotice.class,
-        notice ->
-            notice.voter().equals(self.id()) && peers.hasCluster()
-                ? remember.apply(notice.timeMs()).thenApply(done -> new Noted())
-                : CompletableFuture.failedFuture(Refusal.unavailable("this is not that voter")));
-    peers.serve(
-        LeapDecision.class, decision -> CompletableFuture.supplyAsync(() -> heed(decision), loop));
     loop.repeat(
         POLL_MS,
         () -> {
@@ -256,9 +236,19 @@ public final class ClusterClock implements TimeOfDay {
     this.directory = directory;
   }
 
-  /** Says that this node's disk has the cluster's history, and not that of a copy of it. */
-  public void trustDisk() {
-    trustsDisk = true;
+  /**
+   * Keeps the time's floor in these documents from now on. Call once the time is agreed.
+   *
+   * @return completes once the time is known not to be behind the floor, however long that takes
+   */
+  public CompletableFuture<Void> keepFloorIn(Documents documents) {
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          floor = new TimeFloor(documents, loop);
+          awaitFloor(floor, reached);
+        });
+    return reached;
   }
 
   /**
@@ -276,12 +266,6 @@ public final class ClusterClock implements TimeOfDay {
   @Override
   public long timeMs() {
     return kept().timeAt(stopwatch.read());
-  }
-
-  /** What to keep on disk for the next start. */
-  public RememberedTime toRemember() {
-    Kept own = kept();
-    return new RememberedTime(own.timeAt(stopwatch.read()), own.timeline().beganMs());
   }
 
   @Override
@@ -313,7 +297,7 @@ public final class ClusterClock implements TimeOfDay {
         ? peers.ask(
             poll.replies().get(0).address(),
             new LeapOrder(maxWindows),
-            4 * MAX_ROUND_TRIP_MS + NOTICE_MS)
+            4 * MAX_ROUND_TRIP_MS + STORE_MS)
         : CompletableFuture.failedFuture(noQuorum());
   }
 
@@ -393,6 +377,7 @@ public final class ClusterClock implements TimeOfDay {
             }
             if (!mayBeBehind()) {
               slew(poll);
+              heedFloor(poll);
               considerLeap(poll, pauseMs);
             }
           }
@@ -401,6 +386,50 @@ public final class ClusterClock implements TimeOfDay {
     if (other != null) {
       afterPoll(() -> poll(List.of(other)), this::learnFromKeeper);
     }
+  }
+
+  private void awaitFloor(TimeFloor awaited, CompletableFuture<Void> reached) {
+    Runnable again = () -> loop.schedule(POLL_MS, () -> awaitFloor(awaited, reached));
+    loop.after(
+        awaited.readLatest(),
+        read -> {
+          if (isBehind(awaited)) {
+            again.run();
+          } else {
+            reached.complete(null);
+          }
+        },
+        failure -> again.run());
+  }
+
+  /**
+   * Only a time that a quorum has just confirmed may raise the floor, or be replaced by it.
+   * Otherwise one machine with a wrong clock source could move the time of all.
+   */
+  private void heedFloor(Poll poll) {
+    if (floor == null || !poll.includes(self.id())) {
+      return;
+    }
+    if (isBehind(floor)) {
+      LOG.warn("The voters have missed a leap or lost time, so it starts again from its floor");
+      begin(timeFrom(floor.known(), poll), false);
+    }
+    floor.refresh(new TimeFloor.Level(timeMs(), timeline().beganMs()));
+  }
+
+  /**
+   * If the floor lies on a timeline that no voter keeps, only the clocks can tell how far that has
+   * run since, as after an outage. Voters that have merely lost time give the clocks no say.
+   */
+  private long timeFrom(TimeFloor.Level level, Poll poll) {
+    OptionalLong clock = poll.majorityClock();
+    return level.beganMs() > timeline().beganMs() && clock.isPresent()
+        ? timeAfterOutage(poll, loop.nowMs() + clock.getAsLong(), level.timeMs())
+        : level.timeMs();
+  }
+
+  private boolean isBehind(TimeFloor stored) {
+    return stored.known().timeMs() > timeMs() + TOLERANCE_MS;
   }
 
   private void measurePace(Poll ofVoters) {
@@ -567,89 +596,17 @@ public final class ClusterClock implements TimeOfDay {
    * One node that has kept the time is worth more than all clocks. If there is none, nothing can
    * tell a long outage from clocks that are fast, so the voters must take their clocks on trust:
    * but not behind the time that they remember, nor further ahead of it than a leap may go.
-   *
-   * <p>They do so too if those that have kept the time have missed a leap. One voter's memory does
-   * not show that, since its leap may have failed or its clock source may have run fast. So that
-   * voter waits for the silent ones, and if the cluster does without them, the clocks decide. If
-   * most voters deny the leap, one of them may have lost its memory, so all clocks together still
-   * outweigh them.
-   *
-   * <p>A voter that has itself run on the newer timeline needs no clock to bear it out, any more
-   * than if it had never stopped. But it waits until its disk is trusted, since that of a restore
-   * drill has a newer timeline too.
    */
   private void start(Poll poll) {
     long waitedMs = loop.nowMs() - startMs;
-    long witnesses = witnessesOfAMissedLeap(poll);
-    if (witnesses == 0 && allClocksBearOutADeniedLeap(poll)) {
-      long clockMs = loop.nowMs() + poll.unanimousClock().orElseThrow();
-      begin(timeAfterOutage(poll, clockMs, Objects.requireNonNull(rememberedMs)), false);
-      return;
-    }
-    if (witnesses == 1 && !doesWithoutTheSilent(waitedMs)) {
-      return;
-    }
-    if (witnesses == 0 || (witnesses == 1 && !hasReachedMemory(poll.majorityClock()))) {
-      if (hasRunOnAMissedLeap(poll)) {
-        restoreLeapIfTrusted();
-        return;
-      }
-      follow(poll);
-    }
+    follow(poll);
     OptionalLong clock = clockToStartFrom(poll, waitedMs);
     if (kept == null
         && clock.isPresent()
         && poll.includes(self.id())
         && (poll.rememberedMs().isEmpty() || waitedMs >= LEAST_PATIENCE_MS)) {
-      long timeMs = timeByClock(poll, clock.getAsLong());
-      if (rememberedBeganMs > timeMs + TOLERANCE_MS) {
-        // Most voters remember a time from before that timeline, and so they do not wait here.
-        restoreLeapIfTrusted();
-      } else {
-        begin(timeMs, false);
-      }
+      begin(timeByClock(poll, clock.getAsLong()), false);
     }
-  }
-
-  /**
-   * How many voters that start remember a time well after the one that is kept. None, unless this
-   * node is among them and most voters may have it on their disks.
-   */
-  private long witnessesOfAMissedLeap(Poll poll) {
-    List<String> witnesses = poll.rememberingMoreThanIsKept(loop.nowMs());
-    int others = poll.replies().size() - witnesses.size();
-    return witnesses.contains(self.id()) && others <= poll.voters() / 2 ? witnesses.size() : 0;
-  }
-
-  /** A leap that failed and a fast clock source both leave the timeline as it was. */
-  private boolean hasRunOnAMissedLeap(Poll poll) {
-    long nowMs = loop.nowMs();
-    return poll.rememberingMoreThanIsKept(nowMs).contains(self.id())
-        && rememberedBeganMs > poll.keptTime(nowMs).orElseThrow().earliest().beganMs();
-  }
-
-  /** Of the time since it was remembered, only that since this node's start has surely passed. */
-  private void restoreLeapIfTrusted() {
-    if (trustsDisk) {
-      LOG.warn("The other voters have missed or forgotten a leap, which this one restores");
-      Reading now = stopwatch.read();
-      begin(Objects.requireNonNull(rememberedMs) + now.elapsedMs() - now.gapsMs() - bootMs, false);
-    }
-  }
-
-  private boolean doesWithoutTheSilent(long waitedMs) {
-    return settlesForQuorum
-        ? waitedMs >= PATIENCE_MS
-        : waitedMs >= DEPUTIES_PATIENCE_MS && !deputies.get().isEmpty();
-  }
-
-  private boolean allClocksBearOutADeniedLeap(Poll poll) {
-    return poll.rememberingMoreThanIsKept(loop.nowMs()).contains(self.id())
-        && hasReachedMemory(poll.unanimousClock());
-  }
-
-  private boolean hasReachedMemory(OptionalLong clock) {
-    return clock.isPresent() && !remembersAfter(loop.nowMs() + clock.getAsLong() + TOLERANCE_MS);
   }
 
   /** A single node may be all the deputies, so the store's clock counts too. */
@@ -755,8 +712,7 @@ public final class ClusterClock implements TimeOfDay {
           && Math.min(forMs, poll.agreedForMs()) > AGREEMENT_MS
           && !isTooFar(aheadMs(clock.getAsLong()))) {
         leaping = true;
-        loop.after(
-            leapTo(clock.getAsLong(), poll), done -> leaping = false, failure -> leaping = false);
+        loop.after(leapTo(clock.getAsLong()), done -> leaping = false, failure -> leaping = false);
       }
     }
   }
@@ -776,77 +732,39 @@ public final class ClusterClock implements TimeOfDay {
               .formatted(Durations.roughly(aheadMs), aheadMs / windowMs));
     }
     if (aheadMs > 0 || (aheadMs < -TOLERANCE_MS && !timeline().halfSpeed())) {
-      return leapTo(clock, poll).thenApply(done -> new Leapt(aheadMs));
+      return leapTo(clock).thenApply(done -> new Leapt(aheadMs));
     }
     return CompletableFuture.completedFuture(new Leapt(aheadMs));
   }
 
   /**
-   * Groups seal by the new time at once. So a quorum of the voters must have it on their disks
-   * before, or a crash of all could start the cluster far behind its own seals. And this voter
-   * leaps last, or the others would not learn of the leap if it crashed before their next poll.
+   * Groups seal by the new time at once, so the floor must have it before. That write is the
+   * decision: if this voter then crashes, the others find the floor ahead and finish the leap.
    */
-  private CompletableFuture<Void> leapTo(long clock, Poll poll) {
+  private CompletableFuture<Void> leapTo(long clock) {
     if (aheadMs(clock) <= TOLERANCE_MS) {
       leapBy(aheadMs(clock));
       return CompletableFuture.completedFuture(null);
     }
+    if (floor == null) {
+      return CompletableFuture.failedFuture(Refusal.unavailable("this voter has not joined yet"));
+    }
     long gapsMs = stopwatch.read().gapsMs();
-    long timeMs = loop.nowMs() + clock;
-    return Futures.valuesOf(poll.replies().stream().map(voter -> announce(voter, timeMs)).toList())
-        .thenComposeAsync(
-            noted -> {
-              if (Collections.frequency(noted, true) <= poll.voters() / 2) {
-                throw Refusal.unavailable("too few voters can put the new time on their disks");
-              }
-              if (!isUnbrokenSince(gapsMs)) {
-                throw noQuorum();
-              }
-              return tellOthersToLeap(poll, loop.nowMs() + clock);
-            },
-            loop)
-        .thenRunAsync(
-            () -> {
-              if (!isUnbrokenSince(gapsMs)) {
-                throw noQuorum();
+    return floor
+        .leapTo(loop.nowMs() + clock)
+        .handleAsync(
+            (raised, failure) -> {
+              if (failure != null || !isUnbrokenSince(gapsMs)) {
+                throw Refusal.unavailable(
+                    "the metadata store has not confirmed the leap, which may still happen");
               }
               // It may have followed another voter meanwhile.
               if (aheadMs(clock) > TOLERANCE_MS) {
                 leapBy(aheadMs(clock));
               }
+              return null;
             },
             loop);
-  }
-
-  private CompletableFuture<Boolean> announce(Poll.Reply voter, long timeMs) {
-    return peers
-        .ask(voter.address(), new LeapNotice(voter.times().node(), timeMs), NOTICE_MS)
-        .handle((noted, failure) -> failure == null);
-  }
-
-  /** Never fails. */
-  private CompletableFuture<?> tellOthersToLeap(Poll poll, long timeMs) {
-    LeapDecision decision = new LeapDecision(new Voter(self.id(), self.peerAddress()), timeMs);
-    return Futures.valuesOf(
-        poll.replies().stream()
-            .filter(voter -> !voter.times().node().equals(self.id()))
-            .map(
-                voter ->
-                    peers
-                        .ask(voter.address(), decision, MAX_ROUND_TRIP_MS)
-                        .handle((noted, failure) -> failure == null))
-            .toList());
-  }
-
-  /** A voter that does not leap here follows at its next poll. */
-  private Noted heed(LeapDecision decision) {
-    if (kept != null
-        && voters.get().contains(decision.from())
-        && isUnbrokenSince(kept().polled().gapsMs())
-        && decision.timeMs() > timeMs() + TOLERANCE_MS) {
-      begin(decision.timeMs(), false);
-    }
-    return new Noted();
   }
 
   private void leapBy(long ms) {

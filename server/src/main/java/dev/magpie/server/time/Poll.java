@@ -161,7 +161,7 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
 
   /**
    * The median of the times that the voters remember from before they started. Those that tell none
-   * count as later, so that a leap is found if most voters had it on their disks.
+   * count as later, so that any quorum finds a time that most voters had on their disks.
    */
   OptionalLong rememberedMs() {
     List<Long> times =
@@ -173,20 +173,6 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
     return times.isEmpty()
         ? OptionalLong.empty()
         : OptionalLong.of(times.get(Math.min(voters / 2, times.size() - 1)));
-  }
-
-  /** The voters that start, and remember a time well after the one that the others keep. */
-  List<String> rememberingMoreThanIsKept(long nowMs) {
-    long keptMs =
-        keptTime(nowMs)
-            .map(kept -> kept.latest().timeAt(nowMs) + MAX_DRIFT_MS)
-            .orElse(Long.MAX_VALUE);
-    return replies.stream()
-        .map(Reply::times)
-        .filter(its -> its.timeline() == null)
-        .filter(its -> its.rememberedMs() != null && its.rememberedMs() > keptMs)
-        .map(Times::node)
-        .toList();
   }
 
   /**
@@ -235,14 +221,17 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
     return replies.stream().mapToLong(reply -> reply.times().agreedForMs()).min().orElse(0);
   }
 
-  /** A voter that may have jumped is heard only if no other keeps the time, and without its gap. */
+  /**
+   * A voter that may have jumped is heard only if no other keeps the time, and without its gap.
+   * Without a quorum nobody can tell a jump from a pause, so it is not heard at all.
+   */
   private List<Estimate> estimates() {
     List<Estimate> sound =
         replies.stream()
             .filter(reply -> !mayHaveJumped(reply))
             .flatMap(reply -> reply.estimate(0))
             .toList();
-    return sound.isEmpty()
+    return sound.isEmpty() && hasQuorum()
         ? replies.stream().flatMap(reply -> reply.estimate(reply.times().gapMs())).toList()
         : sound;
   }

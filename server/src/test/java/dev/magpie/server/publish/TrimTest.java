@@ -18,15 +18,12 @@ import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.HeapShares;
-import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.storage.MemoryDocuments;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -34,37 +31,6 @@ import org.junit.jupiter.api.Test;
 
 class TrimTest {
   private static final long LATEST = 99;
-
-  private record Task(long dueMs, long order, Runnable work) {}
-
-  private static final class SteppedLoop implements Loop {
-    private final Queue<Task> tasks =
-        new PriorityQueue<>(Comparator.comparingLong(Task::dueMs).thenComparingLong(Task::order));
-    private long nowMs;
-    private long order;
-
-    @Override
-    public long nowMs() {
-      return nowMs;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      schedule(0, task);
-    }
-
-    @Override
-    public void schedule(long delayMs, Runnable task) {
-      tasks.add(new Task(nowMs + delayMs, order++, task));
-    }
-
-    void runUntil(long endMs) {
-      while (tasks.element().dueMs() <= endMs) {
-        nowMs = tasks.element().dueMs();
-        tasks.remove().work().run();
-      }
-    }
-  }
 
   /** The log says that 5 results have expired, and whoever the feed follows says that 90 have. */
   @Test
@@ -103,7 +69,7 @@ class TrimTest {
             new HeapShares(2L << 30));
     SteppedLoop loop = new SteppedLoop();
     ResultFeed feed = new ResultFeed(context, loop, 3_600_000);
-    Publisher.start(context, new Tenure(Context.RESULTS_LOG, 1, loop), feed);
+    Publisher.start(context, new MemoryDocuments(), new Tenure(Context.RESULTS_LOG, 1, loop), feed);
 
     loop.runUntil(11 * 60_000);
 

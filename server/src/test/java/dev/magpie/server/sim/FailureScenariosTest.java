@@ -202,7 +202,8 @@ class FailureScenariosTest {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
     // Minutes of unanswered batches take long to simulate, and this is a backlog of windows.
     world.sources.forEach(source -> source.bufferAtMost(60));
-    List<Integer> shards = strandShards(world, 160_000);
+    // The voters stay, since results would wait for them after a minute.
+    List<Integer> shards = strandShards(world, world.metadata.refusesClaims, 160_000);
     world.scheduler.runFor(1000);
     world.hosts.forEach(host -> host.paused.lastFor(100_000));
     world.scheduler.runFor(104_000);
@@ -274,8 +275,12 @@ class FailureScenariosTest {
 
   /** Cuts off an owner while no other node can claim its logs, and returns its shards. */
   private List<Integer> strandShards(Simulation world, long ms) {
+    return strandShards(world, world.metadata.down, ms);
+  }
+
+  private List<Integer> strandShards(Simulation world, Spell noClaims, long ms) {
     Host host = world.hosts.get((world.ownerOf(Context.RESULTS_LOG).index + 1) % nodes);
-    world.metadata.down.lastFor(ms);
+    noClaims.lastFor(ms);
     world.cutFromPeers(host, ms);
     Layout layout = world.plan.layout();
     List<Integer> shards =

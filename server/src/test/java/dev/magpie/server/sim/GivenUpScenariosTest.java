@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What readers are told about windows whose entries an operator has given up. */
 class GivenUpScenariosTest {
@@ -51,9 +50,6 @@ class GivenUpScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the time tells how far a lost results log went",
-      withExceptions = AssertionError.class)
   void noLostResultIsPublishedAgainThoughTheTimeHasGoneBack() {
     world.scheduler.runFor(8000);
     long first = requireNonNull(world.hosts.get(0).core()).context().firstWindow();

@@ -8,9 +8,7 @@ import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.runtime.HeapShares;
-import dev.magpie.server.time.RememberedTime;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,10 +72,6 @@ final class Host {
   long commonErrorMs;
   // The cluster's time, as its disk has it.
   @Nullable Long rememberedMs;
-  long rememberedBeganMs;
-  boolean hasADrillsDisk;
-  boolean cannotRemember;
-  private long announcedMs;
   @Nullable Life life;
 
   long entriesRead;
@@ -197,27 +191,5 @@ final class Host {
   @Override
   public String toString() {
     return id;
-  }
-
-  /** As {@code TimeFile} does. A leap that was announced outlasts one regular write. */
-  CompletableFuture<Void> rememberLeap(long timeMs) {
-    if (cannotRemember) {
-      return CompletableFuture.failedFuture(new Outage("the disk is full"));
-    }
-    rememberedMs = timeMs;
-    announcedMs = timeMs;
-    return CompletableFuture.completedFuture(null);
-  }
-
-  @Nullable RememberedTime remembered() {
-    return rememberedMs == null ? null : new RememberedTime(rememberedMs, rememberedBeganMs);
-  }
-
-  void remember(RememberedTime time) {
-    if (!cannotRemember) {
-      rememberedMs = Math.max(time.timeMs(), announcedMs);
-      rememberedBeganMs = time.beganMs();
-    }
-    announcedMs = 0;
   }
 }

@@ -125,7 +125,6 @@ class LastNodeTest {
               new Member(id, id, null, Set.of(), "", id, "", Availability.READY),
               1000,
               null,
-              timeMs -> CompletableFuture.completedFuture(null),
               () -> Stream.of("a", "b", "c").map(one -> new Voter(one, one)).toList(),
               () -> present.keySet().stream().map(one -> new Voter(one, one)).toList(),
               () -> completedFuture(scheduler.timeOfDayMs() + storeErrorMs),

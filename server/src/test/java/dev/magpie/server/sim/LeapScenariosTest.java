@@ -170,14 +170,15 @@ class LeapScenariosTest {
   }
 
   @RepeatedTest(1)
-  void aLeapNeedsTheDisksOfMostVoters() {
+  void aLeapNeedsTheMetadata() {
     Simulation world = cluster(3);
     world.clocks.setError(MINUTE_MS);
-    world.hosts.subList(0, 2).forEach(host -> host.cannotRemember = true);
-    assertThatThrownBy(() -> order(world, MAX_LEAP_WINDOWS)).hasMessageContaining("their disks");
+    world.metadata.down.lastFor(5000);
+    assertThatThrownBy(() -> order(world, MAX_LEAP_WINDOWS)).hasMessageContaining("metadata store");
     assertTimeLeadsBy(world, 0);
 
-    world.hosts.get(1).cannotRemember = false;
+    world.scheduler.runFor(5000);
+    assertTimeLeadsBy(world, 0);
     world.model.allowLead(MINUTE_MS);
     order(world, MAX_LEAP_WINDOWS);
     assertTimeLeadsBy(world, MINUTE_MS);

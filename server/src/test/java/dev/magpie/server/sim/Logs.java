@@ -109,6 +109,10 @@ final class Logs {
     return new WatchedLogStore(scheduler, world.model, this, life, store);
   }
 
+  Documents documentsOf(Life life) {
+    return documents.seenBy(life);
+  }
+
   void startDedicated(Life life) {
     open(life, () -> dedicatedNodes, log -> Optional.empty());
   }

@@ -25,6 +25,9 @@ final class Metadata {
 
   final Spell down;
 
+  /** No log can change hands, and all else works. */
+  final Spell refusesClaims;
+
   /** Views lag by seconds, and calls take effect late, or without saying so. */
   final Spell flaky;
 
@@ -50,6 +53,7 @@ final class Metadata {
   Metadata(Scheduler scheduler) {
     this.scheduler = scheduler;
     down = new Spell(scheduler);
+    refusesClaims = new Spell(scheduler);
     flaky = new Spell(scheduler);
     scheduler.every(200, () -> List.copyOf(clients.values()).forEach(Client::heartbeat));
   }
@@ -187,6 +191,9 @@ final class Metadata {
 
     @Override
     public CompletableFuture<Boolean> claim(String log, long epoch) {
+      if (refusesClaims.isOn()) {
+        return CompletableFuture.failedFuture(new Outage("metadata"));
+      }
       boolean replyLost = losesReply();
       claimsOnTheirWay += isReachableFrom(life.host) ? 1 : 0;
       return call(

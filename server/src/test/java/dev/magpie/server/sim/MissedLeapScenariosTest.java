@@ -4,13 +4,11 @@ import static dev.magpie.server.time.ClusterClock.MAX_LEAP_WINDOWS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.time.RememberedTime;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two voters leap without the third, and then crash and start again. */
 @Tag("slow")
@@ -190,12 +188,11 @@ class MissedLeapScenariosTest {
   @Test
   void orWithAnOldOneWhileAClockDisagrees() {
     Host restored = world.hosts.get(1);
-    RememberedTime old = requireNonNull(restored.remembered());
+    long oldMs = requireNonNull(restored.rememberedMs);
     world.cutFromPeers(absent, 12_000);
     leapAndCrashTheOthers(world);
     absent.commonErrorMs = 0;
-    restored.rememberedMs = old.timeMs();
-    restored.rememberedBeganMs = old.beganMs();
+    restored.rememberedMs = oldMs;
     world.start(restored);
     world.start(world.hosts.get(0));
 
@@ -212,26 +209,23 @@ class MissedLeapScenariosTest {
   void theDiskOfADrillThatHasLeaptMovesNothing(int restarted) {
     Host bad = world.hosts.get(0);
     world.hosts.subList(0, restarted).forEach(Host::crash);
-    bad.hasADrillsDisk = true;
-    bad.rememberedBeganMs = world.scheduler.timeOfDayMs() + 10 * LEAP_MS;
-    bad.rememberedMs = bad.rememberedBeganMs + 1000;
+    bad.rememberedMs = world.scheduler.timeOfDayMs() + 10 * LEAP_MS + 1000;
     world.hosts.forEach(world::start);
     world.scheduler.runFor(LEAP_MS);
 
-    assertThat(world.clocks.leadsMs()).hasSize(2).allMatch(ms -> Math.abs(ms) < 200);
+    assertThat(world.clocks.leadsMs()).hasSize(3).allMatch(ms -> Math.abs(ms) < 200);
   }
 
   @Test
-  void norDoesALeapThatWasRefusedAfterOneVoterHadNotedIt() {
+  void aLeapThatTheMetadataNeverHeardOfMovesNothing() {
     Host alone = world.hosts.get(0);
-    world.hosts.subList(1, 3).forEach(host -> host.cannotRemember = true);
+    world.metadata.down.lastFor(8000);
     world.clocks.setError(LEAP_MS);
     world.scheduler.runFor(2000);
     var leapt = world.clocks.order(MAX_LEAP_WINDOWS);
     world.await("the order is refused", 5000, leapt::isCompletedExceptionally);
     alone.crash();
     world.clocks.setError(0);
-    assertThat(alone.rememberedMs).isGreaterThan(world.scheduler.timeOfDayMs() + LEAP_MS / 2);
     world.start(alone);
     world.scheduler.runFor(20_000);
 
@@ -239,9 +233,6 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A disk that has only the announcement looks like that of a leap that failed",
-      withExceptions = AssertionError.class)
   void aLeapOutlivesOneWitnessThoughTheOtherCrashesBeforeItsNextWrite() {
     Host last = world.hosts.get(0);
     world.cutFromPeers(absent, 3000);
@@ -261,24 +252,16 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "The timeline of the new start is newer than the leap's, as after a fast clock source",
-      withExceptions = AssertionError.class)
   void aLeapOutlivesAnOldDiskThoughAllCrashLongAfterIt() {
     assertTheLeapIsKeptByOneDiskIfAllCrashAfter(LEAP_MS);
   }
 
-  /** {@code TimeFile} forgets the timeline then, as it does beside an external ZooKeeper. */
   @Test
-  @ExpectedToFail(
-      value = "Without a voter's history, the witness's disk looks like that of a restore drill",
-      withExceptions = AssertionError.class)
-  void aLeapOutlivesOneWitnessThoughTheOtherHasNoHistory() {
+  void aLeapOutlivesTheFilesOfBothVotersThatMadeIt() {
     world.cutFromPeers(absent, 12_000);
     leapAndCrashTheOthers(world);
     world.clocks.setError(0);
-    world.hosts.get(0).rememberedBeganMs = 0;
+    world.hosts.get(0).rememberedMs = null;
     world.hosts.get(1).rememberedMs = null;
     world.start(world.hosts.get(1));
     world.start(world.hosts.get(0));
@@ -288,14 +271,13 @@ class MissedLeapScenariosTest {
 
   private void assertTheLeapIsKeptByOneDiskIfAllCrashAfter(long ms) {
     Host restored = world.hosts.get(1);
-    RememberedTime old = requireNonNull(restored.remembered());
+    long oldMs = requireNonNull(restored.rememberedMs);
     absent.crash();
     leap(world);
     world.scheduler.runFor(ms);
     world.hosts.subList(0, 2).forEach(Host::crash);
     world.clocks.setError(0);
-    restored.rememberedMs = old.timeMs();
-    restored.rememberedBeganMs = old.beganMs();
+    restored.rememberedMs = oldMs;
     world.hosts.forEach(world::start);
 
     assertTheLeapIsKept();

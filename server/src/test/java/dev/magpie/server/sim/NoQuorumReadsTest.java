@@ -22,11 +22,14 @@ class NoQuorumReadsTest {
 
   @Test
   void everyNodeReadsAResultThatItNoLongerHasInMemory() {
+    // Short windows, so that more results than a node keeps come within their reservation.
+    Simulation world = settled(1, Plan.of(5, 500, 8000));
     world.scheduler.runFor(5000);
     world.metadata.down.lastFor(120_000);
     world.scheduler.runFor(5000);
     long window = world.model.latest();
     world.scheduler.runFor(70_000);
+    Preconditions.checkState(world.model.latest() >= window + 70);
 
     world.hosts.forEach(host -> assertServes(world, host, window));
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All clocks are right. The last node that is up is a voter, which is paused and then crashes. */
 @Tag("slow")
@@ -19,10 +18,7 @@ class PausedVoterScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node that starts takes a time that lacks the pause, and hands it on as certain",
-      withExceptions = AssertionError.class)
-  void soTheyAreIfANodeWithoutAVoteStartedBeforeThatCrash() {
+  void aNodeThatStartedBesideThePausedVoterDoesNotSetTheTimeBack() {
     pauseTheLastVoter();
     world.start(world.hosts.get(3));
     assertResultsOnTimeAfterItsCrashAndAStartOfAll();

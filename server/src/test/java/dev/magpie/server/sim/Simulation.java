@@ -175,25 +175,26 @@ final class Simulation {
             () -> Instant.ofEpochMilli(host.wallMs()),
             host.member,
             plan.layout().windowMs(),
-            host.remembered(),
-            host::rememberLeap,
+            host.rememberedMs,
             () -> voters,
             List::of,
             CompletableFuture::new,
             () -> life.core == null ? 1 : Crowd.stretch(life.core.context().directory().view()));
     clocks.noteStart();
     life.startingClock = clock;
-    if (!host.hasADrillsDisk) {
-      clock.trustDisk();
-    }
     clock
         .whenAgreed()
         .thenRun(
             () -> {
               life.clock = clock;
               clocks.noteStart();
-              control.repeat(5000, () -> host.remember(clock.toRemember()));
-              life.later(0, () -> join(life, control, peers, clock));
+              clock
+                  .keepFloorIn(logs.documentsOf(life))
+                  .thenRun(
+                      () -> {
+                        control.repeat(5000, () -> host.rememberedMs = clock.timeMs());
+                        life.later(0, () -> join(life, control, peers, clock));
+                      });
             });
   }
 
@@ -223,6 +224,7 @@ final class Simulation {
             List.of(life.newGroupLoop(), life.newGroupLoop()),
             life.newLoop(),
             regions,
+            logs.documentsOf(life),
             life.host.member.has(Role.SHARD),
             new FailoverSettings(FailoverSettings.DEFAULT.timeoutMs(), plan.readiness()),
             told.resultsRetentionMs(),

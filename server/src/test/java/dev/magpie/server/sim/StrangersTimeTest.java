@@ -7,6 +7,7 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.storage.MemoryDocuments;
 import dev.magpie.server.time.ClusterClock;
 import java.time.Instant;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ class StrangersTimeTest {
 
   private final Scheduler scheduler = new Scheduler(1, line -> {});
   private final Map<String, Node> nodes = new HashMap<>();
+  private final MemoryDocuments metadata = new MemoryDocuments();
   private long commonErrorMs;
 
   @Test
@@ -102,7 +104,6 @@ class StrangersTimeTest {
               self,
               1000,
               null,
-              timeMs -> CompletableFuture.completedFuture(null),
               () ->
                   voters.stream()
                       .map(
@@ -112,6 +113,9 @@ class StrangersTimeTest {
               List::of,
               CompletableFuture::new,
               () -> 1);
+      if (joined) {
+        clock.whenAgreed().thenRun(() -> clock.keepFloorIn(metadata));
+      }
     }
 
     @Override

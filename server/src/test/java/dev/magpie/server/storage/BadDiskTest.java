@@ -239,9 +239,6 @@ class BadDiskTest extends StorageFixture {
 
   /** In the results log, the next index may be that of a window which has not ended yet. */
   @Test
-  @ExpectedToFail(
-      value = "A gap is at least one entry wide, in case the time has gone back",
-      withExceptions = AssertionError.class)
   void noIndexIsSkippedThatTheEarlierWriterCannotHaveReached() throws Exception {
     cluster.add("d", "e");
     cluster.start("a", "b", "c");

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A metadata store that can be backed up, and put back even while nodes use it. */
-final class MemoryDocuments implements Documents {
+public final class MemoryDocuments implements Documents {
   private Map<String, Document> documents = new HashMap<>();
 
   synchronized Map<String, Document> backUp() {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class RememberedTimeTest {
   @Test
-  void anyQuorumFindsALeapThatMostVotersHaveOnTheirDisks() {
+  void anyQuorumFindsATimeThatMostVotersHaveOnTheirDisks() {
     assertThat(rememberedAmong(3, 10, 900)).hasValue(900);
     assertThat(rememberedAmong(5, 10, 11, 900)).hasValue(900);
     assertThat(rememberedAmong(5, 10, 11, 900, 901)).hasValue(900);

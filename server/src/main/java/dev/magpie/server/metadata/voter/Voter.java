@@ -133,13 +133,6 @@ public final class Voter implements AutoCloseable {
     return config.dataDir().resolve(place.handover() == 0 ? "voter" : "voter-" + place.handover());
   }
 
-  /** Whether the node's disk has a history that the other voters could contradict. */
-  public static boolean hasHistoryOnDisk(NodeConfig config, Seating seating) {
-    Seating.Place place = seating.place();
-    return place != null
-        && History.read(Database.historyFileIn(folderOf(config, place))).hasServed();
-  }
-
   /** Takes the seat that the configuration or the disk gives this node. Returns at once. */
   public static Voter start(NodeConfig config, Peers peers, LongSupplier elapsedMs)
       throws IOException {

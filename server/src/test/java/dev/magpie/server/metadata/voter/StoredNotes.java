@@ -19,13 +19,6 @@ public final class StoredNotes {
         List.of(new Attendance.Notes(List.of(), all.admission(), all.promises())));
   }
 
-  /** As if a single voter had served in its first epoch. */
-  public static void writeServedHistory(Path dataDir) throws IOException {
-    Path file = Database.historyFileIn(dataDir.resolve("voter"));
-    Files.createDirectories(file.resolveSibling(""));
-    ListFile.write(file, List.of(new History(1, List.of(new History.Epoch(1, 0, 0)), 1L << 32)));
-  }
-
   public static void setSeats(Path dataDir, List<Seat> seats) throws IOException {
     ListFile.write(dataDir.resolve("voters"), seats);
   }
