@@ -8,6 +8,7 @@ import dev.magpie.cli.admin.LeapCommand;
 import dev.magpie.cli.admin.RegionsCommand;
 import dev.magpie.cli.admin.RemoveCommand;
 import dev.magpie.cli.admin.ReplaceVoterCommand;
+import dev.magpie.cli.admin.UpgradeCommand;
 import dev.magpie.cli.lab.BenchCommand;
 import dev.magpie.cli.lab.DemoCommand;
 import dev.magpie.cli.lab.FoldCommand;
@@ -63,6 +64,7 @@ import picocli.CommandLine.TypeConversionException;
       ReplaceVoterCommand.class,
       GiveUpCommand.class,
       LeapCommand.class,
+      UpgradeCommand.class,
       BridgeCommand.class,
       LoadCommand.class,
       BenchCommand.class,

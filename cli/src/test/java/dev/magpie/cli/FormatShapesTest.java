@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.TypeToken;
 import com.tngtech.archunit.core.domain.JavaClass;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.storage.fleet.Addressee;
 import java.io.IOException;
@@ -64,11 +63,11 @@ class FormatShapesTest {
     }
     shapes.add(layoutOfAnAppendsKey());
     shapes.sort(null);
-    String file = "format-" + Version.FORMAT + ".txt";
+    String file = "format-8.txt";
     Path found = Files.write(Path.of("target", file), shapes);
 
     assertThat(found)
-        .as("Raise Version.FORMAT, unless released nodes can bear the change. Then keep %s", found)
+        .as("Add a format, unless released nodes can bear the change. Then keep %s", found)
         .hasSameTextualContentAs(Path.of("src/test/resources", file));
   }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node the node that answered
  * @param clusterId absent until the node or its data folder has joined
+ * @param format in which that node writes and speaks; absent until it has joined
  * @param ready whether it is serving, and every group has room for new events
  * @param serving whether every group has a serving owner and results are being published
  * @param waitingFor in plain words, whatever holds the cluster or this node up
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
     String node,
     @Nullable String clusterId,
+    @Nullable Integer format,
     boolean ready,
     boolean serving,
     List<String> waitingFor,
@@ -50,6 +52,7 @@ public record ClusterStatus(
   /**
    * A member of the cluster.
    *
+   * @param release absent while it is down
    * @param handicap the load that it is taken to have besides its logs, where an average log is 10;
    *     negative if its machine has more room than others
    * @param cpuMs the CPU time of the node's process so far
@@ -64,6 +67,7 @@ public record ClusterStatus(
       @Nullable String zone,
       List<String> roles,
       boolean up,
+      @Nullable Release release,
       boolean draining,
       int handicap,
       long cpuMs,

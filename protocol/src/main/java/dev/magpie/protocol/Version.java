@@ -5,13 +5,10 @@ public final class Version {
   public static final String NUMBER = "0.3.0";
 
   /**
-   * Names all that nodes store and send each other. Nodes of one format can share a cluster and
-   * each other's data, so any change that would mislead an earlier release must raise it.
+   * A format names all that nodes store and send each other. A change that would mislead the last
+   * release needs a new one; CONTRIBUTING.md says how to add it.
    */
-  public static final int FORMAT = 8;
-
-  /** That of Magpie 0.1, which did not write it down. */
-  public static final int FIRST_FORMAT = 1;
+  public static final Release RELEASE = new Release(NUMBER, 9, 9);
 
   private Version() {}
 }

@@ -75,7 +75,10 @@ public final class StatusCommand implements Callable<Integer> {
         status.lagMs() / 1000.0,
         Objects.toString(status.publisher(), "none"));
     if (status.clusterId() != null) {
-      out.println("cluster " + TextTable.printable(status.clusterId()));
+      out.println(
+          "cluster "
+              + TextTable.printable(status.clusterId())
+              + (status.format() == null ? "" : ", format " + status.format()));
     }
     if (status.settings() != null) {
       out.println(describe(status.settings()));
@@ -131,13 +134,14 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static TextTable nodes(ClusterStatus status) {
     TextTable table =
-        new TextTable("NODE", "STATE", "URL", "MACHINE", "ROLES", ">STORED", "SHARDS");
+        new TextTable("NODE", "STATE", "VERSION", "URL", "MACHINE", "ROLES", ">STORED", "SHARDS");
     for (ClusterStatus.Node node : status.nodes()) {
       String state =
           node.shortSegments() == 0 ? "up" : "up, " + node.shortSegments() + " segments short";
       table.add(
           node.id(),
           (node.up() ? state : "DOWN") + (node.draining() ? ", draining" : ""),
+          node.release() == null ? "" : node.release().number(),
           node.url(),
           node.machine() + (node.zone() == null ? "" : " in " + node.zone()),
           String.join(",", node.roles()),

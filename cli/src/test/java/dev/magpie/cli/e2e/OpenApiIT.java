@@ -137,6 +137,7 @@ class OpenApiIT {
   private static void nodes(Rig rig, Caller caller) throws Exception {
     caller.until(400, "POST", "/v1/clock/leap?max_windows=-1");
     caller.until(200, "POST", "/v1/clock/leap");
+    caller.until(200, "POST", "/v1/upgrade/finalize");
     caller.until(409, "PUT", "/v1/nodes/n3/drain");
     caller.until(404, "GET", "/v1/nodes/nobody/drain");
     LocalNode heir = rig.cluster.addNode();

@@ -36,6 +36,9 @@ public interface Backend {
   /** As in {@link dev.magpie.protocol.Headers#GENERATION}, or 0 until this node has joined. */
   long generation();
 
+  /** Moves the cluster to the newest format that all members know, and gives that. */
+  CompletableFuture<Integer> finalizeUpgrade();
+
   Layout layout();
 
   /** The cluster's first window, whether or not its result has expired. */

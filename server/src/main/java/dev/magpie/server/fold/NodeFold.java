@@ -57,14 +57,17 @@ public final class NodeFold {
    * @param large whether a fold beyond {@code maxBytes} is to be shrunk and sent, or only reported.
    *     Only the root asks for large folds, and of one node at a time
    */
+  @Peers.Named("fold.fetch")
   record Fetch(long window, List<Integer> groups, long waitMs, int maxBytes, boolean large)
       implements Peers.BulkyRequest<Fetched> {}
 
   /** Asks a standby to make a group's part from the log. */
+  @Peers.Named("fold.stand-in")
   record StandIn(long window, int group, long waitMs, int maxBytes)
       implements Peers.BulkyRequest<Fetched> {}
 
   /** Asks for more of the fold that a node last began to send in slices. */
+  @Peers.Named("fold.slice")
   record Slice(int offset) implements Peers.BulkyRequest<Fetched> {}
 
   /**

@@ -49,6 +49,7 @@ public final class SecondRound {
   public record Narrowed(Contribution root, long bytes) {}
 
   /** Asks for a {@link Recount} of the cells, or without any for the {@link Ceilings}. */
+  @Peers.Named("fold.ask")
   record Ask(long window, List<Integer> groups, int @Nullable [] cells, long waitMs)
       implements Peers.BulkyRequest<Told> {}
 

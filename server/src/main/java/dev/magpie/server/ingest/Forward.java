@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * Asks a group's owner to save some pieces. Their labels, their limits and the ids of any spans are
  * end to end, in order.
  */
+@Peers.Named("ingest.forward")
 record Forward(int group, List<byte[]> pieces, byte[] labels)
     implements Peers.BulkyRequest<Forward.Outcomes> {
   /** Every piece is saved in its own windows, unless its position is listed. */

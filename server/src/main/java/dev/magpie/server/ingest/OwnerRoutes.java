@@ -37,16 +37,21 @@ final class OwnerRoutes {
   private static final long RELAY_TIMEOUT_MS = Courier.PATIENCE_MS;
 
   /** It is bulky so that it tests the very connection that carries the pieces. */
+  @Peers.Named("ingest.probe")
   record Probe() implements Peers.BulkyRequest<Reached>, Padded {}
 
   record Reached() implements Padded {}
 
+  @Peers.Named("ingest.relay-probe")
   record RelayProbe(String address) implements Peers.BulkyRequest<Reached>, Padded {}
 
+  @Peers.Named("ingest.relay-forward")
   record RelayForward(Forward forward) implements Peers.BulkyRequest<Forward.Outcomes> {}
 
+  @Peers.Named("ingest.relay-limit-query")
   record RelayLimitQuery(Groups.LimitQuery query) implements Peers.Request<Groups.Limit> {}
 
+  @Peers.Named("ingest.relay-saved-query")
   record RelaySavedQuery(Groups.SavedQuery query) implements Peers.Request<Groups.Saved> {}
 
   private final Context context;

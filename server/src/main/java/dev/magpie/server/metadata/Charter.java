@@ -1,17 +1,18 @@
 package dev.magpie.server.metadata;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Version;
+import dev.magpie.server.cluster.Documents.Document;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
-/** What the first node writes down, and nothing ever changes. */
+/** What the first node writes down. Only an upgrade changes its format. */
 record Charter(
     int format,
     String clusterId,
@@ -23,18 +24,26 @@ record Charter(
     StorageKind storage,
     long regionHashKey) {
 
-  /** All that the charters of every format have in common. Magpie 0.1 wrote none. */
+  /** All that the charters of every format have in common. */
   record Head(int format) {}
 
   static Charter read(byte[] json) throws JoinRefused {
-    int format = Math.max(Version.FIRST_FORMAT, Json.read(json, Head.class).format());
-    JoinRefused.unlessOurFormat("the cluster", format);
+    JoinRefused.unlessKnownFormat("the cluster", formatOf(json));
     return Json.read(json, Charter.class);
+  }
+
+  static int formatOf(byte[] json) {
+    return Json.read(json, Head.class).format();
+  }
+
+  /** The same charter in another format. */
+  static byte[] inFormat(int format, Document stored) {
+    return Json.toBytes(Json.read(stored.bytes(), ObjectNode.class).put("format", format));
   }
 
   static Charter found(ClusterSettings settings, StorageKind storage, long firstWindow) {
     return new Charter(
-        Version.FORMAT,
+        Version.RELEASE.newestFormat(),
         UUID.randomUUID().toString(),
         firstWindow,
         settings.layout(),
@@ -43,12 +52,6 @@ record Charter(
         settings.histogramOnly(),
         storage,
         new SecureRandom().nextLong());
-  }
-
-  /** Magpie 0.1 knows no formats, but it refuses to join, and prints this, if its tree differs. */
-  @JsonProperty("counter_tree")
-  String barToFirstFormat() {
-    return "in format " + format + ", which this version of Magpie cannot read,";
   }
 
   void admit(ClusterSettings node, StorageKind itsStorage) throws JoinRefused {

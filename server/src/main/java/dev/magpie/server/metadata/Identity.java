@@ -2,7 +2,6 @@ package dev.magpie.server.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.magpie.protocol.Version;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -14,14 +13,17 @@ import java.util.zip.CRC32C;
 public record Identity(String clusterId, String nodeId, int format) {
   private static final String FILE = "identity";
 
-  // The format is joined to the node's id, so that Magpie 0.1 refuses the data as another node's.
+  // Every release reads this line, if only to refuse the folder, so its form never changes.
   private static final String FORMAT_MARK = "@format-";
   private static final Pattern LINE =
-      Pattern.compile("((\\S+) ([^@ ]+)(?:" + FORMAT_MARK + "(\\d{1,9}))?) (\\w+)\n");
+      Pattern.compile("((\\S+) ([^@ ]+)" + FORMAT_MARK + "(\\d{1,9})) (\\w+)\n");
 
   /** Call before anything else in the directory is read or written. */
   public static void checkFormat(Path dataDir) throws IOException, JoinRefused {
-    JoinRefused.unlessOurFormat(dataDir, of(dataDir).map(Identity::format).orElse(Version.FORMAT));
+    Optional<Identity> identity = of(dataDir);
+    if (identity.isPresent()) {
+      JoinRefused.unlessKnownFormat(dataDir, identity.get().format());
+    }
   }
 
   /** A damaged file counts as none, or a flipped bit would lock a node out of its own cluster. */
@@ -31,8 +33,8 @@ public record Identity(String clusterId, String nodeId, int format) {
     if (!parts.matches() || !checksumOf(parts.group(1)).equals(parts.group(5))) {
       return Optional.empty();
     }
-    int format = parts.group(4) == null ? Version.FIRST_FORMAT : Integer.parseInt(parts.group(4));
-    return Optional.of(new Identity(parts.group(2), parts.group(3), format));
+    return Optional.of(
+        new Identity(parts.group(2), parts.group(3), Integer.parseInt(parts.group(4))));
   }
 
   static KeptFile fileIn(Path dataDir) {

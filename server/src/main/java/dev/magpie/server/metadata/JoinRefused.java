@@ -1,5 +1,6 @@
 package dev.magpie.server.metadata;
 
+import dev.magpie.protocol.Release;
 import dev.magpie.protocol.Version;
 
 /** This node must not be in this cluster. Trying again will not help; the message says why. */
@@ -8,16 +9,17 @@ public final class JoinRefused extends Exception {
     super(reason);
   }
 
-  static void unlessOurFormat(Object holder, int format) throws JoinRefused {
-    if (format != Version.FORMAT) {
+  static void unlessKnownFormat(Object holder, int format) throws JoinRefused {
+    Release ours = Version.RELEASE;
+    if (!ours.knows(format) && !UpgradeFromFormat8.appliesTo(format)) {
       throw new JoinRefused(
-          "%s has format %d, of %s, but Magpie %s needs format %d. See Upgrading in docs/operations.md"
+          "%s has format %d, of %s, but Magpie %s needs %s. See Upgrading in docs/operations.md"
               .formatted(
                   holder,
                   format,
-                  format < Version.FORMAT ? "an earlier release" : "a later release",
-                  Version.NUMBER,
-                  Version.FORMAT));
+                  format < ours.oldestFormat() ? "an earlier release" : "a later release",
+                  ours.number(),
+                  ours.formats()));
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.magpie.server.metadata;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Json;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Directory;
@@ -37,7 +36,7 @@ public final class Metadata implements AutoCloseable {
   public static final String MEMBERS_PATH = StoreSession.OWN_ROOT + "/" + StoredDirectory.MEMBERS;
 
   private static final Logger LOG = LoggerFactory.getLogger(Metadata.class);
-  private static final String CHARTER = "charter";
+  static final String CHARTER = "charter";
 
   /** Where a voter finds the cluster's id in its own database. */
   public static final String CHARTER_PATH = StoreSession.OWN_ROOT + "/" + CHARTER;
@@ -64,6 +63,9 @@ public final class Metadata implements AutoCloseable {
   private final CompletableFuture<JoinRefused> evicted = new CompletableFuture<>();
 
   private boolean stamped;
+  private volatile int clustersFormat;
+  // That of the data folder, which follows the cluster's.
+  private volatile int format;
 
   private interface Step<T> {
     T run() throws JoinRefused, ExecutionException, InterruptedException;
@@ -81,6 +83,7 @@ public final class Metadata implements AutoCloseable {
     this.charter = charter;
     this.identityFile = identityFile;
     this.firstStart = firstStart;
+    clustersFormat = charter.format();
     presence = new Presence(store, peers, config.self());
     directory = new StoredDirectory(store, config.id(), presence);
     store.wentBack().thenRun(() -> evicted.complete(new JoinRefused(WENT_BACK)));
@@ -95,7 +98,9 @@ public final class Metadata implements AutoCloseable {
                 StoredRegions.PATH,
                 regions::heard,
                 StoredDirectory.GUIDANCE,
-                directory::heardOfGuidance));
+                directory::heardOfGuidance,
+                CHARTER,
+                this::heardOfCharter));
   }
 
   /**
@@ -118,12 +123,15 @@ public final class Metadata implements AutoCloseable {
     if (identity.isPresent() && !identity.get().nodeId().equals(config.id())) {
       throw new JoinRefused(config.dataDir() + " holds the data of " + identity.get().nodeId());
     }
+    UpgradeFromFormat8 upgrade = new UpgradeFromFormat8(peers);
     Store store = new Store(new StoreSession(config, voters));
     try {
-      Charter charter = persist(() -> charter(store, config, identity, firstWindow));
-      charter.admit(config.settings(), StorageKind.of(config));
+      Charter found = persist(() -> charter(store, config, identity, firstWindow));
+      found.admit(config.settings(), StorageKind.of(config));
+      Charter charter = persist(() -> upgrade.raiseCluster(store, found, voters));
       Metadata metadata = new Metadata(config, peers, store, charter, identityFile, firstStart);
       metadata.stamped = identity.isPresent();
+      metadata.format = identity.map(Identity::format).orElse(charter.format());
       store.admitSessionsBy(CHARTER, metadata::isOurCharter);
       metadata.enter(voters, seats);
       return metadata;
@@ -144,6 +152,19 @@ public final class Metadata implements AutoCloseable {
 
   public String clusterId() {
     return charter.clusterId();
+  }
+
+  /**
+   * The format in which this node must write and speak, whatever else its release knows. It rises
+   * soon after an upgrade is finalized, once the data folder is marked with it.
+   */
+  public int format() {
+    return format;
+  }
+
+  /** Moves the cluster to the newest format that all members know, and gives that. */
+  public CompletableFuture<Integer> finalizeUpgrade() {
+    return Finalization.run(store);
   }
 
   public long firstWindow() {
@@ -237,6 +258,12 @@ public final class Metadata implements AutoCloseable {
     }
   }
 
+  private void heardOfCharter(Document stored) {
+    if (isOurCharter(stored)) {
+      clustersFormat = Charter.formatOf(stored.bytes());
+    }
+  }
+
   private static void requireCluster(NodeConfig config, String clusterId, Document stored)
       throws JoinRefused {
     String ours = config.dataDir() + " belongs to cluster " + clusterId;
@@ -256,6 +283,8 @@ public final class Metadata implements AutoCloseable {
       persist(this::ownEntry);
     }
     persist(() -> presence.hold(stamped));
+    // An upgrade may have been finalized before this start was recorded.
+    clustersFormat = persist(() -> Charter.read(store.read(CHARTER).get().bytes())).format();
     // On older metadata the starts are counted anew.
     stamped &= presence.start() >= first;
     persist(
@@ -352,8 +381,12 @@ public final class Metadata implements AutoCloseable {
   /** A full disk must not keep a node from joining, so this is tried until it works. */
   private void stamp() {
     try {
+      int due = Math.max(format, clustersFormat);
+      if (!stamped || due > format) {
+        new Identity(clusterId(), config.id(), due).writeTo(identityFile);
+        format = due;
+      }
       if (!stamped) {
-        new Identity(clusterId(), config.id(), Version.FORMAT).writeTo(identityFile);
         firstStart.write(presence.start());
         stamped = true;
       }

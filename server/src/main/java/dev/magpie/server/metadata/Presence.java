@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Release;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Peers;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -41,8 +44,9 @@ final class Presence {
   private static final long MISTAKE_NANOS = MILLISECONDS.toNanos(60_000);
 
   /** One run of a node, and the session with which it wrote this. */
-  record Run(String token, String peerAddress, long session) {}
+  record Run(String token, String peerAddress, long session, Release release) {}
 
+  @Peers.Named("metadata.is-running")
   record IsRunning(String token) implements Peers.Request<Running> {}
 
   record Running(boolean yes) {}
@@ -77,7 +81,7 @@ final class Presence {
     for (boolean untouched = true; ; untouched = false) {
       long askedNanos = System.nanoTime();
       Document entry = store.read(path).get();
-      Run ours = new Run(token, self.peerAddress(), store.session().sessionId());
+      Run ours = new Run(token, self.peerAddress(), store.session().sessionId(), Version.RELEASE);
       if (entry.exists()) {
         Run holder = Json.read(entry.bytes(), Run.class);
         if (holder.equals(ours)) {
@@ -170,7 +174,7 @@ final class Presence {
                 return CompletableFuture.completedFuture(true);
               }
               return record.exists()
-                  ? store.writeIf(recordPath(), record.version(), path, bytes, version)
+                  ? store.writeIf(Map.of(recordPath(), record.version()), path, bytes, version)
                   : store.write(path, bytes, version);
             });
   }

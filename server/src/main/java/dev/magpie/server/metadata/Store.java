@@ -5,6 +5,7 @@ import static dev.magpie.server.metadata.StoreSession.settle;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Documents.Document;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,11 +187,13 @@ final class Store {
             : Op.setData(absolute(path), bytes, version));
   }
 
-  /** Changes an entry only while another one still has that version too. */
+  /** Changes an entry only while the others still have those versions too. */
   CompletableFuture<Boolean> writeIf(
-      String other, int otherVersion, String path, byte[] bytes, int version) {
-    return transact(
-        Op.check(absolute(other), otherVersion), Op.setData(absolute(path), bytes, version));
+      Map<String, Integer> others, String path, byte[] bytes, int version) {
+    List<Op> steps = new ArrayList<>();
+    others.forEach((other, itsVersion) -> steps.add(Op.check(absolute(other), itsVersion)));
+    steps.add(Op.setData(absolute(path), bytes, version));
+    return transact(steps.toArray(Op[]::new));
   }
 
   CompletableFuture<Boolean> overwrite(String path, byte[] bytes) {

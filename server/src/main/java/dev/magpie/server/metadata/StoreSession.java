@@ -243,6 +243,7 @@ final class StoreSession implements AutoCloseable {
       settings.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
     }
     ZooKeeper zk = new ZooKeeper(names, SESSION_MS, watcher, false, picker, settings);
+    WriteAccess.claim(zk);
     Function<ZooKeeper, CompletableFuture<Boolean>> test = admission;
     handle = new Handle(zk, picker, new SessionGate(test == null ? null : () -> test.apply(zk)));
     return zk;

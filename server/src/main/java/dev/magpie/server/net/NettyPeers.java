@@ -3,6 +3,7 @@ package dev.magpie.server.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
@@ -27,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,6 +81,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
   private final ExecutorService resolver =
       Executors.newCachedThreadPool(new DefaultThreadFactory("magpie-resolve", true));
   private volatile @Nullable String clusterId;
+  private volatile IntSupplier format = Version.RELEASE::oldestFormat;
   private volatile boolean closed;
 
   /** Starts listening. {@code ownAddress} is the {@code host:port} by which this node is known. */
@@ -100,6 +103,11 @@ public final class NettyPeers implements Peers, AutoCloseable {
    */
   public void belongTo(String cluster) {
     clusterId = cluster;
+  }
+
+  /** Sets the format of this node's requests. It serves those of every format that it knows. */
+  public void speak(IntSupplier inForce) {
+    format = inForce;
   }
 
   /** Null until this node or its data directory has joined one. */
@@ -167,7 +175,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
 
   private void add(Service<?, ?> service) {
     Class<?> type = service.type();
-    Service<?, ?> earlier = services.put(PeerFrames.nameOf(type), service);
+    Service<?, ?> earlier = services.put(PeerFrames.typeOf(type), service);
     if (earlier != null && earlier.type() != type) {
       throw new IllegalStateException(
           type + " and " + earlier.type() + " share a name on the wire");
@@ -187,7 +195,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
         timer = listener.eventLoop();
       } else {
         PeerLink link = link(new Lane(address, request.bulky()));
-        link.send(clusterId, ownAddress, request, reply);
+        link.send(format.getAsInt(), clusterId, ownAddress, request, reply);
         requests.increment();
         timer = link.loop();
       }
@@ -204,7 +212,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
   }
 
   private <R> void askSelf(Request<R> request, CompletableFuture<R> reply) {
-    Service<?, ?> service = services.get(PeerFrames.nameOf(request.getClass()));
+    Service<?, ?> service = services.get(PeerFrames.typeOf(request.getClass()));
     if (service == null) {
       throw new NoAnswer(ownAddress, "it does not serve " + request.getClass().getName());
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import com.google.common.primitives.Ints;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.runtime.Peers;
 import io.netty.buffer.ByteBuf;
@@ -26,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  * frame = length:4 HEARTBEAT [answererLength:2 answerer]
  *       | length:4 REQUEST id:8 nameLength:2 name clusterLength:2 cluster askerLength:2 asker CBOR
  *       | length:4 (REPLY | REFUSED | FAILED) id:8 CBOR
- * name  = format "/" type
+ * name  = format "/" type     the type is that of {@link Peers.Named}
  * </pre>
  *
- * Each request names its format, so nodes of different formats do nothing for each other. It also
- * names the asker's cluster, if the asker has one yet, since an address can pass to a node of
+ * Each request names its format, and a node does nothing for one whose format it does not know. It
+ * also names the asker's cluster, if the asker has one yet, since an address can pass to a node of
  * another cluster, whose logs and windows have the same names as ours. The asker is its peer
  * address. The answerer tells its own in a heartbeat before its first answer, since an address can
  * pass to another member too.
@@ -49,8 +50,6 @@ final class PeerFrames {
   static final int MAX_QUEUED_BYTES = 32 << 20;
 
   static final String ANY_CLUSTER = "";
-
-  private static final String OUR_FORMAT = Version.FORMAT + "/";
 
   private static final ObjectMapper CBOR =
       CBORMapper.builder()
@@ -76,9 +75,9 @@ final class PeerFrames {
   }
 
   static ByteBuf request(
-      long id, @Nullable String clusterId, String asker, Peers.Request<?> request) {
+      long id, int format, @Nullable String clusterId, String asker, Peers.Request<?> request) {
     ByteBuf frame = begin(REQUEST, id);
-    writeName(frame, nameOf(request.getClass()));
+    writeName(frame, format + "/" + typeOf(request.getClass()));
     writeName(frame, clusterId == null || request.crossesClusters() ? ANY_CLUSTER : clusterId);
     writeName(frame, asker);
     return finish(frame, request);
@@ -88,13 +87,19 @@ final class PeerFrames {
     return finish(begin(kind, id), body);
   }
 
-  /** Without the package, so that moving a class does not change the format. */
-  static String nameOf(Class<?> type) {
-    return OUR_FORMAT + type.getName().substring(type.getPackageName().length() + 1);
+  static String typeOf(Class<?> request) {
+    Peers.Named name = request.getAnnotation(Peers.Named.class);
+    if (name == null) {
+      throw new IllegalStateException(request + " needs a name on the wire: add @Peers.Named");
+    }
+    return name.value();
   }
 
-  static boolean isOfOurFormat(String name) {
-    return name.startsWith(OUR_FORMAT);
+  /** The type in a request's name, or null if this release does not know its format. */
+  static @Nullable String typeIn(String name) {
+    int slash = name.indexOf('/');
+    Integer format = Ints.tryParse(name.substring(0, Math.max(0, slash)));
+    return format != null && Version.RELEASE.knows(format) ? name.substring(slash + 1) : null;
   }
 
   private static void writeName(ByteBuf frame, String name) {

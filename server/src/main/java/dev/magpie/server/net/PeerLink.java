@@ -132,6 +132,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Call on any thread. */
   <R> void send(
+      int format,
       @Nullable String clusterId,
       String asker,
       Peers.Request<R> request,
@@ -143,7 +144,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       throw new NoAnswer(address, "too much already waits to be sent");
     }
     long id = lastId.incrementAndGet();
-    ByteBuf frame = PeerFrames.request(id, clusterId, asker, request);
+    ByteBuf frame = PeerFrames.request(id, format, clusterId, asker, request);
     queuedBytes.addAndGet(frame.readableBytes());
     calls.put(id, new Call<>(request.replyType(), reply));
     reply.whenComplete((value, failure) -> calls.remove(id));

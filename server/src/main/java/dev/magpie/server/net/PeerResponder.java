@@ -59,17 +59,19 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
     }
     long id = frame.readLong();
     String name = PeerFrames.readName(frame);
-    if (!PeerFrames.isOfOurFormat(name)) {
+    String type = PeerFrames.typeIn(name);
+    if (type == null) {
       refuse(
           channel,
           id,
-          "runs Magpie %s, which speaks only format %d".formatted(Version.NUMBER, Version.FORMAT));
+          "runs Magpie %s, which speaks only %s"
+              .formatted(Version.RELEASE.number(), Version.RELEASE.formats()));
       return;
     }
     String askersCluster = PeerFrames.readName(frame);
     String asker = PeerFrames.readName(frame);
     // The name only picks among the served types: it never loads a class.
-    Service<?, ?> service = services.get(name);
+    Service<?, ?> service = services.get(type);
     if (service == null) {
       send(channel, PeerFrames.FAILED, id, "it does not serve " + name);
       return;

@@ -27,6 +27,7 @@ import java.util.function.Supplier;
  */
 final class Fellows {
   /** Only members get an answer. */
+  @Peers.Named("node.hello")
   record Hello() implements Peers.Request<Welcome> {}
 
   record Welcome() {}

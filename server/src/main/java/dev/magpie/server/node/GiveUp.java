@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
  */
 record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
   /** Asks whether the node at an address is this one, and healthy. */
+  @Peers.Named("node.checkup")
   record Checkup(String node) implements Peers.Request<Finding> {}
 
   record Finding(boolean sound) {}

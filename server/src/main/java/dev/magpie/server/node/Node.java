@@ -14,6 +14,7 @@ import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.metadata.JoinRefused;
 import dev.magpie.server.metadata.Metadata;
+import dev.magpie.server.metadata.UpgradeFromFormat8;
 import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.net.EventLoops;
@@ -69,7 +70,7 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable Metadata metadata;
   private volatile boolean founding;
 
-  private Node(NodeConfig config, InstantSource wall) throws IOException {
+  private Node(NodeConfig config, InstantSource wall) throws IOException, InterruptedException {
     this.config = config;
     this.wall = wall;
     try {
@@ -84,6 +85,8 @@ public final class Node implements AutoCloseable {
       Identity.of(config.dataDir()).map(Identity::clusterId).ifPresent(peers::belongTo);
       InnerPorts.confirm();
       lockDataDir();
+      new UpgradeFromFormat8(peers).raiseFolder(config);
+      Identity.of(config.dataDir()).ifPresent(folder -> peers.speak(folder::format));
       seating = new Seating(config);
       timeFile = own(new TimeFile(config.dataDir()));
       clock =
@@ -104,14 +107,15 @@ public final class Node implements AutoCloseable {
       api =
           new ApiServer(
               own(EventLoops.forClients()), listenOn(config.ports().client()), backend, security);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       closeResources();
       throw e;
     }
   }
 
   /** Opens the node's ports, on which it can now say what it is waiting for. */
-  public static Node start(NodeConfig config, InstantSource wall) throws IOException, JoinRefused {
+  public static Node start(NodeConfig config, InstantSource wall)
+      throws IOException, JoinRefused, InterruptedException {
     HeapShares.ofThisProcess().checkSize();
     Identity.checkFormat(config.dataDir());
     Context.foldSettings(config.settings()); // Checks the trees' names before they are stored.
@@ -147,6 +151,7 @@ public final class Node implements AutoCloseable {
                 seatKeeper.seating()::seats,
                 this::currentWindow));
     peers.belongTo(member.clusterId());
+    peers.speak(member::format);
     metadata = member;
     seatKeeper.joined(member);
     clock.joined(member.directory());

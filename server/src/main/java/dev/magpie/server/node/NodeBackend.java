@@ -5,6 +5,7 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Nodes;
@@ -216,6 +217,14 @@ final class NodeBackend implements Backend {
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure)));
   }
 
+  @Override
+  public CompletableFuture<Integer> finalizeUpgrade() {
+    return parts()
+        .metadata()
+        .finalizeUpgrade()
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure)));
+  }
+
   /** A node that is being drained is not, so that load balancers send it nothing more. */
   @Override
   public boolean ready() {
@@ -231,7 +240,7 @@ final class NodeBackend implements Backend {
     if (joined.isDone()) {
       return StatusSurvey.take(
           parts().core(),
-          clusterId(),
+          parts().metadata(),
           parts().clock().status(),
           seatKeeper.seating(),
           config.copies(),
@@ -243,6 +252,7 @@ final class NodeBackend implements Backend {
         new ClusterStatus(
             config.id(),
             clusterId(),
+            null,
             false,
             false,
             waitingFor,
@@ -268,6 +278,7 @@ final class NodeBackend implements Backend {
     waitingFor.addAll(parts.storage().waitingFor());
     waitingFor.addAll(parts.core().feed().waitingFor());
     return new StatusSurvey.Report(
+        Version.RELEASE,
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
         parts.storage().storedBytes(),
         new ClusterStatus.Traffic(

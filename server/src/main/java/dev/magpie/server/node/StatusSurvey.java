@@ -3,12 +3,14 @@ package dev.magpie.server.node;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Release;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Canvass;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.SharedSettings;
+import dev.magpie.server.metadata.Metadata;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.publish.Publisher;
 import dev.magpie.server.runtime.Peers;
@@ -27,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 /** Asks every member how it is doing, and puts the answers together as the cluster's status. */
 final class StatusSurvey {
   /** Asks a node for its report, and for those of these others. */
+  @Peers.Named("node.report-query")
   record ReportQuery(List<String> others) implements Peers.Request<Reports> {}
 
   record Reports(Map<String, Report> byNode) implements Canvass.Answers<Report> {}
 
   /** One node's account of itself. */
   record Report(
+      @Nullable Release release,
       long cpuMs,
       long storedBytes,
       ClusterStatus.Traffic traffic,
@@ -43,7 +47,7 @@ final class StatusSurvey {
   private static final long TIMEOUT_MS = 700;
   private static final String FULL = "storage is full, so new events are refused";
   private static final Report SILENCE =
-      new Report(0, 0, ClusterStatus.Traffic.NONE, 0, List.of(), List.of());
+      new Report(null, 0, 0, ClusterStatus.Traffic.NONE, 0, List.of(), List.of());
 
   private final Context context;
   private final Seating seating;
@@ -62,7 +66,7 @@ final class StatusSurvey {
 
   static CompletableFuture<ClusterStatus> take(
       Core core,
-      @Nullable String clusterId,
+      Metadata metadata,
       ClusterStatus.Clock clock,
       Seating seating,
       int copies,
@@ -73,7 +77,7 @@ final class StatusSurvey {
         .thenApply(
             reports ->
                 new StatusSurvey(context, seating, reports)
-                    .status(clusterId, core.feed().latest(), clock, copies, selfReady));
+                    .status(metadata, core.feed().latest(), clock, copies, selfReady));
   }
 
   static void serve(Context context, Supplier<Report> own) {
@@ -92,11 +96,7 @@ final class StatusSurvey {
   }
 
   private ClusterStatus status(
-      @Nullable String clusterId,
-      long latest,
-      ClusterStatus.Clock clock,
-      int copies,
-      boolean selfReady) {
+      Metadata metadata, long latest, ClusterStatus.Clock clock, int copies, boolean selfReady) {
     Layout layout = context.layout();
     int possibleCopies = (int) Math.min(copies, storageMachinesUp());
     List<ClusterStatus.Group> groups = new ArrayList<>();
@@ -142,7 +142,8 @@ final class StatusSurvey {
     Member publisher = view.ownerOf(Context.RESULTS_LOG);
     return new ClusterStatus(
         context.self(),
-        clusterId,
+        metadata.clusterId(),
+        metadata.format(),
         selfReady && troubledLogs.isEmpty(),
         selfReady && troubledLogs.keySet().stream().allMatch(FULL::equals),
         waitingFor,
@@ -201,6 +202,7 @@ final class StatusSurvey {
             .map(Role::label)
             .toList(),
         reports.containsKey(node.id()),
+        report.release(),
         view.guidance().isDraining(node.id()),
         view.guidance().handicapOf(node.id()),
         report.cpuMs(),

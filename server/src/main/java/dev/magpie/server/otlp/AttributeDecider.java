@@ -51,6 +51,7 @@ public final class AttributeDecider {
   private static final int RELAYS_AT_ONCE = 3;
 
   /** Asks a node to pass the wish on to its group's owner. */
+  @Peers.Named("otlp.relay-attributes")
   public record Relay(Groups.ExtendAttributes wish) implements Peers.Request<AttributeSchedule> {}
 
   private final Context context;

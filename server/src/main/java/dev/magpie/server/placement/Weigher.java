@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Weigher {
   /** Asks a node for its counts, and for those of these others. */
+  @Peers.Named("placement.weigh")
   record Count(List<String> others) implements Peers.Request<AllCounts> {}
 
   record AllCounts(Map<String, Counts> byNode) implements Canvass.Answers<Counts> {}

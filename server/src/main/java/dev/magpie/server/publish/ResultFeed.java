@@ -42,12 +42,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultFeed {
   /** Asks for the latest result, waiting a while for one after this window. */
+  @Peers.Named("publish.follow")
   record Follow(long after) implements Peers.Request<Latest> {}
 
   /**
    * Asks the publisher to prove that it still is, and then to name its latest window. Another node
    * can be asked to pass this on.
    */
+  @Peers.Named("publish.confirm")
   record Confirm(boolean passOn) implements Peers.Request<Latest> {}
 
   /**
@@ -55,6 +57,7 @@ public final class ResultFeed {
    * so does each round above it, so the publisher's proof is newer than the reader's question.
    * Relays ask only upwards in an order that no view changes, so none waits for itself.
    */
+  @Peers.Named("publish.confirm-above")
   record ConfirmAbove() implements Peers.Request<Latest> {}
 
   /**

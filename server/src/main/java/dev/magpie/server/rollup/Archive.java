@@ -29,6 +29,7 @@ import java.util.function.ToLongFunction;
  */
 final class Archive {
   /** Asks how many blocks are known to be durable. */
+  @Peers.Named("rollup.count-blocks")
   record CountBlocks() implements Peers.Request<BlockCount> {}
 
   record BlockCount(long durable) {}

@@ -1,5 +1,9 @@
 package dev.magpie.server.runtime;
 
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -7,10 +11,14 @@ import java.util.function.Function;
  * Requests between nodes. Any may be lost, late or overtaken, and so may its reply. Thread-safe.
  */
 public interface Peers {
-  /**
-   * A record whose reply, also a record, is an {@code R}. It travels under its class's name, so
-   * nodes that name it differently do not understand each other.
-   */
+  /** The name under which a request travels. It is part of the format, and the class's is not. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @Target(ElementType.TYPE)
+  @interface Named {
+    String value();
+  }
+
+  /** A record that is {@link Named}, and whose reply, also a record, is an {@code R}. */
   interface Request<R> {
     /** The class that stands for {@code R} where the record is declared. */
     @SuppressWarnings("unchecked")

@@ -32,6 +32,7 @@ import java.util.function.LongSupplier;
 /** The groups that this node runs, which may be none. Thread-safe, except where it says. */
 public final class Groups {
   /** Asks an owner how far its group is sealed. */
+  @Peers.Named("shard.sealed-query")
   public record SealedQuery(int group) implements Peers.Request<Sealed> {}
 
   /** All events of the windows below {@code below} are durable at indexes below {@code end}. */
@@ -39,6 +40,7 @@ public final class Groups {
 
   /** Asks an owner whether its group has taken a batch, or else all of its spans. */
   @SuppressWarnings("ArrayRecordComponent")
+  @Peers.Named("shard.saved-query")
   public record SavedQuery(int group, BatchId id, BatchLabel label, byte[] spans)
       implements Peers.Request<Saved> {
     public static SavedQuery of(int group, Batch batch) {
@@ -49,6 +51,7 @@ public final class Groups {
   public record Saved(boolean saved) {}
 
   /** Asks an owner how much memory its group has for one batch. */
+  @Peers.Named("shard.limit-query")
   public record LimitQuery(int group) implements Peers.Request<Limit> {}
 
   public record Limit(long batchBytes) {}
@@ -59,11 +62,13 @@ public final class Groups {
    *
    * @param stored the schedule in the metadata, as far as the asker knows it
    */
+  @Peers.Named("shard.extend-attributes")
   public record ExtendAttributes(
       int group, AttributeSchedule stored, long neededMs, long endMs, List<String> keys)
       implements Peers.Request<AttributeSchedule> {}
 
   /** Tells an owner that another node had no room for one of its group's batches. */
+  @Peers.Named("shard.backpressure")
   public record Backpressure(int group, BatchId id) implements Peers.Request<Noted> {}
 
   public record Noted() {}

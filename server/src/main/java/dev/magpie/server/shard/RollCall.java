@@ -48,6 +48,7 @@ public final class RollCall {
   /**
    * @param others the addresses of the nodes for which the asked one shall answer too
    */
+  @Peers.Named("shard.roll-call")
   record Question(List<String> others) implements Peers.Request<Answer>, Padded {}
 
   /**

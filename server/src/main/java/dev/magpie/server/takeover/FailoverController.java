@@ -36,6 +36,7 @@ public final class FailoverController {
    * @param urgent whether the owner is going away
    * @param slowToOpen whether the owner, and a node before it, have lately been slow to open a log
    */
+  @Peers.Named("takeover.offer")
   public record Offer(
       String log, long epoch, boolean urgent, boolean slowToOpen, @Nullable DurableMark mark)
       implements Peers.Request<Considered> {}

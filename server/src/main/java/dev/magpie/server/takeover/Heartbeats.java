@@ -10,9 +10,11 @@ import java.util.function.Supplier;
 
 /** How a standby hears an owner: directly, or through a witness, which any node may be. */
 public final class Heartbeats {
+  @Peers.Named("takeover.heartbeat")
   record Heartbeat() implements Peers.Request<Reply>, Padded {}
 
   /** Asks a witness to pass a heartbeat on. */
+  @Peers.Named("takeover.relay-heartbeat")
   record Relay(String address, long timeoutMs) implements Peers.Request<Reply> {}
 
   record Reply(List<LogState> logs) implements Padded {}

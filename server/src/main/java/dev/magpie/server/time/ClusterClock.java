@@ -62,6 +62,7 @@ public final class ClusterClock implements TimeOfDay {
    * @param keeper the asker, if it is sure of the cluster's time
    * @param voterClockMs what the asker's own clock shows, if it is a voter
    */
+  @Peers.Named("time.time-query")
   record TimeQuery(@Nullable Keeper keeper, @Nullable Long voterClockMs)
       implements Peers.Request<Times> {}
 
@@ -103,6 +104,7 @@ public final class ClusterClock implements TimeOfDay {
   }
 
   /** Passes an operator's order on to a voter. */
+  @Peers.Named("time.leap-order")
   record LeapOrder(long maxWindows) implements Peers.Request<Leapt> {}
 
   /** How far the voters' clocks were ahead of the cluster's time when the order was carried out. */

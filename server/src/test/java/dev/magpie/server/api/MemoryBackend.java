@@ -119,6 +119,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   public void describe(Page page) {}
 
   @Override
+  public CompletableFuture<Integer> finalizeUpgrade() {
+    return completedFuture(9);
+  }
+
+  @Override
   public long generation() {
     return generation;
   }
@@ -237,7 +242,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   public CompletableFuture<ClusterStatus> status() {
     return completedFuture(
         new ClusterStatus(
-            "n1", CLUSTER, ready, ready, List.of(), null, null, null, 0, null, List.of(),
+            "n1", CLUSTER, null, ready, ready, List.of(), null, null, null, 0, null, List.of(),
             List.of()));
   }
 

@@ -136,6 +136,7 @@ class SecuredApiTest extends ServedApi {
     "PUT /v1/regions, admin",
     "POST /v1/nodes/n2/give-up, admin",
     "POST /v1/clock/leap, admin",
+    "POST /v1/upgrade/finalize, admin",
     "POST /-/healthy, admin",
     "PATCH /not/yet/written, admin"
   })

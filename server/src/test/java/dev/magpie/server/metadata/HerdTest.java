@@ -66,6 +66,7 @@ class HerdTest {
   private static ZooKeeper connect(Rig rig) throws Exception {
     ZooKeeper client =
         new ZooKeeper("127.0.0.1:" + rig.voters.get(0).ports().metadata(), 30_000, event -> {});
+    WriteAccess.claim(client);
     await("it is connected", () -> client.getState().isConnected());
     return client;
   }

@@ -217,6 +217,7 @@ class MetadataTest {
         Json.toBytes(new StoredRegions.Regions(List.of("eu"), null, false, Map.of(), retired));
     try (ZooKeeper client =
         new ZooKeeper("127.0.0.1:" + voter.config.ports().metadata(), 10_000, event -> {})) {
+      WriteAccess.claim(client);
       client.setData("/magpie/" + StoredRegions.PATH, list, -1);
     }
 
@@ -327,6 +328,7 @@ class MetadataTest {
     // All that is left of a replacement once its session has ended.
     try (ZooKeeper client =
         new ZooKeeper("127.0.0.1:" + voter.config.ports().metadata(), 10_000, event -> {})) {
+      WriteAccess.claim(client);
       client.multi(
           List.of(
               Op.setData("/magpie/starts/n", "another run".getBytes(UTF_8), -1),

@@ -389,6 +389,7 @@ final class VoterCluster implements AutoCloseable {
           }
           String address = "127.0.0.1:" + endpoint(id).ports().metadata();
           try (ZooKeeper client = new ZooKeeper(address, 10_000, event -> {})) {
+            WriteAccess.claim(client);
             visit.with(client);
             return true;
           } catch (KeeperException interrupted) {

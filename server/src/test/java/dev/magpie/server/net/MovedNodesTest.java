@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MovedNodesTest {
   record Name(String name) {}
 
+  @Peers.Named("test.who-are-you")
   record WhoAreYou() implements Peers.Request<Name> {}
 
   @Test

@@ -36,6 +36,7 @@ class NettyPeersTest {
 
   record Parcel(byte[] bytes, List<byte[]> parts, Map<Integer, Long> map, @Nullable String note) {}
 
+  @Peers.Named("test.echo")
   record Echo(Parcel parcel) implements Peers.BulkyRequest<Parcel> {
     static Echo of(int size) {
       return new Echo(new Parcel(new byte[size], List.of(), Map.of(), null));
@@ -44,6 +45,7 @@ class NettyPeersTest {
 
   record Pong() {}
 
+  @Peers.Named("test.ping")
   record Ping() implements Peers.Request<Pong> {}
 
   private final EventLoops loops = new EventLoops();
@@ -79,12 +81,13 @@ class NettyPeersTest {
   @Test
   void aRequestIsServedOnlyInOurFormat() throws Exception {
     start(port).serve(Ping.class, ping -> completedFuture(new Pong()));
+    int format = Version.RELEASE.newestFormat();
+    String refusal = "speaks only " + Version.RELEASE.formats();
 
-    assertThat(answerTo(Version.FORMAT + "/NettyPeersTest$Ping").charAt(0))
-        .isEqualTo((char) PeerFrames.REPLY);
-    assertThat(answerTo((Version.FORMAT + 1) + "/NettyPeersTest$Ping"))
-        .contains("speaks only format " + Version.FORMAT);
-    assertThat(answerTo(Ping.class.getName())).contains("speaks only format " + Version.FORMAT);
+    assertThat(answerTo(format + "/test.ping").charAt(0)).isEqualTo((char) PeerFrames.REPLY);
+    assertThat(answerTo((format + 1) + "/test.ping")).contains(refusal);
+    assertThat(answerTo("8/test.ping")).contains(refusal);
+    assertThat(answerTo(Ping.class.getName())).contains(refusal);
   }
 
   @Test

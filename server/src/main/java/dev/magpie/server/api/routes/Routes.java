@@ -121,6 +121,7 @@ public final class Routes {
     router.admin("DELETE", drain, (request, node) -> json(backend.nodes().cancelDrain(node)));
     router.admin("DELETE", "/v1/nodes/*", (request, node) -> remove(node));
     router.admin("POST", "/v1/clock/leap", (request, none) -> leap(request));
+    router.admin("POST", "/v1/upgrade/finalize", (request, none) -> finalizeUpgrade());
     router.admin("PUT", "/v1/voters/*", this::replaceVoter);
   }
 
@@ -174,6 +175,10 @@ public final class Routes {
 
   private CompletableFuture<Response> giveUpOn(String node) {
     return json(backend.giveUpOn(node).thenApply(done -> Map.of("given_up", node)));
+  }
+
+  private CompletableFuture<Response> finalizeUpgrade() {
+    return json(backend.finalizeUpgrade().thenApply(format -> Map.of("format", format)));
   }
 
   private CompletableFuture<Response> leap(Request request) {

@@ -4,6 +4,7 @@ import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
 import dev.magpie.server.metadata.DurableFiles;
+import dev.magpie.server.metadata.WriteAccess;
 import dev.magpie.server.metadata.voter.Standing.Position;
 import dev.magpie.server.metadata.voter.Standing.Term;
 import java.io.IOException;
@@ -15,7 +16,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.zookeeper.KeeperException.NoAuthException;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -368,7 +373,21 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
-    return new GuardedLeader(new LeaderZooKeeperServer(files, this, getZkDb()));
+    return new GuardedLeader(
+        new LeaderZooKeeperServer(files, this, getZkDb()) {
+          @Override
+          public void checkACL(
+              ServerCnxn from,
+              List<ACL> acl,
+              int permission,
+              List<Id> caller,
+              String path,
+              List<ACL> toSet)
+              throws NoAuthException {
+            WriteAccess.check(permission, caller, path);
+            super.checkACL(from, acl, permission, caller, path, toSet);
+          }
+        });
   }
 
   /** ZooKeeper renames an epoch's file into place, and does not wait for the folder. */

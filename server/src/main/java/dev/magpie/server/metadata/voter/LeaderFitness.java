@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
  * link. Every takeover then crawls through that link, just when that node's logs must move.
  */
 final class LeaderFitness implements AutoCloseable {
+  @Peers.Named("voter.fitness-probe")
   record Probe() implements Peers.Request<Echo>, Padded {}
 
   /** {@code fit}: the voter is proven, and hears promptly from the rest of a quorum. */

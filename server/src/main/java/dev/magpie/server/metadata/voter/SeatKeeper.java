@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SeatKeeper implements AutoCloseable {
   /** Asks a node to take the seat of another. */
+  @Peers.Named("voter.take-seat")
   public record TakeSeat(String of, String heir) implements Peers.Request<Voters> {}
 
   /** {@code caughtUp}: the node that answers has a seat, and serves. */

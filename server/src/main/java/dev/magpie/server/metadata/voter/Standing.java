@@ -68,6 +68,7 @@ record Standing(
    * @param company the asker's process, and those with which it is in touch
    * @param introduction null if the asker's configuration lists the voter that it asks
    */
+  @Peers.Named("voter.standing")
   record Ask(
       @Nullable String clusterId,
       List<Seat> seats,
@@ -111,6 +112,7 @@ record Standing(
    *
    * @param voters as the operator's node knows them
    */
+  @Peers.Named("voter.vouch")
   record Vouch(String voter, List<Endpoint> voters) implements Peers.Request<Vouched> {
     /** Most voters must be the same, and at the same addresses. The rest may have moved. */
     boolean isFor(String id, List<Endpoint> known) {

@@ -21,7 +21,8 @@ public final class Addressee {
   private final byte[] name;
 
   public Addressee(String clusterId, String node) {
-    byte[] hash = Hashing.sha256().hashString(clusterId + "/" + node, UTF_8).asBytes();
+    // The prefix came with format 9, so that earlier writers and bookies are strangers. It stays.
+    byte[] hash = Hashing.sha256().hashString("9/" + clusterId + "/" + node, UTF_8).asBytes();
     name = Arrays.copyOf(hash, NAME_BYTES);
   }
 

@@ -505,7 +505,7 @@ class SessionsTest {
         .containsExactly(true, false, true);
   }
 
-  /** If this fails, raise {@code Version.FORMAT}. */
+  /** If this fails, the change needs a new format. */
   @Test
   void batchesAndCheckpointsAreStoredAsEver() {
     List<Batch> entry =
