@@ -157,12 +157,13 @@ def history(record):
 
 @judge
 def complete_only(record):
-    """With `complete_only` no answer is partial, 409 comes only in place of one, and `latest` does not fall back."""
-    whole = {w for w, result in results_of(record).items() if not result["missing_shards"]}
+    """With `complete_only` no answer is partial or cut short, 409 comes only in place of one, and `latest` does not fall back."""
+    whole = {w for w, result in results_of(record).items() if not result["missing_shards"] and not result.get("cut_short")}
     for read in record["reads"]:
         about = ({k: v for k, v in read.items() if k != "body"}, read["body"][:200])
         if read["strict"] and read["status"] == 200:  # `never-back` judges how new a latest is.
-            yield unless(json.loads(read["body"])["status"] == "complete", "partial all the same", *about)
+            answer = json.loads(read["body"])
+            yield unless(answer["status"] == "complete" and not answer.get("cut_short"), "partial all the same", *about)
         elif read["strict"] and read["status"] == 409:
             known, now = known_at(record, read["began"]), int(read["ended"] * 1000) // record["window_ms"]
             first, last = {"latest": (known, now - 1), "window": (read["asked"],) * 2}.get(read["kind"]) or read["asked"][:2]

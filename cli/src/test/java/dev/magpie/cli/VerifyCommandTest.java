@@ -217,6 +217,7 @@ class VerifyCommandTest {
             Rollup.statusOf(missing),
             1,
             missing,
+            List.of(),
             0,
             0,
             List.of(),

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param windows how many of the range's windows have a summary in this answer
  * @param missing in order, and disjoint
+ * @param cutShort the windows whose results say so, in order. Their events are included
  */
 public record Rollup(
     long from,
@@ -17,12 +18,20 @@ public record Rollup(
     String status,
     long windows,
     List<Missing> missing,
+    List<Windows> cutShort,
     long events,
     long redatedEvents,
     List<WindowResult.Merchant> topMerchants,
     long unlistedUpper,
     List<WindowResult.Region> regions)
     implements Claims {
+
+  /** Both ends are included. */
+  public record Windows(long from, long to) {
+    public String describe() {
+      return from == to ? "window " + from : "windows " + from + " to " + to;
+    }
+  }
 
   /** Windows that lack the listed shards, or for any other reason are left out whole. */
   public record Missing(long from, long to, String reason, List<Integer> shards) {
@@ -39,7 +48,7 @@ public record Rollup(
 
     /** Such as {@code windows 7 to 9: expired}. */
     public String describe() {
-      return (from == to ? "window " + from : "windows " + from + " to " + to)
+      return new Windows(from, to).describe()
           + ": "
           + (whole() ? reason.replace('_', ' ') : shards.size() + " shards missing");
     }

@@ -15,6 +15,7 @@ public record Series(
     String status,
     long windows,
     List<Rollup.Missing> missing,
+    List<Rollup.Windows> cutShort,
     long step,
     List<Point> points) {
   public record Point(
@@ -23,6 +24,7 @@ public record Series(
       long startMs,
       long endMs,
       String status,
+      boolean cutShort,
       long events,
       long redatedEvents,
       List<WindowResult.Region> regions) {}

@@ -8,13 +8,19 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A window's published answer. All of it speaks of the shards that are not missing. */
+/**
+ * A window's published answer. All of it speaks of the shards that are not missing.
+ *
+ * @param cutShort whether it closed without events that were known or assumed to be coming. The
+ *     results of 0.3 and before do not say
+ */
 public record WindowResult(
     long window,
     long startMs,
     long endMs,
     String status,
     List<Integer> missingShards,
+    boolean cutShort,
     long events,
     long redatedEvents,
     @Nullable Sources sources,
@@ -33,20 +39,30 @@ public record WindowResult(
    *
    * @param reporting how many sources have events in the window
    * @param behind how many were still awaited when it closed
+   * @param behindNames the largest of those. The results of 0.3 name none
    */
-  public record Sources(long reporting, long behind) {}
+  public record Sources(long reporting, long behind, List<String> behindNames) {
+    public static final int NAMED = 10;
+
+    public Sources {
+      behindNames = Objects.requireNonNullElse(behindNames, List.of());
+    }
+  }
 
   public static @Nullable Sources sourcesIn(byte[] json) {
     return fieldIn(json, "sources", Sources.class);
   }
 
-  /** What a result lacks, or null if it is complete. */
-  public static Rollup.@Nullable Missing missingIn(byte[] json) {
+  /** What a result lacks, as a range of its one window would say it. */
+  public static Lacks lacksIn(byte[] json) {
     Integer[] shards = Objects.requireNonNull(fieldIn(json, "missing_shards", Integer[].class));
     long window = Objects.requireNonNull(fieldIn(json, "window", Long.class));
-    return shards.length == 0
-        ? null
-        : new Rollup.Missing(window, window, Rollup.Missing.SHARDS, List.of(shards));
+    boolean cutShort = Objects.requireNonNullElse(fieldIn(json, "cut_short", Boolean.class), false);
+    return new Lacks(
+        shards.length == 0
+            ? List.of()
+            : List.of(new Rollup.Missing(window, window, Rollup.Missing.SHARDS, List.of(shards))),
+        cutShort ? List.of(new Rollup.Windows(window, window)) : List.of());
   }
 
   /** Reads no further than that field, which must come before the long lists to be quick. */

@@ -40,7 +40,8 @@ public final class RangeSummary {
   private static final int LACKS_SHARDS = 1;
   private static final int LOST = 2;
 
-  private static final Envelope ENVELOPE = new Envelope('R', 1);
+  // Version 1, that of 0.3, does not say which windows were cut short.
+  private static final Envelope ENVELOPE = new Envelope('R', 2, 1);
   private static final Envelope LATENCIES = new Envelope('r', 1);
 
   /**
@@ -60,9 +61,13 @@ public final class RangeSummary {
     }
   }
 
+  /** Consecutive windows, both ends included. */
+  public record Run(long from, long to) {}
+
   private final long from;
   private final long to;
   private final List<Gap> gaps;
+  private final List<Run> cutShort;
   private final long events;
   private final long redated;
   // The most folds between a window and this range.
@@ -74,6 +79,7 @@ public final class RangeSummary {
       long from,
       long to,
       List<Gap> gaps,
+      List<Run> cutShort,
       long events,
       long redated,
       int folds,
@@ -82,6 +88,7 @@ public final class RangeSummary {
     this.from = from;
     this.to = to;
     this.gaps = gaps;
+    this.cutShort = cutShort;
     this.events = events;
     this.redated = redated;
     this.folds = folds;
@@ -96,7 +103,7 @@ public final class RangeSummary {
         root.shards().missing(root.settings().shards()).stream().mapToInt(s -> s).toArray();
     List<Gap> gaps =
         missing.length == 0 ? List.of() : List.of(new Gap(window, window, ShardSet.of(missing)));
-    return encode(window, window, gaps, redated, 0, root.counters(), root.latencies());
+    return encode(window, window, gaps, List.of(), redated, 0, root.counters(), root.latencies());
   }
 
   /** A window that was published without any of its shards. */
@@ -128,10 +135,13 @@ public final class RangeSummary {
     long[] weights = parts.stream().mapToLong(part -> part.events).toArray();
     long unpackedBytes = MAX_UNPACKED_BYTES / parts.size();
     int below = parts.stream().mapToInt(part -> part.folds).max().orElseThrow();
+    List<Run> cutShort = new ArrayList<>();
+    parts.forEach(part -> extendRuns(cutShort, part.cutShort));
     return encode(
         parts.get(0).from,
         parts.get(parts.size() - 1).to,
         gaps,
+        List.copyOf(cutShort),
         parts.stream().mapToLong(part -> part.redated).sum(),
         below + 1,
         execute(
@@ -160,6 +170,20 @@ public final class RangeSummary {
     }
   }
 
+  /** Adds runs that follow those in the list, and joins neighbours. */
+  public static void extendRuns(List<Run> runs, List<Run> later) {
+    for (Run run : later) {
+      boolean follows = !runs.isEmpty() && runs.get(runs.size() - 1).to + 1 == run.from;
+      runs.add(follows ? new Run(runs.remove(runs.size() - 1).from, run.to) : run);
+    }
+  }
+
+  /** The same, with all its windows marked as closed before their events had come. */
+  public RangeSummary asCutShort() {
+    return new RangeSummary(
+        from, to, gaps, List.of(new Run(from, to)), events, redated, folds, counters, latencies);
+  }
+
   public long from() {
     return from;
   }
@@ -172,6 +196,11 @@ public final class RangeSummary {
   /** In order, and disjoint. */
   public List<Gap> gaps() {
     return gaps;
+  }
+
+  /** In order, and disjoint. Unlike a gap's, the events that these windows have are covered. */
+  public List<Run> cutShort() {
+    return cutShort;
   }
 
   /** The exact number of events. */
@@ -212,6 +241,7 @@ public final class RangeSummary {
         from,
         to,
         gaps,
+        cutShort,
         events,
         redated,
         folds,
@@ -229,7 +259,7 @@ public final class RangeSummary {
    * @throws dev.magpie.summary.wire.DamagedBytesException if the bytes are anything else
    */
   public static RangeSummary fromBytes(byte[] bytes) {
-    return ENVELOPE.unwrap(bytes, RangeSummary::readFrom);
+    return ENVELOPE.unwrapAny(bytes, RangeSummary::readFrom);
   }
 
   /** The number of regions with events. */
@@ -239,7 +269,7 @@ public final class RangeSummary {
 
   /** About what this holds on the heap. */
   public long heapBytes() {
-    return 200L + counters.length + latencies.length + 128L * gaps.size();
+    return 200L + counters.length + latencies.length + 128L * gaps.size() + 40L * cutShort.size();
   }
 
   @Override
@@ -284,13 +314,15 @@ public final class RangeSummary {
 
   private static RangeSummary empty(FoldSettings settings, Gap gap) {
     Contribution none = new ShardRecorder(settings, 0).seal(gap.from);
-    return encode(gap.from, gap.to, List.of(gap), 0, 0, none.counters(), none.latencies());
+    return encode(
+        gap.from, gap.to, List.of(gap), List.of(), 0, 0, none.counters(), none.latencies());
   }
 
   private static RangeSummary encode(
       long from,
       long to,
       List<Gap> gaps,
+      List<Run> cutShort,
       long redated,
       int folds,
       CounterSummary counters,
@@ -302,6 +334,7 @@ public final class RangeSummary {
         from,
         to,
         gaps,
+        cutShort,
         counters.total(),
         redated,
         folds,
@@ -344,6 +377,11 @@ public final class RangeSummary {
         out.writeByte(gap.lost ? LOST : UNKNOWN);
       }
     }
+    out.writeVarint(cutShort.size());
+    for (Run run : cutShort) {
+      out.writeVarint(run.from - from);
+      out.writeVarint(run.to - from);
+    }
     out.writeVarint(events);
     out.writeVarint(redated);
     out.writeVarint(folds);
@@ -353,7 +391,18 @@ public final class RangeSummary {
     }
   }
 
-  private static RangeSummary readFrom(WireReader in) {
+  private static List<Run> readRuns(WireReader in, long from, long span) {
+    List<Run> runs = new ArrayList<>();
+    long end = -1;
+    for (int left = in.readCount("the number of runs", 2); left > 0; left--) {
+      long start = in.readLong("a run's start", end + 1, span);
+      end = in.readLong("a run's end", start, span);
+      runs.add(new Run(from + start, from + end));
+    }
+    return List.copyOf(runs);
+  }
+
+  private static RangeSummary readFrom(WireReader in, int version) {
     long from = in.readSignedVarint();
     long span = in.readLong("the range's length", 0, Integer.MAX_VALUE);
     long to = Math.addExact(from, span);
@@ -370,11 +419,13 @@ public final class RangeSummary {
               kind == LACKS_SHARDS ? ShardSet.readFrom(in, ShardSet.MAX_SHARDS) : ShardSet.of(),
               kind == LOST));
     }
+    List<Run> cutShort = version > 1 ? readRuns(in, from, span) : List.of();
     long events = in.readLong("the number of events", 0, Long.MAX_VALUE);
     return new RangeSummary(
         from,
         to,
         List.copyOf(gaps),
+        cutShort,
         events,
         in.readLong("the number of redated events", 0, events),
         in.readInt("the number of folds", 0, MAX_FOLDS),

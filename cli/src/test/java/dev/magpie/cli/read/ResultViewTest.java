@@ -26,6 +26,7 @@ class ResultViewTest {
             80_000,
             WindowResult.PARTIAL,
             List.of(0, 1, 2, 9, 254, 255),
+            false,
             2000,
             3,
             null,

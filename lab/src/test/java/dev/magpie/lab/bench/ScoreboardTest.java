@@ -28,6 +28,7 @@ class ScoreboardTest {
             LAYOUT.endOf(window),
             missing.length == 0 ? WindowResult.COMPLETE : WindowResult.PARTIAL,
             List.of(missing),
+            false,
             1000,
             1,
             null,

@@ -50,6 +50,7 @@ class ResultCheckerTest {
                 8000,
                 "complete",
                 List.of(),
+                false,
                 7260,
                 3,
                 null,
@@ -68,7 +69,7 @@ class ResultCheckerTest {
   void anEmptyWindowHolds() {
     WindowResult empty =
         new WindowResult(
-            7, 7000, 8000, "complete", List.of(), 0, 0, null, List.of(), 0, List.of(), FOLD);
+            7, 7000, 8000, "complete", List.of(), false, 0, 0, null, List.of(), 0, List.of(), FOLD);
     assertThat(ResultChecker.check(LAYOUT, empty, new ExactTally()).violations()).isEmpty();
   }
 

@@ -403,7 +403,8 @@ public final class Publisher {
 
   /** The result and the summary must come from one root. The summary is stored meanwhile. */
   private CompletableFuture<Prepared> store(WindowResult result, RangeSummary summary) {
-    CompletableFuture<SummaryRef> stored = summaries.put(summary);
+    CompletableFuture<SummaryRef> stored =
+        summaries.put(result.cutShort() ? summary.asCutShort() : summary);
     byte[] json = Json.toBytes(result);
     return stored.thenApply(place -> new Prepared(json, place));
   }

@@ -80,6 +80,7 @@ public final class Results {
         layout.endOf(window),
         missing.isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
         missing,
+        counts.behind().cutsShort(answer.events()),
         answer.events(),
         counts.redated(),
         counts.sources(),

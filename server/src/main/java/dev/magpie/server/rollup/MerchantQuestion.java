@@ -2,11 +2,11 @@ package dev.magpie.server.rollup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.MerchantHistory.Point;
 import dev.magpie.protocol.Rollup;
-import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.summary.RangeSummary;
@@ -33,22 +33,26 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
     int column = layout.columnOf(name, 0, name.length);
     Map<Long, Point> points = new TreeMap<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
+    List<RangeSummary.Run> cutShort = new ArrayList<>();
     return walk.forEach(
             span.blocks(first, level),
             part -> {
               RangeSummary.extend(gaps, part.gaps());
+              RangeSummary.extendRuns(cutShort, part.cutShort());
               points.merge(
                   (part.from() - first) / step,
                   pointOf(layout, part, part.countOf(name, column)),
                   MerchantQuestion::join);
             })
         .thenApply(
-            done -> historyOf(layout, step, List.copyOf(points.values()), span.missing(gaps)));
+            done ->
+                historyOf(
+                    layout, step, List.copyOf(points.values()), span.missing(gaps), cutShort));
   }
 
   @Override
-  public List<Missing> missingIn(MerchantHistory answer) {
-    return answer.missing();
+  public Lacks lacksIn(MerchantHistory answer) {
+    return new Lacks(answer.missing(), answer.cutShort());
   }
 
   private static Point pointOf(Layout layout, RangeSummary part, KeyCount count) {
@@ -58,6 +62,7 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
         layout.startOf(part.from()),
         layout.endOf(part.to()),
         Rollup.statusOf(part.gaps()),
+        !part.cutShort().isEmpty(),
         part.events(),
         count.count(),
         count.lower(),
@@ -71,6 +76,7 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
         earlier.startMs(),
         later.endMs(),
         earlier.status().equals(WindowResult.COMPLETE) ? later.status() : earlier.status(),
+        earlier.cutShort() || later.cutShort(),
         earlier.events() + later.events(),
         earlier.count() + later.count(),
         earlier.lower() + later.lower(),
@@ -78,7 +84,11 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
   }
 
   private MerchantHistory historyOf(
-      Layout layout, long step, List<Point> points, List<Rollup.Missing> missing) {
+      Layout layout,
+      long step,
+      List<Point> points,
+      List<Rollup.Missing> missing,
+      List<RangeSummary.Run> cutShort) {
     return new MerchantHistory(
         merchant,
         span.from(),
@@ -88,6 +98,7 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
         Rollup.statusOf(missing),
         span.windowsWithout(missing),
         missing,
+        Span.windowsOf(cutShort),
         step,
         points.stream().mapToLong(Point::count).sum(),
         points.stream().mapToLong(Point::lower).sum(),

@@ -1,8 +1,7 @@
 package dev.magpie.server.rollup;
 
-import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Lacks;
 import dev.magpie.server.Context;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -11,5 +10,5 @@ import java.util.concurrent.CompletableFuture;
 interface Question<A> {
   CompletableFuture<A> answer(Context context, ArchiveWalk walk);
 
-  List<Missing> missingIn(A answer);
+  Lacks lacksIn(A answer);
 }

@@ -1,5 +1,6 @@
 package dev.magpie.server.rollup;
 
+import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
@@ -37,8 +38,8 @@ record RangeQuestion(Span span) implements Question<Rollup> {
   }
 
   @Override
-  public List<Missing> missingIn(Rollup answer) {
-    return answer.missing();
+  public Lacks lacksIn(Rollup answer) {
+    return new Lacks(answer.missing(), answer.cutShort());
   }
 
   private Rollup rollupOf(
@@ -56,6 +57,7 @@ record RangeQuestion(Span span) implements Question<Rollup> {
         Rollup.statusOf(missing),
         span.windowsWithout(missing),
         missing,
+        Span.windowsOf(root.cutShort()),
         root.events(),
         root.redated(),
         Results.merchantsOf(top.entries()),

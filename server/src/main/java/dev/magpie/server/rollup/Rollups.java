@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
@@ -14,7 +15,6 @@ import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -34,14 +34,14 @@ public final class Rollups {
   private static final long ANSWER_CACHE_BYTES = 4 << 20;
 
   /** It is encoded once, here, however many readers ask or leave without waiting for it. */
-  public record Answer(byte[] json, List<Missing> missing) {
+  public record Answer(byte[] json, Lacks lacks) {
     /** Lost windows may come back with a node that was given up. */
     private boolean isFinal() {
-      return missing.stream().noneMatch(run -> run.reason().equals(Missing.LOST));
+      return lacks.missing().stream().noneMatch(run -> run.reason().equals(Missing.LOST));
     }
 
     private long heapBytes() {
-      return 500 + json.length + Span.bytesOf(missing);
+      return 500 + json.length + Span.bytesOf(lacks);
     }
   }
 
@@ -155,7 +155,7 @@ public final class Rollups {
     loop.after(
         completedFuture(walk)
             .thenCompose(begun -> question.answer(context, begun))
-            .thenApply(value -> new Answer(Json.toBytes(value), question.missingIn(value))),
+            .thenApply(value -> new Answer(Json.toBytes(value), question.lacksIn(value))),
         answer -> {
           if (answer.isFinal()) {
             answers.put(question, answer);

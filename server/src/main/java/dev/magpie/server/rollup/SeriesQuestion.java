@@ -1,9 +1,9 @@
 package dev.magpie.server.rollup;
 
+import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
-import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Series;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.Results;
@@ -25,11 +25,13 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
     long step = Block.lengthAt(level);
     List<Series.Point> points = new ArrayList<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
+    List<RangeSummary.Run> cutShort = new ArrayList<>();
     RangeMerger merger = new RangeMerger(context);
     return walk.forEach(
             span.blocks(first, level),
             part -> {
               RangeSummary.extend(gaps, part.gaps());
+              RangeSummary.extendRuns(cutShort, part.cutShort());
               merger.add(part);
               long next = part.to() + 1;
               if ((next - first) % step == 0 || next == span.keptEnd()) {
@@ -50,14 +52,15 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
                   Rollup.statusOf(missing),
                   span.windowsWithout(missing),
                   missing,
+                  Span.windowsOf(cutShort),
                   step,
                   List.copyOf(points));
             });
   }
 
   @Override
-  public List<Missing> missingIn(Series answer) {
-    return answer.missing();
+  public Lacks lacksIn(Series answer) {
+    return new Lacks(answer.missing(), answer.cutShort());
   }
 
   private static long regionsIn(List<Series.Point> points) {
@@ -71,6 +74,7 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
         layout.startOf(range.from()),
         layout.endOf(range.to()),
         Rollup.statusOf(range.gaps()),
+        !range.cutShort().isEmpty(),
         range.events(),
         range.redated(),
         Results.regionsOf(range));

@@ -1,7 +1,10 @@
 package dev.magpie.server.rollup;
 
+import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.summary.RangeSummary.Gap;
+import dev.magpie.summary.RangeSummary.Run;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -66,9 +69,14 @@ record Span(long from, long expiredFrom, long keptFrom, long keptEnd, long end) 
     return gap.shards().size() == 0 ? Missing.NOT_STORED : Missing.SHARDS;
   }
 
-  /** About what such a list holds on the heap. */
-  static long bytesOf(List<Missing> missing) {
-    return missing.stream().mapToLong(run -> 80 + 20L * run.shards().size()).sum();
+  static List<Windows> windowsOf(List<Run> runs) {
+    return runs.stream().map(run -> new Windows(run.from(), run.to())).toList();
+  }
+
+  /** About what those lists hold on the heap. */
+  static long bytesOf(Lacks lacks) {
+    return lacks.missing().stream().mapToLong(run -> 80 + 20L * run.shards().size()).sum()
+        + 40L * lacks.cutShort().size();
   }
 
   private static long clamp(long value, long least, long most) {

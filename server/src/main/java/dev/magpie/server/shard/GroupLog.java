@@ -176,7 +176,7 @@ final class GroupLog {
       return oldestBeyond;
     }
 
-    /** How many sources were behind at that entry, which is the seal of the last window. */
+    /** What was lacking at that entry, which is the seal of the last window. */
     SourcesBehind behind() {
       return behind;
     }

@@ -404,7 +404,22 @@ final class GroupOwner {
       this.trimmedAtMs = state.checkpointServedMs();
     }
 
+    /**
+     * A log without live senders is silent anyway, so only a seal that is overdue shows an outage.
+     * A new log has had none.
+     */
+    private void noteTakeover() {
+      long sinceMs = dueMs(state.oldestOpen());
+      if (state.sessions().hasLiveSenders()) {
+        sinceMs = Math.min(sinceMs, state.lastEntryMs());
+      }
+      if (tenure.nextIndex() > 0) {
+        policy.interruptions().note(sinceMs, context.timeMs());
+      }
+    }
+
     void begin() {
+      noteTakeover();
       tenure.atEnd(() -> unanswered.forEach(GroupOwner.this::refuse));
       tenure.atEnd(() -> refuse(List.copyOf(taken)));
       // Every log begins with a checkpoint, and a new one may spare the next owner this replay.
@@ -430,6 +445,7 @@ final class GroupOwner {
       tenure.afterAppends(() -> progressMs = loop.nowMs());
       noteAnyBackpressure();
       noteAnyFailover();
+      policy.interruptions().look(context.timeMs(), hasRoomForEvents());
       long waitMs = TICK_MS;
       long sinceEndMs = context.timeMs() - layout.endOf(state.oldestOpen());
       if (sinceEndMs >= 0) {
@@ -624,6 +640,10 @@ final class GroupOwner {
       return published.getAsLong() + 1 < Math.min(oldestAllowed(), expiring);
     }
 
+    private boolean hasRoomForEvents() {
+      return tenure.hasRoom() && !backlogNeedsTheRoom();
+    }
+
     void saveWaiting() {
       if (awaitsTheTime()) {
         // As after an append, so that the next try comes on the next beat.
@@ -631,7 +651,7 @@ final class GroupOwner {
         scheduleSave();
         return;
       }
-      boolean hasRoom = tenure.hasRoom() && !backlogNeedsTheRoom();
+      boolean hasRoom = hasRoomForEvents();
       // Without room, no event can come into the windows that are left open.
       if (oldestAllowed() > state.oldestOpen() && (hasRoom || ration.take())) {
         sealBelow(oldestAllowed());
@@ -806,9 +826,11 @@ final class GroupOwner {
 
     private void sealBelow(long window) {
       stamp();
+      policy.interruptions().look(context.timeMs(), hasRoomForEvents());
       Stamp stamp = state.stamp();
       Deque<GroupEntry> entries =
-          state.sealBelow(window, tenure.nextIndex(), tenure.hasRoom(), tenure.fittingBytes());
+          state.sealBelow(
+              window, tenure.nextIndex(), tenure.hasRoom(), tenure.fittingBytes(), policy);
       // Each part is let go once it is packed, so the heap holds one copy of the checkpoint.
       while (!entries.isEmpty()) {
         tenure.append(entries.remove().toBytes(), () -> {});

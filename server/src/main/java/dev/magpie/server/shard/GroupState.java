@@ -1,5 +1,6 @@
 package dev.magpie.server.shard;
 
+import com.google.common.collect.Range;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
@@ -12,6 +13,7 @@ import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.entry.SourcesBehind;
+import dev.magpie.server.shard.session.Laggard;
 import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.summary.FoldSettings;
 import java.util.ArrayDeque;
@@ -53,7 +55,7 @@ final class GroupState {
   private final int group;
 
   private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
-  // For the sealed windows that are recorded: each seal's counts, by the first window after it.
+  // For the sealed windows that are recorded: what each seal lacked, by the first window after it.
   private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
   // Invariant: the windows from this one on have all their durable events in the recorders.
   private long recordedFrom;
@@ -269,14 +271,15 @@ final class GroupState {
 
   /**
    * The entries, to go at this index, that seal all windows below the given one: a checkpoint if
-   * one is due, and otherwise a bare seal.
+   * one is due, and otherwise a bare seal. They record what those windows still lack.
    */
-  Deque<GroupEntry> sealBelow(long window, long index, boolean hasRoom, long fittingBytes) {
+  Deque<GroupEntry> sealBelow(
+      long window, long index, boolean hasRoom, long fittingBytes, SealPolicy policy) {
     sessions.setBudget(sessionBudget());
     GroupEntry.Kind seal = GroupEntry.Kind.UNTIMELY_SEAL;
     SourcesBehind behind = SourcesBehind.NONE;
     if (window > oldestOpen) {
-      behind = sourcesBehind(window - 1);
+      behind = sourcesBehind(window, policy);
       noteSeal(window, behind);
       reached = Math.max(reached, window);
       // Windows are sealed in a burst when they are overdue, or lost. That must not pass for time.
@@ -318,12 +321,15 @@ final class GroupState {
     }
   }
 
-  /** For the open windows up to this one. */
-  private SourcesBehind sourcesBehind(long window) {
-    return SourcesBehind.of(
-        sessions.sourcesBehind(window).entrySet().stream()
-            .filter(source -> speaksFor(source.getKey()))
-            .mapToLong(source -> Math.max(oldestOpen, source.getValue())));
+  /** For the open windows below this one. */
+  private SourcesBehind sourcesBehind(long window, SealPolicy policy) {
+    List<Laggard> laggards = sessions.laggardsAt(window - 1);
+    return Shortfalls.of(
+        laggards,
+        oldestOpen,
+        sessions.awaited(window - 1).owedShare() < SealPolicy.NEGLIGIBLE_SHARE,
+        this::speaksFor,
+        policy.cutShort(Range.closedOpen(oldestOpen, window), laggards, context.timeMs()));
   }
 
   /**

@@ -1,9 +1,12 @@
 package dev.magpie.server.shard;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.shard.session.Awaited;
+import dev.magpie.server.shard.session.Laggard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,7 +31,7 @@ import java.util.TreeMap;
  */
 final class SealPolicy {
   /** Late senders are not awaited if they owe less than this share of the group's events. */
-  private static final double NEGLIGIBLE_SHARE = 0.001;
+  static final double NEGLIGIBLE_SHARE = 0.001;
 
   /** But they are for this long, by when the punctual ones have arrived, whatever their clocks. */
   private static final long PUNCTUAL_MS = 50;
@@ -100,6 +103,7 @@ final class SealPolicy {
   }
 
   private final Layout layout;
+  private final Interruptions interruptions;
   private long graceMs;
   private long maxWaitMs;
   private long partialAfterMs;
@@ -133,6 +137,7 @@ final class SealPolicy {
    */
   SealPolicy(ClusterSettings settings, long oldestOpen, long lastEntryMs, long nowMs) {
     layout = settings.layout();
+    interruptions = new Interruptions(layout, nowMs);
     setWaits(settings.graceMs(), settings.maxWaitMs(), settings.partialAfterMs());
     // The last owner may itself have been waiting, for an outage before.
     long dueMs = layout.endOf(oldestOpen) + graceMs;
@@ -221,6 +226,7 @@ final class SealPolicy {
       outageMs = 0;
       certainOutageMs = 0;
     }
+    interruptions.note(beganMs, nowMs);
     long lengthMs = Math.max(0, nowMs - beganMs);
     outageMs += lengthMs;
     certainOutageMs += lengthMs;
@@ -251,6 +257,30 @@ final class SealPolicy {
     if (layout.startOf(window) > resumedMs) {
       catchUpEndMs = Math.min(catchUpEndMs, nowMs);
     }
+  }
+
+  /** It has the outages since the takeover. The owner adds those that hold no window. */
+  Interruptions interruptions() {
+    return interruptions;
+  }
+
+  /** Of the windows that close now, those that the group's own trouble leaves short of events. */
+  RangeSet<Long> cutShort(Range<Long> closing, List<Laggard> laggards, long nowMs) {
+    RangeSet<Long> cut = interruptions.cutShort(closing, oldestAllowed(nowMs), graceMs, laggards);
+    if (laggards.stream().anyMatch(laggard -> !laggard.marked())) {
+      // Without watermarks, only its arrival shows that a backlog has not ended.
+      lastArrivalMs.forEach(
+          (window, arrivalMs) -> {
+            if (nowMs < arrivalMs + BACKLOG_GAP_MS) {
+              long overdueBelow = layout.windowOf(arrivalMs - graceMs);
+              Interruptions.add(
+                  cut,
+                  Math.max(window, closing.lowerEndpoint()),
+                  Math.min(overdueBelow, closing.upperEndpoint()));
+            }
+          });
+    }
+    return cut;
   }
 
   /** Whether senders may still be catching up with an outage. */

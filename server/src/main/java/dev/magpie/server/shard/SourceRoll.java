@@ -1,6 +1,7 @@
 package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.shard.entry.Shortfall;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -13,7 +14,7 @@ final class SourceRoll {
   // Those whose rows lie in this group alone, and those that other groups may have too.
   private final Set<SourceId> own = new HashSet<>();
   private final Set<SourceId> shared = new HashSet<>();
-  private long behind;
+  private Shortfall behind = Shortfall.NONE;
 
   SourceRoll(Layout layout) {
     this.layout = layout;
@@ -24,9 +25,9 @@ final class SourceRoll {
     (layout.spansGroups(layout.rowStartOf(source)) ? shared : own).add(SourceId.of(source));
   }
 
-  /** Notes how many sources the seal did not wait for any longer. */
-  void noteBehind(long sources) {
-    behind = sources;
+  /** Notes what the seal did not wait for any longer. */
+  void noteBehind(Shortfall shortfall) {
+    behind = shortfall;
   }
 
   int size() {

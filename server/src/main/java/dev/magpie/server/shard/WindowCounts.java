@@ -3,6 +3,7 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.shard.entry.Shortfall;
 import java.util.Arrays;
 import java.util.List;
 
@@ -11,11 +12,11 @@ import java.util.List;
  *
  * @param redated the events that belong to another window by their time
  * @param reporting the sources that have events in the window
- * @param behind the sources that were still awaited at the seal. Only the first group of a source's
- *     row counts it
+ * @param behind what was still awaited at the seal. Only the first group of a source's row counts
+ *     it
  */
-public record WindowCounts(long redated, Sources reporting, long behind) {
-  public static final WindowCounts NONE = new WindowCounts(0, Sources.NONE, 0);
+public record WindowCounts(long redated, Sources reporting, Shortfall behind) {
+  public static final WindowCounts NONE = new WindowCounts(0, Sources.NONE, Shortfall.NONE);
 
   /**
    * A set of sources. Those that only one group can know are just counted, which in the default
@@ -48,7 +49,7 @@ public record WindowCounts(long redated, Sources reporting, long behind) {
   }
 
   public static WindowCounts ofSources(long reporting) {
-    return new WindowCounts(0, new Sources(reporting, List.of()), 0);
+    return new WindowCounts(0, new Sources(reporting, List.of()), Shortfall.NONE);
   }
 
   /** The parts must have no shard in common. */
@@ -56,11 +57,14 @@ public record WindowCounts(long redated, Sources reporting, long behind) {
     return new WindowCounts(
         parts.stream().mapToLong(WindowCounts::redated).sum(),
         Sources.union(parts.stream().map(WindowCounts::reporting).toList()),
-        parts.stream().mapToLong(WindowCounts::behind).sum());
+        parts.stream().map(WindowCounts::behind).reduce(Shortfall.NONE, Shortfall::plus));
   }
 
   public WindowResult.Sources sources() {
-    return new WindowResult.Sources(reporting.size(), behind);
+    return new WindowResult.Sources(
+        reporting.size(),
+        behind.totals().sources(),
+        behind.largest().stream().map(Shortfall.Source::name).toList());
   }
 
   long heapBytes() {
@@ -70,10 +74,10 @@ public record WindowCounts(long redated, Sources reporting, long behind) {
   void writeTo(ByteSink out) {
     out.unsigned(redated);
     reporting.writeTo(out);
-    out.unsigned(behind);
+    behind.writeTo(out);
   }
 
   static WindowCounts readFrom(ByteSource in) {
-    return new WindowCounts(in.unsigned(), Sources.readFrom(in), in.unsigned());
+    return new WindowCounts(in.unsigned(), Sources.readFrom(in), Shortfall.readFrom(in));
   }
 }

@@ -79,6 +79,7 @@ class HttpTest extends ServedApi {
                     10_000,
                     "complete",
                     List.of(),
+                    false,
                     0,
                     0,
                     null,

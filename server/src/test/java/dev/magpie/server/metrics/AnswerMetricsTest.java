@@ -112,6 +112,7 @@ class AnswerMetricsTest {
         window * 1000 + 1000,
         window == 5 ? WindowResult.PARTIAL : WindowResult.COMPLETE,
         window == 5 ? List.of(3) : List.of(),
+        false,
         100,
         0,
         null,

@@ -311,7 +311,7 @@ class AdmissionTest {
 
     void seal() {
       long window = layout.windowOf(nowMs);
-      state.sealBelow(window, 0, true, Long.MAX_VALUE);
+      state.sealBelow(window, 0, true, Long.MAX_VALUE, Policies.calm());
       state.dropRecordersBelow(window);
       admission.noteSeal();
       admission.settle();

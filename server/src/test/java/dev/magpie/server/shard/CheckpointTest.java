@@ -68,11 +68,11 @@ class CheckpointTest {
     for (int i = 0; i < RETAINED_WINDOWS + 10; i++) {
       window++;
       owner.advanceStamp(window * WINDOW_MS, window);
-      log.addAll(owner.sealBelow(window, log.size(), false, TABLE_BYTES / 10));
+      log.addAll(owner.sealBelow(window, log.size(), false, TABLE_BYTES / 10, Policies.calm()));
     }
     assertThat(owner.checkpoint()).isEqualTo(checkpoint);
 
-    log.addAll(owner.sealBelow(++window, log.size(), false, 2 * TABLE_BYTES));
+    log.addAll(owner.sealBelow(++window, log.size(), false, 2 * TABLE_BYTES, Policies.calm()));
     assertThat(owner.checkpoint()).isGreaterThan(checkpoint);
   }
 
@@ -168,7 +168,7 @@ class CheckpointTest {
   private void seal(boolean hasRoom) {
     window++;
     owner.advanceStamp(window * WINDOW_MS, window);
-    log.addAll(owner.sealBelow(window, log.size(), hasRoom, Long.MAX_VALUE));
+    log.addAll(owner.sealBelow(window, log.size(), hasRoom, Long.MAX_VALUE, Policies.calm()));
   }
 
   private GroupState replay() {

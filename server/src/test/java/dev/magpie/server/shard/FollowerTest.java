@@ -11,6 +11,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
@@ -55,7 +56,9 @@ class FollowerTest {
 
   @BeforeEach
   void followTheFirstWriter() {
-    owner.sealBelow(0, 0, true, Long.MAX_VALUE).forEach(entry -> log.append(entry.toBytes()));
+    owner
+        .sealBelow(0, 0, true, Long.MAX_VALUE, Policies.calm())
+        .forEach(entry -> log.append(entry.toBytes()));
     save("first");
     follower.catchUp(log.mark()).join();
   }
@@ -113,7 +116,7 @@ class FollowerTest {
     CompletableFuture<WindowPart> askedEarly = parts.partOf(0);
 
     state
-        .sealBelow(2, log.start(), true, Long.MAX_VALUE)
+        .sealBelow(2, log.start(), true, Long.MAX_VALUE, Policies.calm())
         .forEach(entry -> log.append(entry.toBytes()));
     parts.sealBelow(2, log.start());
     assertThat(askedEarly).isCompletedExceptionally();
@@ -143,7 +146,9 @@ class FollowerTest {
   @Test
   void aScanThatFailsToUnpackAnEntrySkipsNothingAtTheNextTry() {
     save("second");
-    owner.sealBelow(1, log.start(), true, Long.MAX_VALUE).forEach(e -> log.append(e.toBytes()));
+    owner
+        .sealBelow(1, log.start(), true, Long.MAX_VALUE, Policies.calm())
+        .forEach(e -> log.append(e.toBytes()));
     int last = log.entries.size() - 1;
     byte[] whole = log.entries.get(last);
     // Its head is intact, but a further item is cut short.
@@ -168,7 +173,7 @@ class FollowerTest {
       log.entries.forEach(entry -> earlier.apply(GroupEntry.parse(entry), -1));
       earlier
           .finish()
-          .sealBelow(99, log.start(), true, Long.MAX_VALUE)
+          .sealBelow(99, log.start(), true, Long.MAX_VALUE, Policies.calm())
           .forEach(e -> log.append(e.toBytes()));
     }
     GroupState state = stateAfterTakeOver();
@@ -177,13 +182,16 @@ class FollowerTest {
     GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
     SealedParts parts =
         new SealedParts(context, tenure, new GroupLog(context, 0), state, memory, () -> {});
-    state.sealBelow(99, log.start(), true, Long.MAX_VALUE).forEach(e -> log.append(e.toBytes()));
+    state
+        .sealBelow(99, log.start(), true, Long.MAX_VALUE, Policies.calm())
+        .forEach(e -> log.append(e.toBytes()));
     parts.sealBelow(99, log.start());
 
     for (long window = 0; window < 99; window++) {
-      assertThat(parts.partOf(window).join().counts().behind())
-          .as("window %d", window)
-          .isEqualTo(window < 2 ? 1 : 2);
+      WindowResult.Sources sources = parts.partOf(window).join().counts().sources();
+      assertThat(sources.behind()).as("window %d", window).isEqualTo(window < 2 ? 1 : 2);
+      assertThat(sources.behindNames())
+          .isEqualTo(window < 2 ? List.of("api") : List.of("web", "api"));
     }
   }
 

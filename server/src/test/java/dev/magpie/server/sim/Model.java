@@ -309,10 +309,7 @@ final class Model {
     in.signed();
     skipStamp(in);
     long ownersTimeMs = in.signed();
-    for (long steps = in.unsigned(); steps > 0; steps--) {
-      in.signed(); // From this window on, so many sources were behind.
-      in.unsigned();
-    }
+    skipShortfalls(in);
     serviceOf(groupLogs.get(number)).wrote(oldest);
     scheduler.check(
         oldest >= group.sealedBelow && (oldest == firstWindow || isOlderThan(oldest - 1, 0)),
@@ -334,7 +331,7 @@ final class Model {
       scheduler.reach(Rare.SEAL_WITHOUT_A_CHECKPOINT);
     }
     long lastWindow = UNSAVED;
-    scheduler.check(version == 5, Promise.SAVED_ONCE, () -> "an entry of version " + version);
+    scheduler.check(version == 6, Promise.SAVED_ONCE, () -> "an entry of version " + version);
     List<byte[]> items = new ArrayList<>();
     while (in.hasMore()) {
       items.add(unpack(in.sized(), kind == 0));
@@ -345,6 +342,24 @@ final class Model {
       }
     }
     group.lastWindows.add(lastWindow);
+  }
+
+  private static void skipShortfalls(ByteSource in) {
+    for (long steps = in.unsigned(); steps > 0; steps--) {
+      in.signed(); // From this window on, so many sources and events were awaited.
+      in.unsigned();
+      in.unsigned();
+      in.unsigned();
+    }
+    for (long named = in.unsigned(); named > 0; named--) {
+      in.text();
+      in.unsigned();
+      in.unsigned();
+      in.signed();
+    }
+    for (long ends = 2 * in.unsigned(); ends > 0; ends--) {
+      in.signed(); // The runs of interrupted windows.
+    }
   }
 
   private void judgeSeal(int group, long window, long ownersTimeMs) {

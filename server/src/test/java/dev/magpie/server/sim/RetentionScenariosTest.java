@@ -145,7 +145,7 @@ class RetentionScenariosTest {
 
     assertThat(answers)
         .noneMatch(CompletableFuture::isCompletedExceptionally)
-        .flatMap(answer -> answer.join().missing())
+        .flatMap(answer -> answer.join().lacks().missing())
         .extracting(Missing::reason)
         .contains(Missing.EXPIRED);
   }

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a result says of its sources. With a spread of 1, each source's row lies in both groups. */
 class SourceCountScenariosTest {
   private static final long WINDOW_MS = 10_000;
+  private static final List<String> API = List.of("api");
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -32,7 +33,7 @@ class SourceCountScenariosTest {
     List<Sources> counts =
         countsAfter(spread, List.of(new BatchId(one, "s", 0), new BatchId(other, "s", 0)));
 
-    assertThat(counts.get(0)).isEqualTo(new Sources(2, 2));
+    assertThat(counts.get(0)).isEqualTo(new Sources(2, 2, List.of(one, other)));
   }
 
   @ParameterizedTest
@@ -42,7 +43,9 @@ class SourceCountScenariosTest {
 
     List<Sources> counts = countsAfter(spread, List.of(new BatchId("api", "s", 0), export));
 
-    assertThat(counts).containsExactly(new Sources(1, 1), new Sources(0, 1), new Sources(0, 0));
+    assertThat(counts)
+        .containsExactly(
+            new Sources(1, 1, API), new Sources(0, 1, API), new Sources(0, 0, List.of()));
   }
 
   @ParameterizedTest
@@ -51,7 +54,9 @@ class SourceCountScenariosTest {
     List<Sources> counts =
         countsAfter(spread, List.of(Fingerprint.toId("api", new byte[Fingerprint.BYTES])));
 
-    assertThat(counts).containsExactly(new Sources(1, 1), new Sources(0, 1), new Sources(0, 0));
+    assertThat(counts)
+        .containsExactly(
+            new Sources(1, 1, API), new Sources(0, 1, API), new Sources(0, 0, List.of()));
   }
 
   /** Of the window in which these batches are sent, and of the next two. */

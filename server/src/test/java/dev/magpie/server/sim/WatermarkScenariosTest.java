@@ -2,6 +2,7 @@ package dev.magpie.server.sim;
 
 import static dev.magpie.server.sim.Scenario.resultsWithin;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
@@ -72,7 +73,8 @@ class WatermarkScenariosTest {
   private static void assertSources(List<Published> results, long reporting, long behind) {
     assertThat(results)
         .extracting(one -> one.result().sources())
-        .containsOnly(new Sources(reporting, behind));
+        .extracting(Sources::reporting, Sources::behind)
+        .containsOnly(tuple(reporting, behind));
   }
 
   @RepeatedTest(SEEDS)

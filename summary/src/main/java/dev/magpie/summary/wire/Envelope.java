@@ -2,6 +2,7 @@ package dev.magpie.summary.wire;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -12,9 +13,14 @@ import java.util.zip.CRC32C;
  *
  * @param kind a letter that no other type uses
  * @param version 1 to 255, raised whenever the body's form changes
+ * @param oldest the oldest version that is still read
  */
-public record Envelope(char kind, int version) {
+public record Envelope(char kind, int version, int oldest) {
   private static final int HEADER_BYTES = 2;
+
+  public Envelope(char kind, int version) {
+    this(kind, version, version);
+  }
 
   public byte[] wrap(Consumer<WireWriter> body) {
     WireWriter out = new WireWriter();
@@ -33,6 +39,11 @@ public record Envelope(char kind, int version) {
    * @throws DamagedBytesException if anything is amiss
    */
   public <T> T unwrap(byte[] bytes, Function<WireReader, T> body) {
+    return unwrapAny(bytes, (in, found) -> body.apply(in));
+  }
+
+  /** The same for a body that has had several forms. Its reader is told the version. */
+  public <T> T unwrapAny(byte[] bytes, BiFunction<WireReader, Integer, T> body) {
     int checked = bytes.length - Integer.BYTES;
     WireReader.check(checked >= HEADER_BYTES, "it ends too early");
     WireReader.check(
@@ -40,11 +51,11 @@ public record Envelope(char kind, int version) {
     WireReader in = new WireReader(bytes, 0, checked);
     WireReader.check(in.readByte() == kind, "it is another kind of summary");
     int found = in.readByte();
-    if (found != version) {
+    if (found < oldest || found > version) {
       throw new DamagedBytesException("version " + found + ", but this build reads " + version);
     }
     try {
-      T value = body.apply(in);
+      T value = body.apply(in, found);
       WireReader.check(in.remaining() == 0, "bytes follow its end");
       return value;
     } catch (DamagedBytesException e) {

@@ -191,6 +191,7 @@ final class SmallRun {
             LAYOUT.endOf(window),
             missing.isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
             missing,
+            false,
             events.size(),
             events.stream().filter(event -> LAYOUT.windowOf(event.timeMs()) != window).count(),
             null,

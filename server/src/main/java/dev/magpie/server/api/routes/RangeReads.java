@@ -1,8 +1,8 @@
 package dev.magpie.server.api.routes;
 
+import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.http.Request;
@@ -58,9 +58,9 @@ final class RangeReads {
     return read.get()
         .thenApply(
             response -> {
-              Missing lacking = WindowResult.missingIn(response.bytes());
-              if (lacking != null) {
-                throw incomplete(List.of(lacking));
+              Lacks lacks = WindowResult.lacksIn(response.bytes());
+              if (!lacks.isEmpty()) {
+                throw incomplete(lacks);
               }
               return response;
             });
@@ -70,8 +70,8 @@ final class RangeReads {
       boolean completeOnly, CompletableFuture<Rollups.Answer> asked) {
     return asked.thenApply(
         answer -> {
-          if (completeOnly && !answer.missing().isEmpty()) {
-            throw incomplete(answer.missing());
+          if (completeOnly && !answer.lacks().isEmpty()) {
+            throw incomplete(answer.lacks());
           }
           return Response.of(200, Response.JSON, answer.json());
         });
@@ -90,11 +90,10 @@ final class RangeReads {
     return request.flag(COMPLETE_ONLY);
   }
 
-  private static Refusal incomplete(List<Missing> missing) {
-    String more = missing.size() == 1 ? "" : ", and " + (missing.size() - 1) + " more";
+  private static Refusal incomplete(Lacks lacks) {
+    List<String> runs = lacks.describe();
+    String more = runs.size() == 1 ? "" : ", and " + (runs.size() - 1) + " more";
     return new Refusal(
-        INCOMPLETE,
-        COMPLETE_ONLY,
-        "the answer would be partial: " + missing.get(0).describe() + more);
+        INCOMPLETE, COMPLETE_ONLY, "the answer would be partial: " + runs.get(0) + more);
   }
 }

@@ -19,7 +19,7 @@ import java.util.List;
  * @param checkpoint where the latest checkpoint begins that is whole by the end of this entry
  * @param stamp decides when the events expire
  * @param timeMs the cluster's time when the entry was made
- * @param behind if this is the entry that seals some windows, how many sources were still awaited
+ * @param behind if this is the entry that seals some windows, what they still lacked
  * @param items the {@link Columns} of some batches, which stay packed, or one part of a checkpoint
  */
 public record GroupEntry(
@@ -47,7 +47,10 @@ public record GroupEntry(
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
   public static final int FULL_BYTES = 1 << 20;
 
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
+
+  /** That of 0.3, whose seals say only how many sources were behind. */
+  private static final int OLDEST_VERSION = 5;
 
   @SuppressWarnings("EnumOrdinal")
   public byte[] toBytes() {
@@ -90,7 +93,8 @@ public record GroupEntry(
 
   @SuppressWarnings("EnumOrdinal")
   private static GroupEntry readHead(ByteSource in) {
-    if (in.unsigned() != VERSION) {
+    long version = in.unsigned();
+    if (version < OLDEST_VERSION || version > VERSION) {
       throw new IllegalStateException("a log entry was written by another version of Magpie");
     }
     Kind kind = Kind.values()[(int) in.unsigned()];
@@ -102,7 +106,7 @@ public record GroupEntry(
         in.signed(),
         Stamp.readFrom(in),
         in.signed(),
-        SourcesBehind.readFrom(in),
+        SourcesBehind.readFrom(in, version == OLDEST_VERSION),
         List.of());
   }
 

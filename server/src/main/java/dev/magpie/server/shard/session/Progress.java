@@ -13,7 +13,7 @@ import java.util.function.IntPredicate;
  */
 final class Progress {
   /** This object, and its part of a checkpoint. */
-  static final int BYTES = 64 + 48;
+  static final int BYTES = 72 + 53;
 
   private static final long NO_MARK = -1;
   private static final int UNKNOWN = -1;
@@ -29,6 +29,7 @@ final class Progress {
   private long expected;
   private int events;
   private int eventsLastWindow = UNKNOWN;
+  private int eventsWindowBefore;
   private boolean redated;
   private boolean punctual;
 
@@ -45,8 +46,18 @@ final class Progress {
     return markMs >= timeMs;
   }
 
-  long doneBelow() {
-    return doneBelow;
+  /**
+   * One that falls silent is awaited for one more window, by when its last has only a part of its
+   * usual events. So the window before that counts too.
+   */
+  Laggard asLaggard(String source) {
+    return new Laggard(
+        source,
+        doneBelow,
+        sendsWatermarks(),
+        markSequence < expected ? markMs : Long.MIN_VALUE,
+        Math.max(usualEvents(), eventsWindowBefore),
+        events);
   }
 
   boolean isDoneWith(long window) {
@@ -119,6 +130,7 @@ final class Progress {
 
   void noteSeal() {
     punctual = events > 0 ? !redated : punctual;
+    eventsWindowBefore = eventsLastWindow;
     eventsLastWindow = events;
     events = 0;
     redated = false;
@@ -131,7 +143,11 @@ final class Progress {
 
   void writeTo(ByteSink out, Session session) {
     out.signed(heardWindow).unsigned(events).signed(eventsLastWindow);
-    out.unsigned((redated ? 1 : 0) | (punctual ? 2 : 0));
+    boolean sentMoreBefore = eventsWindowBefore > usualEvents();
+    out.unsigned((redated ? 1 : 0) | (punctual ? 2 : 0) | (sentMoreBefore ? 4 : 0));
+    if (sentMoreBefore) {
+      out.unsigned(eventsWindowBefore);
+    }
     out.signed(session.highest() - expected).signed(session.highest() - markSequence);
     if (sendsWatermarks()) {
       out.signed(markMs - session.newestMs()).signed(doneBelow - heardWindow);
@@ -146,6 +162,7 @@ final class Progress {
     long flags = in.unsigned();
     progress.redated = (flags & 1) != 0;
     progress.punctual = (flags & 2) != 0;
+    progress.eventsWindowBefore = (flags & 4) != 0 ? (int) in.unsigned() : 0;
     progress.expected = session.highest() - in.signed();
     progress.markSequence = session.highest() - in.signed();
     if (progress.sendsWatermarks()) {

@@ -128,12 +128,12 @@ final class Session {
     }
   }
 
-  /** The first window that it is not known to be done with. If it is not live, there is none. */
-  long behindFrom() {
+  /** Null if it is done with the window, or is not live. */
+  @Nullable Laggard laggardAt(long window) {
     if (progress != null) {
-      return progress.doneBelow();
+      return progress.isDoneWith(window) ? null : progress.asLaggard(source.name);
     }
-    return untrackedWindow == Sessions.NOT_LIVE ? Long.MAX_VALUE : Long.MIN_VALUE;
+    return untrackedWindow == Sessions.NOT_LIVE ? null : Laggard.untracked(source.name);
   }
 
   void noteRetry() {

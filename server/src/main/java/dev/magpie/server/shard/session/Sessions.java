@@ -610,6 +610,10 @@ public final class Sessions {
     historyBytes += more;
   }
 
+  public boolean hasLiveSenders() {
+    return liveSessions > 0 || untrackedWindow != NOT_LIVE;
+  }
+
   /** What the live senders still owe to an open window. */
   public Awaited awaited(long window) {
     boolean established = false;
@@ -646,18 +650,18 @@ public final class Sessions {
   }
 
   /**
-   * The sources that have a live session which is not done with the window, or a live exporter,
-   * which never is. Each name comes with the first window that its source is not done with.
+   * The live sessions that are not done with the window, and the live exporters, which never are.
    */
-  public Map<String, Long> sourcesBehind(long window) {
-    Map<String, Long> behind = new HashMap<>();
+  public List<Laggard> laggardsAt(long window) {
+    List<Laggard> laggards = new ArrayList<>();
     for (Session session : sessions.values()) {
-      if (session.behindFrom() <= window) {
-        behind.merge(session.source.name, session.behindFrom(), Math::min);
+      Laggard laggard = session.laggardAt(window);
+      if (laggard != null) {
+        laggards.add(laggard);
       }
     }
-    fingerprints.liveSources().forEach(source -> behind.put(source, Long.MIN_VALUE));
-    return behind;
+    fingerprints.liveSources().forEach(source -> laggards.add(Laggard.untracked(source)));
+    return laggards;
   }
 
   /**

@@ -474,10 +474,10 @@ class SessionsTest {
     offer(marked(0, 0, endMs - 1));
     offer(withdrawnFirst ? withdrawal : overtaking);
     offer(withdrawnFirst ? overtaking : withdrawal);
-    assertThat(sessions.sourcesBehind(10)).containsOnlyKeys("api-1");
+    assertThat(sessions.laggardsAt(10)).extracting(Laggard::source).containsOnly("api-1");
 
     offer(marked(3, 2, endMs));
-    assertThat(sessions.sourcesBehind(10)).isEmpty();
+    assertThat(sessions.laggardsAt(10)).isEmpty();
   }
 
   private static Batch marked(long sequence, long settledBelow, long watermarkMs) {
@@ -564,7 +564,7 @@ class SessionsTest {
     offer(marked(2, 11));
     reload();
     assertThat(sessions.awaited(10).late()).isTrue();
-    assertThat(sessions.sourcesBehind(10)).hasSize(1);
+    assertThat(sessions.laggardsAt(10)).hasSize(1);
 
     offer(marked(1, 10));
     reload();
@@ -610,11 +610,11 @@ class SessionsTest {
   void sessionsForWhoseProgressThereIsNoRoomAreBehindForAsLongAsTheyAreLive() {
     int sources = fill(i -> firstBatchOf("source-" + i, "s"), Reason.SESSIONS_FULL);
     reload();
-    assertThat(sessions.sourcesBehind(10)).hasSize(sources);
+    assertThat(sessions.laggardsAt(10)).hasSize(sources);
     age(1);
-    assertThat(sessions.sourcesBehind(11)).hasSize(sources);
+    assertThat(sessions.laggardsAt(11)).hasSize(sources);
     age(1);
-    assertThat(sessions.sourcesBehind(12)).isEmpty();
+    assertThat(sessions.laggardsAt(12)).isEmpty();
   }
 
   private static Batch marked(long sequence, long markWindow) {
