@@ -103,6 +103,7 @@ Read these first:
 | [time](time.md) | What may move the cluster's time? | A slow slew, or a leap after five minutes of unanimous clocks. It never goes back. |
 | [time-floor](time-floor.md) | What keeps a leap through crashes and bad disks? | A floor in the metadata, in place of the voters' files and the rules that read them. |
 | [reserved-windows](reserved-windows.md) | What keeps a window from being published twice if the results log is lost? | The publisher reserves a minute of windows in the metadata. Results no longer go on for ever without voters. |
+| [vmclock](vmclock.md) | Can a machine learn that it was resumed from a snapshot? | Where the hypervisor counts resumes. The node then halts. Not tried on a real hypervisor. |
 | [retention](retention.md) | What does the retention count? | Time served since a window was sealed and published, as stamped in the log. |
 | [upgrading](upgrading.md) | What can an upgrade promise? | One format number, checked in three places. No upgrade in place from 0.1. |
 | [monitoring](monitoring.md) | Which node shows the answer to Prometheus? | All do, and the scrape chooses. |

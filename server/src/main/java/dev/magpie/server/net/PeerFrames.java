@@ -9,6 +9,7 @@ import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.google.common.primitives.Ints;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.ResumeGuard;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
@@ -124,6 +125,7 @@ final class PeerFrames {
   }
 
   private static ByteBuf finish(ByteBuf frame, @Nullable Object body) {
+    ResumeGuard.haltIfResumed();
     try {
       CBOR.writeValue((OutputStream) new ByteBufOutputStream(frame), body);
       return frame.setInt(0, frame.readableBytes() - Integer.BYTES);

@@ -22,6 +22,7 @@ import dev.magpie.server.net.NettyPeers;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.runtime.ResumeGuard;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.InnerPorts;
@@ -116,6 +117,7 @@ public final class Node implements AutoCloseable {
   /** Opens the node's ports, on which it can now say what it is waiting for. */
   public static Node start(NodeConfig config, InstantSource wall)
       throws IOException, JoinRefused, InterruptedException {
+    ResumeGuard.begin();
     HeapShares.ofThisProcess().checkSize();
     Identity.checkFormat(config.dataDir());
     Context.foldSettings(config.settings()); // Checks the trees' names before they are stored.

@@ -1,6 +1,7 @@
 package dev.magpie.server.metadata.voter;
 
 import dev.magpie.server.metadata.DurableFiles;
+import dev.magpie.server.runtime.ResumeGuard;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +53,9 @@ final class FailStopFiles extends FileTxnSnapLog {
       throw new IOException("the voter's files take no more writes", failure.get());
     }
     try {
+      ResumeGuard.haltIfResumed();
       write.run();
+      ResumeGuard.haltIfResumed();
     } catch (IOException e) {
       throw fail(e);
     }
