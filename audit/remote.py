@@ -311,7 +311,7 @@ LIES = [
     (judge_replays, "replay", lambda f: f["status"] == 200 and f["rows"] is None, lambda f: f.update(digest="other"), "a later"),
     (judge_replays, "replay", lambda f: f["rows"], lambda f: f.update(status=410, at=0), "nothing expires"),
 ]
-FACTS = defaultdict(list)
+FACTS: defaultdict[str, list] = defaultdict(list)
 
 
 def complaints_after(index):

@@ -16,7 +16,7 @@ from run import magpie
 from stage import WINDOW_MS, WITHOUT_DATA, drill
 from topic import Topic
 from traffic import REGIONS, client_file, now_ms
-from wire import call, use_secrets
+from wire import use_secrets
 
 HERE = Path(__file__).resolve().parent
 

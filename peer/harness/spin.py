@@ -31,7 +31,7 @@ def spin(share, start, end):
 
 
 if __name__ == "__main__":
-    for _ in range(os.cpu_count() - 1):
+    for _ in range((os.cpu_count() or 1) - 1):
         if os.fork() == 0:
             break
     spin(float(sys.argv[1]) / 100, float(sys.argv[2]), float(sys.argv[3]))
