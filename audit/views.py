@@ -185,7 +185,7 @@ def gauges_of(result):
     due = {"window_" + name: {(): value} for name, value in dict(
         end_timestamp_seconds=result["end_ms"] / 1000, length_seconds=(result["end_ms"] - result["start_ms"]) / 1000,
         complete=result["status"] == "complete", missing_shards=len(result["missing_shards"]), events=result["events"],
-        redated_events=result["redated_events"], unlisted_events_upper=result["unlisted_upper"]).items()}
+        cut_short=result.get("cut_short", False), redated_events=result["redated_events"], unlisted_events_upper=result["unlisted_upper"]).items()}
     for name, key in dict(events="count", events_lower="lower", events_upper="upper", certain="certain").items():
         due["merchant_" + name] = {(m["merchant"],): m[key] for m in result["top_merchants"]}
     due["region_events"] = {(r["region"],): r["events"] for r in result["regions"]}
@@ -205,5 +205,7 @@ def metrics(record):
                 yield unless(leapt or read["ended"] > end + 30, "withdrawn too soon", read["url"], read["ended"], end)
                 continue
             due = gauges_of(results_of(record)[round(end * 1000) // record["window_ms"] - 1])
+            silent = {region: 0 for region in found["region_events"] if region not in due["region_events"]}
+            due["region_events"].update(silent)
             wrong = [name for name in due if due[name] != found[name]]
             yield unless(not wrong, "differs from its result", read["url"], end, wrong, wrong and set(due[wrong[0]].items()) ^ set(found[wrong[0]].items()))

@@ -51,6 +51,14 @@ groups:
           summary: "Results were published without some shards."
           runbook: docs/operations.md#magpiepartialresults
 
+      # By the time, since after an outage the counters begin anew and would show no increase.
+      - alert: MagpieWindowsCutShort
+        expr: time() - max by (cluster) (magpie_published_cut_short_timestamp_seconds > 0) < 600
+        labels: {severity: warning}
+        annotations:
+          summary: "Windows closed before their events had come, so their counts are too low."
+          runbook: docs/operations.md#magpiewindowscutshort
+
       - alert: MagpieEventsStopped
         expr: |
           max by (cluster) (increase(magpie_published_events_total[5m])) == 0

@@ -65,6 +65,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'magpie_published_cut_short_timestamp_seconds{cluster="main",instance="n1"}', values: 0x3 stale _ 280x20}
+    alert_rule_test:
+      - {alertname: MagpieWindowsCutShort, eval_time: 3m}
+      - alertname: MagpieWindowsCutShort
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "Windows closed before their events had come, so their counts are too low.", runbook: "docs/operations.md#magpiewindowscutshort"}
+      - {alertname: MagpieWindowsCutShort, eval_time: 16m}
+
+  - interval: 1m
+    input_series:
       - {series: 'magpie_published_events_total{cluster="main",instance="n1"}', values: 0x9 5+5x4 25x9}
       - {series: 'magpie_published_windows_total{cluster="main",instance="n1",status="complete"}', values: 0+6x24}
     alert_rule_test:

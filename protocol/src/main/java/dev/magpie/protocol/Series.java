@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * Totals and percentiles over time, with the range described as in a {@link Rollup}.
  *
+ * @param regionEvents each region that has events in the range, by name
  * @param step the windows in a point. The first and the last point may have fewer
  */
 public record Series(
@@ -17,7 +18,11 @@ public record Series(
     List<Rollup.Missing> missing,
     List<Rollup.Windows> cutShort,
     long step,
-    List<Point> points) {
+    List<Point> points,
+    List<RegionEvents> regionEvents) {
+  /** One count for each point, so 0 where the region was silent and the point does not list it. */
+  public record RegionEvents(String region, List<Long> events) {}
+
   public record Point(
       long from,
       long to,

@@ -123,7 +123,7 @@ public final class DemoCommand implements Callable<Integer> {
             next.orElseThrow(() -> new IOException("no result came. " + feed.trouble())).result();
         if (result.events() > 0) {
           Verdict verdict = verifier.verify(result);
-          out.print(ResultView.newPage(heading) + ResultView.render(result, ROWS));
+          out.print(ResultView.newPage(heading) + ResultView.render(result, List.of(), ROWS));
           out.println(
               verdict.holds()
                   ? "\nChecked against an exact replay: every bound holds."

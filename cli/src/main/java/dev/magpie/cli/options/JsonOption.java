@@ -18,6 +18,10 @@ public final class JsonOption {
   @Option(names = "--json", description = "Prints JSON, one value a line, in place of text.")
   private boolean wanted;
 
+  public boolean isWanted() {
+    return wanted;
+  }
+
   /** The text is ended with a line break unless it has one, or is empty. */
   public void print(Object data, String text) {
     PrintWriter out = spec.commandLine().getOut();

@@ -15,6 +15,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A result as a person reads it, with every figure beside its bounds. */
 public final class ResultView {
@@ -27,28 +31,43 @@ public final class ResultView {
     return Terminal.OUT.canRedraw() ? CLEAR_SCREEN + heading : "\n";
   }
 
-  /** Shows at most {@code rows} merchants and as many regions. */
-  public static String render(WindowResult result, int rows) {
+  /** Shows at most {@code rows} merchants, as many regions, and as many of the registered ones that were silent. */
+  public static String render(WindowResult result, Collection<String> registered, int rows) {
     String heading =
         String.format(
             Locale.ROOT,
             "window %d, ended %s, %s\n%s events (%s a second), %s redated\n",
             result.window(),
             Instant.ofEpochMilli(result.endMs()),
-            Terminal.OUT.verdict(
-                result.complete(),
-                "complete",
-                "PARTIAL, without shards " + runs(result.missingShards())),
+verdict(result.complete() ? "" : "PARTIAL, without shards " + runs(result.missingShards()), result.cutShort()),
             number(result.events()),
             number(result.events() * 1000 / (result.endMs() - result.startMs())),
             number(result.redatedEvents()));
-    return heading + tables(result, rows);
+    return heading + (result.cutShort() ? cutShort(result.sources()) : "") + tables(result, registered, rows);
   }
 
-  static String tables(Claims claims, int rows) {
-    return claims.events() == 0
-        ? ""
-        : "\n" + merchants(claims, rows) + "\n" + regions(claims, rows);
+  /** {@code partial} is empty if no shard or window is missing. */
+  static String verdict(String partial, boolean cutShort) {
+    String faults = partial + (cutShort && !partial.isEmpty() ? ", " : "") + (cutShort ? "CUT SHORT" : "");
+    return Terminal.OUT.verdict(faults.isEmpty(), "complete", faults);
+  }
+
+  private static String cutShort(WindowResult.@Nullable Sources sources) {
+    String text = "The window closed before all its events had come, so the real traffic may be higher.\n";
+    if (sources == null || sources.behindNames().isEmpty()) {
+      return text;
+    }
+    long others = sources.behind() - sources.behindNames().size();
+    return text
+        + "Still awaited: "
+        + TextTable.printable(String.join(", ", sources.behindNames()))
+        + (others > 0 ? " and " + number(others) + " more\n" : "\n");
+  }
+
+  static String tables(Claims claims, Collection<String> registered, int rows) {
+    List<Region> regions = claims.regionsWith(registered);
+    return (claims.events() == 0 ? "" : "\n" + merchants(claims, rows))
+        + (regions.isEmpty() ? "" : "\n" + regions(regions, rows));
   }
 
   /** Rising numbers, as {@code 0-15,32}. */
@@ -88,13 +107,19 @@ public final class ResultView {
         number(result.unlistedUpper()));
   }
 
-  private static String regions(Claims result, int rows) {
+  private static String regions(List<Region> regions, int rows) {
     TextTable table =
         new TextTable(
             "REGION", ">REQUESTS", ">P50 ms", "BOUNDS", ">P99 ms", "BOUNDS", ">P99.9 ms", "BOUNDS");
-    List<Region> regions = new ArrayList<>(result.regions());
-    regions.sort(Comparator.comparingLong(Region::events).reversed());
-    for (Region region : regions.subList(0, Math.min(rows, regions.size()))) {
+    List<Region> shown =
+        Stream.concat(
+                regions.stream()
+                    .filter(region -> region.events() > 0)
+                    .sorted(Comparator.comparingLong(Region::events).reversed())
+                    .limit(rows),
+                regions.stream().filter(region -> region.events() == 0).limit(rows))
+            .toList();
+    for (Region region : shown) {
       List<String> cells = new ArrayList<>(List.of(region.region(), number(region.events())));
       for (Percentile percentile : region.percentiles()) {
         if (WindowResult.QUANTILES.contains(percentile.q())) {
@@ -102,9 +127,13 @@ public final class ResultView {
           cells.add(millis(percentile.lowerUs()) + ".." + millis(percentile.upperUs()));
         }
       }
+      if (region.events() == 0) {
+        cells.addAll(Collections.nCopies(2 * WindowResult.QUANTILES.size(), "-"));
+      }
       table.add(cells.toArray());
     }
-    return table + (regions.size() > rows ? (regions.size() - rows) + " more regions.\n" : "");
+    int others = regions.size() - shown.size();
+    return table + (others > 0 ? others + " more regions.\n" : "");
   }
 
   /** Not rounded, since a rounded bound may not hold. */

@@ -4,6 +4,7 @@ import static dev.magpie.cli.terminal.TextTable.number;
 
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
@@ -18,33 +19,34 @@ final class RollupView {
   private RollupView() {}
 
   static String render(Rollup rollup, int rows) {
-    return heading(rollup.from(), rollup.to(), rollup.startMs(), rollup.endMs(), rollup.missing())
+    return heading(rollup.from(), rollup.to(), rollup.startMs(), rollup.endMs(), new Lacks(rollup.missing(), rollup.cutShort()))
         + number(rollup.events())
         + " events in "
         + number(rollup.windows())
         + " windows, "
         + number(rollup.redatedEvents())
         + " redated\n"
-        + ResultView.tables(rollup, rows);
+        + ResultView.tables(rollup, List.of(), rows);
   }
 
   static String render(MerchantHistory history) {
     TextTable table =
         new TextTable("START", ">WINDOWS", ">REQUESTS", "BOUNDS", ">OF ALL", "STATUS");
     for (MerchantHistory.Point point : history.points()) {
+      boolean complete = point.status().equals(WindowResult.COMPLETE);
       table.add(
           Instant.ofEpochMilli(point.startMs()),
           point.to() - point.from() + 1,
           number(point.count()),
           number(point.lower()) + ".." + number(point.upper()),
           number(point.events()),
-          point.status().equals(WindowResult.COMPLETE) ? "complete" : "PARTIAL");
-      if (!point.status().equals(WindowResult.COMPLETE)) {
+          !complete ? "PARTIAL" : point.cutShort() ? "CUT SHORT" : "complete");
+      if (!complete || point.cutShort()) {
         table.stress(Terminal.Style.BAD);
       }
     }
     return heading(
-            history.from(), history.to(), history.startMs(), history.endMs(), history.missing())
+            history.from(), history.to(), history.startMs(), history.endMs(), new Lacks(history.missing(), history.cutShort()))
         + TextTable.printable(history.merchant())
         + " has "
         + number(history.lower())
@@ -54,20 +56,22 @@ final class RollupView {
         + table;
   }
 
+  private static String describe(Missing run) {
+    return run.describe() + (run.whole() ? "" : " (" + ResultView.runs(run.shards()) + ")");
+  }
+
   private static String heading(
-      long from, long to, long startMs, long endMs, List<Missing> missing) {
+      long from, long to, long startMs, long endMs, Lacks lacks) {
     StringBuilder text = new StringBuilder("windows " + from + " to " + to + ", ");
     text.append(Instant.ofEpochMilli(startMs)).append(" to ").append(Instant.ofEpochMilli(endMs));
     text.append(", ")
-        .append(Terminal.OUT.verdict(missing.isEmpty(), "complete", "PARTIAL"))
+        .append(ResultView.verdict(lacks.missing().isEmpty() ? "" : "PARTIAL", !lacks.cutShort().isEmpty()))
         .append('\n');
-    for (Missing run : missing.subList(0, Math.min(missing.size(), MAX_MISSING_LINES))) {
-      String shards = run.whole() ? "" : " (" + ResultView.runs(run.shards()) + ")";
-      text.append("  ").append(run.describe()).append(shards).append('\n');
-    }
-    if (missing.size() > MAX_MISSING_LINES) {
+    List<String> lines = lacks.describe(RollupView::describe);
+    lines.stream().limit(MAX_MISSING_LINES).forEach(line -> text.append("  ").append(line).append('\n'));
+    if (lines.size() > MAX_MISSING_LINES) {
       text.append("  and ")
-          .append(missing.size() - MAX_MISSING_LINES)
+          .append(lines.size() - MAX_MISSING_LINES)
           .append(" more; see --json\n");
     }
     return text.toString();

@@ -10,6 +10,10 @@ import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Optional;
+import java.util.HashSet;
+import java.util.Set;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,11 +50,12 @@ public final class TopCommand implements Callable<Integer> {
     ClusterApi cluster = url.discover();
     ClusterSettings settings = cluster.read(NodeApi::settings);
     Optional<WindowResult> latest = cluster.read(NodeApi::latest);
+    Set<String> regions = json.isWanted() ? new HashSet<>() : registeredRegions(cluster);
     if (once) {
       WindowResult result =
           latest.orElseThrow(
               () -> new IOException("no window is published yet; try again in a moment"));
-      json.print(result, ResultView.render(result, rows));
+      json.print(result, ResultView.render(result, regions, rows));
       return 0;
     }
     if (latest.isEmpty()) {
@@ -67,7 +72,8 @@ public final class TopCommand implements Callable<Integer> {
         Optional<ResultFeed.Arrival> next = feed.next(patienceMs);
         if (next.isPresent()) {
           WindowResult result = next.get().result();
-          json.print(result, ResultView.newPage("") + ResultView.render(result, rows));
+          result.regions().forEach(region -> regions.add(region.region()));
+          json.print(result, ResultView.newPage("") + ResultView.render(result, regions, rows));
           if (result.window() > expected) {
             spec.commandLine()
                 .getErr()
@@ -85,5 +91,17 @@ public final class TopCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** The list needs a quorum of the voters, and results are shown without one too. */
+  private Set<String> registeredRegions(ClusterApi cluster) {
+    Set<String> names = new HashSet<>();
+    try {
+      byte[] listing = cluster.readOnce(node -> node.get("/v1/regions"));
+      Json.MAPPER.readTree(listing).path("regions").forEach(name -> names.add(name.asText()));
+    } catch (IOException | Refusal e) {
+      spec.commandLine().getErr().println("Silent regions may be left out: " + e.getMessage());
+    }
+    return names;
   }
 }

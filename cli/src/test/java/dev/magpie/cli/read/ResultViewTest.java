@@ -34,7 +34,7 @@ class ResultViewTest {
             8,
             List.of(new Region("eu", 2000, percentiles)),
             new Fold(new Tree("flat", 1), new Tree("chain", 2)));
-    assertThat(ResultView.render(result, 5))
+    assertThat(ResultView.render(result, List.of("eu"), 5))
         .isEqualTo(
             """
             window 7, ended 1970-01-01T00:01:20Z, PARTIAL, without shards 0-2,9,254-255
@@ -47,6 +47,25 @@ class ResultViewTest {
 
             REGION  REQUESTS  P50 ms  BOUNDS        P99 ms  BOUNDS        P99.9 ms  BOUNDS
             eu         2,000   1.001  0.999..1.010   1.001  0.999..1.010     1.001  0.999..1.010
+            """);
+  }
+
+  @Test
+  void aWindowThatWasCutShortIsNotCalledCompleteAndASilentRegionKeepsItsRow() {
+    WindowResult.Sources sources = new WindowResult.Sources(0, 40, List.of("api-17", "\033[2J"));
+    Fold fold = new Fold(new Tree("flat", 1), new Tree("chain", 2));
+    WindowResult result =
+        new WindowResult(7, 70_000, 80_000, WindowResult.COMPLETE, List.of(), true, 0, 0, sources, List.of(), 0, List.of(), fold);
+    assertThat(ResultView.render(result, List.of("sa"), 5))
+        .isEqualTo(
+            """
+            window 7, ended 1970-01-01T00:01:20Z, CUT SHORT
+            0 events (0 a second), 0 redated
+            The window closed before all its events had come, so the real traffic may be higher.
+            Still awaited: api-17, ?[2J and 38 more
+
+            REGION  REQUESTS  P50 ms  BOUNDS  P99 ms  BOUNDS  P99.9 ms  BOUNDS
+            sa             0       -  -            -  -              -  -
             """);
   }
 }

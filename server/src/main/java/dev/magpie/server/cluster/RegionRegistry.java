@@ -1,6 +1,7 @@
 package dev.magpie.server.cluster;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public interface RegionRegistry {
    * @param fixed whether a region that is not listed is refused, even below the limit
    */
   record Listing(List<String> regions, int limit, boolean fixed) {}
+
+  /** The registered regions, from memory, so a change may not have reached it yet. */
+  Set<String> known();
 
   /** Whether all are registered, from memory. This is on the way of every batch. */
   boolean knowsAll(List<String> regions);

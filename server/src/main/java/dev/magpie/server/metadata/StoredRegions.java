@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -105,6 +106,11 @@ final class StoredRegions implements RegionRegistry {
     this.windowLifeMs = windowLifeMs;
     this.store = store;
     this.configuredLimit = configuredLimit;
+  }
+
+  @Override
+  public Set<String> known() {
+    return Collections.unmodifiableSet(known);
   }
 
   @Override

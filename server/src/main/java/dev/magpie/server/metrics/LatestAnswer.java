@@ -1,6 +1,7 @@
 package dev.magpie.server.metrics;
 
 import dev.magpie.protocol.WindowResult;
+import java.util.Set;
 
 /** A result as gauges. They are the same on every node that knows the same window. */
 public final class LatestAnswer {
@@ -15,9 +16,10 @@ public final class LatestAnswer {
   /**
    * Writes no more than the largest {@code merchants}, each of which makes four series.
    *
+   * @param regions the registered ones, so that one which falls silent has 0 events and keeps its series
    * @param overdueMs how long ago the grace of the window after this one ended
    */
-  public static void write(Page page, WindowResult result, int merchants, long overdueMs) {
+  public static void write(Page page, WindowResult result, Set<String> regions, int merchants, long overdueMs) {
     page.gauge(
         "window_end_timestamp_seconds",
         "When the window ended that these figures speak of.",
@@ -30,6 +32,13 @@ public final class LatestAnswer {
     page.flag("window_complete", "Whether the result has every shard.", result.complete());
     page.gauge(
         "window_missing_shards", "Shards that the result lacks.", result.missingShards().size());
+    page.flag(
+        "window_cut_short",
+        "Whether the window closed without events that were known or assumed to be coming.",
+        result.cutShort());
+    if (result.sources() != null) {
+      write(page, result.sources());
+    }
     page.gauge("window_events", "Events in the result, exactly.", result.events());
     page.gauge(
         "window_redated_events",
@@ -48,7 +57,15 @@ public final class LatestAnswer {
         "window_unlisted_events_upper",
         "No merchant without a series has more events than this.",
         unlistedUpper);
-    result.regions().forEach(region -> write(page, region));
+    result.regionsWith(regions).forEach(region -> write(page, region));
+  }
+
+  private static void write(Page page, WindowResult.Sources sources) {
+    page.gauge("window_sources_reporting", "Sources with events in the window.", sources.reporting());
+    page.gauge("window_sources_behind", "Sources that were still awaited when it closed.", sources.behind());
+    for (String name : sources.behindNames()) {
+      page.flag("window_source_behind", "The largest of those sources, by name.", true, "source", name);
+    }
   }
 
   private static void write(Page page, WindowResult.Merchant merchant) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds up results from the first scrape on, so that a partial window between two scrapes is still
  * counted. It reads them only when scraped. Thread-safe.
+ *
+ * <p>An outage cuts its windows short before any node can be scraped again. So the first scrape also
+ * looks back, but only for the last such window.
  */
 public final class ResultTally {
   /** Gives published results from {@code from} on: at least one, and none after {@code to}. */
@@ -33,6 +36,9 @@ public final class ResultTally {
   private final NavigableSet<Long> uncounted = new TreeSet<>();
   private long expectedThrough = NOT_SCRAPED;
   private @Nullable WindowResult latest;
+  private long firstCounted = NOT_SCRAPED;
+  private long cutShortEndMs;
+  private long cutShort;
   private long complete;
   private long partial;
   private long events;
@@ -50,8 +56,10 @@ public final class ResultTally {
 
   private synchronized void expect(long oldest, long newest) {
     long first = Math.max(oldest, newest - MOST_PER_SCRAPE + 1);
-    long from = expectedThrough == NOT_SCRAPED ? newest : expectedThrough + 1;
-    for (long window = Math.max(from, first); window <= newest; window++) {
+    if (expectedThrough == NOT_SCRAPED) {
+      firstCounted = newest;
+    }
+    for (long window = Math.max(expectedThrough + 1, first); window <= newest; window++) {
       uncounted.add(window);
       expectedThrough = window;
     }
@@ -92,10 +100,16 @@ public final class ResultTally {
       if (latest == null || window > latest.window()) {
         latest = result;
       }
-      complete += result.complete() ? 1 : 0;
-      partial += result.complete() ? 0 : 1;
-      events += result.events();
-      redatedEvents += result.redatedEvents();
+      if (result.cutShort()) {
+        cutShortEndMs = Math.max(cutShortEndMs, result.endMs());
+      }
+      if (window >= firstCounted) {
+        complete += result.complete() ? 1 : 0;
+        partial += result.complete() ? 0 : 1;
+        cutShort += result.cutShort() ? 1 : 0;
+        events += result.events();
+        redatedEvents += result.redatedEvents();
+      }
     }
   }
 
@@ -107,7 +121,12 @@ public final class ResultTally {
     String help = "The cluster's results, as this node has seen them.";
     page.counter("published_windows", help, complete, "status", WindowResult.COMPLETE);
     page.counter("published_windows", help, partial, "status", WindowResult.PARTIAL);
-    page.counter("published_events", "Events in those results.", events);
+    page.counter("published_cut_short_windows", "Those results that were cut short.", cutShort);
+    page.gauge(
+        "published_cut_short_timestamp_seconds",
+        "When the last window ended that was cut short, or 0 if this node knows of none.",
+        cutShortEndMs / 1e3);
+    page.counter("published_events", "Events in the results.", events);
     page.counter("published_redated_events", "Redated events among them.", redatedEvents);
   }
 }

@@ -9,13 +9,20 @@ import dev.magpie.server.Context;
 import dev.magpie.server.publish.Results;
 import dev.magpie.summary.RangeSummary;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import dev.magpie.protocol.WindowResult;
 import java.util.concurrent.CompletableFuture;
 
 /** Each region's percentiles over time. A point says what a rollup of its windows would. */
 record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
   /** Regions in all points together: some 5 MB of JSON. */
   private static final int MAX_REGIONS = 20_000;
+
+  /** Regions times points: enough for 400 points of the 1,024 regions that are allowed by default. */
+  private static final int MAX_COUNTS = 500_000;
 
   @Override
   public CompletableFuture<Series> answer(Context context, ArchiveWalk walk) {
@@ -38,7 +45,7 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
                 points.add(pointOf(layout, merger.fold()));
               }
               if (regionsIn(points) > MAX_REGIONS) {
-                throw Refusal.invalid("step", "is too small for so many regions");
+throw tooManyRegions();
               }
             })
         .thenApply(
@@ -54,13 +61,34 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
                   missing,
                   Span.windowsOf(cutShort),
                   step,
-                  List.copyOf(points));
+                  List.copyOf(points), regionEventsOf(points));
             });
   }
 
   @Override
   public Lacks lacksIn(Series answer) {
     return new Lacks(answer.missing(), answer.cutShort());
+  }
+
+  private static Refusal tooManyRegions() {
+    return Refusal.invalid("step", "is too small for so many regions");
+  }
+
+  private static List<Series.RegionEvents> regionEventsOf(List<Series.Point> points) {
+    Map<String, List<Long>> counts = new TreeMap<>();
+    for (int i = 0; i < points.size(); i++) {
+      for (WindowResult.Region region : points.get(i).regions()) {
+        counts
+            .computeIfAbsent(region.region(), first -> new ArrayList<>(Collections.nCopies(points.size(), 0L)))
+            .set(i, region.events());
+      }
+      if (counts.size() * points.size() > MAX_COUNTS) {
+        throw tooManyRegions();
+      }
+    }
+    return counts.entrySet().stream()
+        .map(region -> new Series.RegionEvents(region.getKey(), region.getValue()))
+        .toList();
   }
 
   private static long regionsIn(List<Series.Point> points) {

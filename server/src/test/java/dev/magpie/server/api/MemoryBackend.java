@@ -247,6 +247,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
+  public Set<String> known() {
+    return Set.copyOf(list().join().regions());
+  }
+
+  @Override
   public boolean knowsAll(List<String> regions) {
     return true;
   }

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Merchant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -17,21 +18,51 @@ import org.junit.jupiter.api.Test;
 class AnswerMetricsTest {
   @Test
   void merchantsThatAreLeftOutRaiseTheBoundOnTheUnlisted() {
-    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), 100, 0)))
+    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), Set.of(), 100, 0)))
         .contains(
             "magpie_window_unlisted_events_upper 7.0",
             "magpie_merchant_events_lower{merchant=\"c\"} 10.0",
             "magpie_merchant_events_upper{merchant=\"c\"} 35.0",
             "magpie_merchant_certain{merchant=\"c\"} 0.0");
-    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), 1, 0)))
+    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), Set.of(), 1, 0)))
         .contains("magpie_window_unlisted_events_upper 35.0")
         .filteredOn(line -> line.contains("merchant="))
         .hasSize(4);
   }
 
   @Test
+  void aSilentRegionHasNoEventsAndNoLatency() {
+    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), Set.of("sa"), 100, 0)))
+        .filteredOn(line -> line.contains("region="))
+        .containsExactly("magpie_region_events{region=\"sa\"} 0.0");
+  }
+
+  @Test
+  void aWindowThatWasCutShortNamesItsSources() {
+    assertThat(linesOf(page -> LatestAnswer.write(page, result(2), Set.of(), 100, 0)))
+        .contains(
+            "magpie_window_complete 1.0",
+            "magpie_window_cut_short 1.0",
+            "magpie_window_sources_reporting 9.0",
+            "magpie_window_sources_behind 1.0",
+            "magpie_window_source_behind{source=\"api-17\"} 1.0");
+  }
+
+  @Test
+  void aWindowThatWasCutShortBeforeTheFirstScrapeStillShows() {
+    ResultTally tally =
+        new ResultTally((from, to) -> completedFuture(List.of(Json.toBytes(result(from)))));
+    tally.catchUp(0, 9, Runnable::run).join();
+    assertThat(linesOf(tally::writeTo))
+        .contains(
+            "magpie_published_cut_short_timestamp_seconds 3.0",
+            "magpie_published_cut_short_windows_total 0.0",
+            "magpie_published_events_total 100.0");
+  }
+
+  @Test
   void aStaleAnswerIsWithdrawn() {
-    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), 100, LatestAnswer.STALE_MS + 1)))
+    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), Set.of(), 100, LatestAnswer.STALE_MS + 1)))
         .containsExactly("magpie_window_end_timestamp_seconds 5.0");
   }
 
@@ -103,7 +134,7 @@ class AnswerMetricsTest {
     assertThat(linesOf(tally::writeTo)).contains("magpie_published_events_total 300.0");
   }
 
-  /** Window 5 is partial. */
+  /** Window 5 is partial, and window 2 is cut short. */
   private static WindowResult result(long window) {
     WindowResult.Tree tree = new WindowResult.Tree("flat", 1);
     return new WindowResult(
@@ -112,10 +143,10 @@ class AnswerMetricsTest {
         window * 1000 + 1000,
         window == 5 ? WindowResult.PARTIAL : WindowResult.COMPLETE,
         window == 5 ? List.of(3) : List.of(),
-        false,
+        window == 2,
         100,
         0,
-        null,
+        new WindowResult.Sources(9, 1, List.of("api-17")),
         List.of(
             new Merchant("a", 50, 50, 50, true),
             new Merchant("b", 20, 20, 22, true),

@@ -131,6 +131,11 @@ class CutShortScenariosTest {
                 .flatMapToLong(run -> LongStream.rangeClosed(run.from(), run.to())))
         .isEqualTo(marked);
     assertThat(whole.join().lacks().isEmpty()).isFalse();
+    assertThat(series.regionEvents())
+        .isEqualTo(
+            rollup.events() == 0
+                ? List.of()
+                : List.of(new Series.RegionEvents("eu", results.stream().map(WindowResult::events).toList())));
     assertThat(series.cutShort()).isEqualTo(rollup.cutShort());
     assertThat(series.points().stream().filter(Series.Point::cutShort).map(Series.Point::from))
         .isEqualTo(marked);

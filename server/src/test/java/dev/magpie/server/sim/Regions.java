@@ -3,6 +3,7 @@ package dev.magpie.server.sim;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.RegionRegistry;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ final class Regions implements RegionRegistry {
 
   Regions(Scheduler scheduler) {
     retired = new Spell(scheduler);
+  }
+
+  @Override
+  public Set<String> known() {
+    throw new UnsupportedOperationException("only scrapes call this");
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.magpie.server.api.routes;
 import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.http.Request;
@@ -91,7 +92,7 @@ final class RangeReads {
   }
 
   private static Refusal incomplete(Lacks lacks) {
-    List<String> runs = lacks.describe();
+    List<String> runs = lacks.describe(Missing::describe);
     String more = runs.size() == 1 ? "" : ", and " + (runs.size() - 1) + " more";
     return new Refusal(
         INCOMPLETE, COMPLETE_ONLY, "the answer would be partial: " + runs.get(0) + more);
