@@ -17,7 +17,25 @@ const rangeOf = (from, to) => ({
   status: "complete",
 });
 
-const resultOf = (window) => ({ ...rangeOf(window, window), window });
+const merchant = (name, count) => ({ merchant: name, count, lower: count, upper: count, certain: true });
+
+const resultOf = (window) => ({
+  ...rangeOf(window, window),
+  window,
+  missing_shards: [],
+  events: 2_000,
+  redated_events: 0,
+  top_merchants: [merchant("shop_12", 900), merchant("cafe", 700)],
+  unlisted_upper: 68,
+  regions: [
+    {
+      region: "eu",
+      events: 2_000,
+      percentiles: [0.5, 0.99, 0.999].map((q) => ({ q, value_us: 5, lower_us: 5, upper_us: 5 })),
+    },
+  ],
+  ...cluster.oddResults[window],
+});
 
 const stepsOf = (from, to, step) =>
   Array.from({ length: (to - from + 1) / step }, (_, i) =>
@@ -32,6 +50,11 @@ const cluster = {
   /** The roles of n1, which has served the page. */
   roles: ["api"],
   otherNodeIsAhead: false,
+  /** When the other node got the results that it has. */
+  arrivedThereMs: 0,
+  down: [],
+  /** By window, the fields that differ from those of a healthy result. */
+  oddResults: {},
   endStream: () => stream.close(),
   publish: (...windows) =>
     stream.enqueue(
@@ -56,8 +79,11 @@ window.fetch = async (address, { signal } = {}) => {
       settings: { layout, grace_ms: 500, partial_after_ms: 8_000 },
       nodes: [
         { id: "n1", url: location.origin, roles: cluster.roles },
-        { id: "n2", url: OTHER_NODE.slice(0, -1), roles: ["api"] },
-      ],
+        { id: "n2", url: OTHER_NODE.slice(0, -1), roles: ["api", "storage"] },
+        { id: "n3", roles: ["storage"] },
+      ].map((one) => ({ ...one, machine: one.id, up: !cluster.down.includes(one.id) })),
+      groups: [{ group: 0, first_shard: 0, last_shard: 15, serving: true, copies: 2 - cluster.down.length }],
+      waiting_for: cluster.down.map(() => "group-0: it timed out"),
     });
   }
   if (node === "n1" && !cluster.roles.includes("api")) {
@@ -73,10 +99,25 @@ window.fetch = async (address, { signal } = {}) => {
   if (pathname === "/v1/merchants") {
     const [from, to, step] = ["from", "to", "step"].map((name) => Number(searchParams.get(name)));
     const points = stepsOf(from, to, step).map((at) => ({ ...at, count: 1, lower: 1, upper: 1 }));
-    return Response.json({ merchant: searchParams.get("name"), points });
+    const total = { windows: to - from + 1, lower: 20, upper: 22 };
+    return Response.json({ merchant: searchParams.get("name"), points, ...total });
   }
+  if (pathname === "/v1/regions") return Response.json({ regions: ["eu", "sa"] });
+  if (pathname === "/v1/windows") {
+    const [from, to] = ["from", "to"].map((name) => Number(searchParams.get(name)));
+    const lines = stepsOf(from, to, 1).map((at) => JSON.stringify(resultOf(at.from)));
+    return Object.defineProperty(new Response(lines.join("\n")), "url", { value: address });
+  }
+  if (pathname === "/v1/rollup") {
+    const [from, to] = ["from", "to"].map((name) => Number(searchParams.get(name)));
+    const cut_short = stepsOf(from, to, 1).filter((at) => resultOf(at.from).cut_short);
+    const { events, top_merchants, regions } = resultOf(to);
+    const range = { ...rangeOf(from, to), windows: to - from + 1, missing: [], cut_short };
+    return Response.json({ ...range, events, top_merchants, regions });
+  }
+  const headers = { "Magpie-Arrived": cluster.arrivedThereMs };
   const isPublished = pathname === "/v1/windows/latest" || cluster.otherNodeIsAhead;
-  return Response.json({}, { status: isPublished ? 200 : 404 });
+  return Response.json({}, { status: isPublished ? 200 : 404, headers });
 };
 
 /** The colours that were painted on a canvas since it was last cleared. */
@@ -122,4 +163,13 @@ function drawUnlistedMerchant(step) {
   });
 }
 
-window.test = { cluster, live, overdueMs, stayConnected, drawUnlistedMerchant, timesMarked };
+/** Runs the whole page, just after window 1,000 was published. */
+async function start() {
+  Object.assign(cluster, { nowMs: 1_001_600, latestWindow: 1_000 });
+  Object.defineProperty(navigator, "clipboard", {
+    value: { writeText: async (text) => (window.copied = text) },
+  });
+  await import("./real-app.js");
+}
+
+window.test = { cluster, live, overdueMs, stayConnected, start, drawUnlistedMerchant, timesMarked };

@@ -18,5 +18,11 @@ public final class Headers {
   /** The cluster's time in ms, on the stream and in the answer to a sender that asks for it. */
   public static final String TIME = "Magpie-Time";
 
+  /**
+   * With one window's result, the cluster's time in ms when it reached this node, if that was
+   * lately.
+   */
+  public static final String ARRIVED = "Magpie-Arrived";
+
   private Headers() {}
 }

@@ -12,11 +12,11 @@ import dev.magpie.protocol.WindowResult.Region;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,10 @@ public final class ResultView {
     return Terminal.OUT.canRedraw() ? CLEAR_SCREEN + heading : "\n";
   }
 
-  /** Shows at most {@code rows} merchants, as many regions, and as many of the registered ones that were silent. */
+  /**
+   * Shows at most {@code rows} merchants, as many regions, and as many of the registered ones that
+   * were silent.
+   */
   public static String render(WindowResult result, Collection<String> registered, int rows) {
     String heading =
         String.format(
@@ -39,21 +42,27 @@ public final class ResultView {
             "window %d, ended %s, %s\n%s events (%s a second), %s redated\n",
             result.window(),
             Instant.ofEpochMilli(result.endMs()),
-verdict(result.complete() ? "" : "PARTIAL, without shards " + runs(result.missingShards()), result.cutShort()),
+            verdict(
+                result.complete() ? "" : "PARTIAL, without shards " + runs(result.missingShards()),
+                result.cutShort()),
             number(result.events()),
             number(result.events() * 1000 / (result.endMs() - result.startMs())),
             number(result.redatedEvents()));
-    return heading + (result.cutShort() ? cutShort(result.sources()) : "") + tables(result, registered, rows);
+    return heading
+        + (result.cutShort() ? cutShort(result.sources()) : "")
+        + tables(result, registered, rows);
   }
 
   /** {@code partial} is empty if no shard or window is missing. */
   static String verdict(String partial, boolean cutShort) {
-    String faults = partial + (cutShort && !partial.isEmpty() ? ", " : "") + (cutShort ? "CUT SHORT" : "");
+    String faults =
+        partial + (cutShort && !partial.isEmpty() ? ", " : "") + (cutShort ? "CUT SHORT" : "");
     return Terminal.OUT.verdict(faults.isEmpty(), "complete", faults);
   }
 
   private static String cutShort(WindowResult.@Nullable Sources sources) {
-    String text = "The window closed before all its events had come, so the real traffic may be higher.\n";
+    String text =
+        "The window closed before all its events had come, so the real traffic may be higher.\n";
     if (sources == null || sources.behindNames().isEmpty()) {
       return text;
     }

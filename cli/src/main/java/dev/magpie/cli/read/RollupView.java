@@ -19,7 +19,12 @@ final class RollupView {
   private RollupView() {}
 
   static String render(Rollup rollup, int rows) {
-    return heading(rollup.from(), rollup.to(), rollup.startMs(), rollup.endMs(), new Lacks(rollup.missing(), rollup.cutShort()))
+    return heading(
+            rollup.from(),
+            rollup.to(),
+            rollup.startMs(),
+            rollup.endMs(),
+            new Lacks(rollup.missing(), rollup.cutShort()))
         + number(rollup.events())
         + " events in "
         + number(rollup.windows())
@@ -46,7 +51,11 @@ final class RollupView {
       }
     }
     return heading(
-            history.from(), history.to(), history.startMs(), history.endMs(), new Lacks(history.missing(), history.cutShort()))
+            history.from(),
+            history.to(),
+            history.startMs(),
+            history.endMs(),
+            new Lacks(history.missing(), history.cutShort()))
         + TextTable.printable(history.merchant())
         + " has "
         + number(history.lower())
@@ -60,19 +69,20 @@ final class RollupView {
     return run.describe() + (run.whole() ? "" : " (" + ResultView.runs(run.shards()) + ")");
   }
 
-  private static String heading(
-      long from, long to, long startMs, long endMs, Lacks lacks) {
+  private static String heading(long from, long to, long startMs, long endMs, Lacks lacks) {
     StringBuilder text = new StringBuilder("windows " + from + " to " + to + ", ");
     text.append(Instant.ofEpochMilli(startMs)).append(" to ").append(Instant.ofEpochMilli(endMs));
     text.append(", ")
-        .append(ResultView.verdict(lacks.missing().isEmpty() ? "" : "PARTIAL", !lacks.cutShort().isEmpty()))
+        .append(
+            ResultView.verdict(
+                lacks.missing().isEmpty() ? "" : "PARTIAL", !lacks.cutShort().isEmpty()))
         .append('\n');
     List<String> lines = lacks.describe(RollupView::describe);
-    lines.stream().limit(MAX_MISSING_LINES).forEach(line -> text.append("  ").append(line).append('\n'));
+    lines.stream()
+        .limit(MAX_MISSING_LINES)
+        .forEach(line -> text.append("  ").append(line).append('\n'));
     if (lines.size() > MAX_MISSING_LINES) {
-      text.append("  and ")
-          .append(lines.size() - MAX_MISSING_LINES)
-          .append(" more; see --json\n");
+      text.append("  and ").append(lines.size() - MAX_MISSING_LINES).append(" more; see --json\n");
     }
     return text.toString();
   }

@@ -412,6 +412,7 @@ class DashboardIT {
     eventually(() -> assertThat(rig.now()).isGreaterThan(held + 6));
     page.await("#connection", "Delayed");
     page.await(".alert.delayed", "results are overdue", "Waiting for");
+    page.await("#alerts", "2 of 3 nodes are down: n2, n3");
     page.photograph("delayed");
     rig.node(2).resume();
     rig.node(3).resume();

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,91 @@ class DashboardModulesIT {
           page.run("test.cluster.latestWindow = 102; test.cluster.otherNodeIsAhead = true");
           await(page, "test.live.latest", "102");
           assertThat(json(page, "[...test.live.delaysMs]")).isEqualTo("[]");
+        });
+  }
+
+  /** Unlike a node that is behind, the other node got the results late too. */
+  @Test
+  void aPageThatMovesJustAsAStallEndsKeepsTheMarksOfItsWindows() throws Exception {
+    onAPage(
+        page -> {
+          page.run("test.cluster.nowMs = 110_000; test.stayConnected()");
+          await(page, "test.overdueMs()", "8000");
+          page.run(
+              "Object.assign(test.cluster, {latestWindow: 102, otherNodeIsAhead: true, arrivedThereMs: 110_000})");
+          await(page, "test.live.latest", "102");
+          assertThat(json(page, "[101, 102].map(window => test.live.delaysMs.get(window))"))
+              .isEqualTo("[8000,7000]");
+        });
+  }
+
+  @Test
+  void anAnswerThatLacksRequestsIsNeitherCompleteNorExactAndGivesNoUpperBound() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              test.cluster.oddResults = {
+                990: { cut_short: true, sources: { behind: 12, behind_names: ["api-17", "api-90"] } },
+                993: { status: "partial", missing_shards: [3] },
+                996: { sampled_events: 40 },
+              };
+              return test.start();
+              """);
+          page.await("#alerts", "1 window cut short", "1 window with shards missing");
+          Map<String, String> banners =
+              Map.of(
+                  "at=990", "Still awaited: api-17, api-90 and 10 more",
+                  "from=985&to=991", "Cut short: 1 window of this range",
+                  "at=993", "Partial window",
+                  "at=996", "Sampled: 40 requests of 2,000");
+          for (Map.Entry<String, String> banner : banners.entrySet()) {
+            page.follow(banner.getKey() + "&merchant=small");
+            page.await("#alerts", banner.getValue());
+            page.await("#detail-heading", "At least 20 requests. There is no upper bound");
+            assertThat(page.text("#moment, #tiles, #ranking").toLowerCase(Locale.ROOT))
+                .as(banner.getKey())
+                .doesNotContain("complete", "exact");
+          }
+          page.follow("at=991");
+          page.await("#moment", "Complete");
+          assertThat(page.texts("#ranking td.change")).containsOnly("n/a");
+        });
+  }
+
+  @Test
+  void aSearchFindsAPastedNameAndLooksUpAnUnlistedOneWithItsOwnBounds() throws Exception {
+    onAPage(
+        page -> {
+          page.run("return test.start()");
+          page.follow("q=cafe%20%E2%80%8B");
+          eventually(() -> assertThat(page.texts("#ranking tbody a")).containsExactly("cafe"));
+          page.follow("q=shop_1");
+          page.await("#ranking tbody", "shop_12", "Look up this exact name");
+          page.click("#ranking td.empty a");
+          page.await("#detail-heading", "shop_1", "20 to 22 requests");
+
+          page.await("#silent-regions", "sa");
+          page.await("#region-charts article:last-child", "sa", "0 requests");
+        });
+  }
+
+  @Test
+  void deadNodesAreNamedOnEveryViewAndALinkLeadsToALiveOne() throws Exception {
+    onAPage(
+        page -> {
+          page.run("test.cluster.roles = []; test.cluster.down = ['n3']; return test.start()");
+          page.await("#alerts", "1 of 3 nodes is down: n3");
+          page.await("#connection.down", "Live · 1 node down");
+          page.click("#share");
+          await(page, "window.copied", "\"http://n2.invalid/#at=1000\"");
+          page.follow("view=nodes");
+          page.await(".groups .delayed", "1 copy");
+
+          page.follow("");
+          page.run("test.cluster.nowMs += 8000");
+          page.await(".alert.delayed", "Waiting for: n3, which is down");
+          assertThat(page.text("#alerts, #moment")).doesNotContain("group-0", "Complete");
         });
   }
 
@@ -161,7 +247,7 @@ class DashboardModulesIT {
     }
     return name.startsWith("uPlot")
         ? "/META-INF/resources/webjars/uplot/1.6.30/dist/" + name
-        : "/dev/magpie/server/api/dashboard/" + name;
+        : "/dev/magpie/server/api/dashboard/" + name.replace("real-", "");
   }
 
   private static void await(Browser page, String expression, String json) throws Exception {

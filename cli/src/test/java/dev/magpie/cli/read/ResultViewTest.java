@@ -55,7 +55,20 @@ class ResultViewTest {
     WindowResult.Sources sources = new WindowResult.Sources(0, 40, List.of("api-17", "\033[2J"));
     Fold fold = new Fold(new Tree("flat", 1), new Tree("chain", 2));
     WindowResult result =
-        new WindowResult(7, 70_000, 80_000, WindowResult.COMPLETE, List.of(), true, 0, 0, sources, List.of(), 0, List.of(), fold);
+        new WindowResult(
+            7,
+            70_000,
+            80_000,
+            WindowResult.COMPLETE,
+            List.of(),
+            true,
+            0,
+            0,
+            sources,
+            List.of(),
+            0,
+            List.of(),
+            fold);
     assertThat(ResultView.render(result, List.of("sa"), 5))
         .isEqualTo(
             """

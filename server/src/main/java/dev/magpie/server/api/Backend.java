@@ -12,6 +12,7 @@ import dev.magpie.server.metrics.Page;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.time.ClusterClock;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,9 @@ public interface Backend {
    * none after {@code to}.
    */
   CompletableFuture<List<byte[]>> results(long from, long to);
+
+  /** When a published window reached this node, if that was lately. */
+  OptionalLong arrivalMs(long window);
 
   /** The answers for ranges of windows. */
   Rollups rollups();

@@ -18,7 +18,7 @@ public interface RegionRegistry {
   record Listing(List<String> regions, int limit, boolean fixed) {}
 
   /** The registered regions, from memory, so a change may not have reached it yet. */
-  Set<String> known();
+  Set<String> names();
 
   /** Whether all are registered, from memory. This is on the way of every batch. */
   boolean knowsAll(List<String> regions);

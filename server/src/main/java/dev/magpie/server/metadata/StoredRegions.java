@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -109,7 +108,7 @@ final class StoredRegions implements RegionRegistry {
   }
 
   @Override
-  public Set<String> known() {
+  public Set<String> names() {
     return Collections.unmodifiableSet(known);
   }
 

@@ -16,10 +16,12 @@ public final class LatestAnswer {
   /**
    * Writes no more than the largest {@code merchants}, each of which makes four series.
    *
-   * @param regions the registered ones, so that one which falls silent has 0 events and keeps its series
+   * @param regions the registered ones, so that one which falls silent has 0 events and keeps its
+   *     series
    * @param overdueMs how long ago the grace of the window after this one ended
    */
-  public static void write(Page page, WindowResult result, Set<String> regions, int merchants, long overdueMs) {
+  public static void write(
+      Page page, WindowResult result, Set<String> regions, int merchants, long overdueMs) {
     page.gauge(
         "window_end_timestamp_seconds",
         "When the window ended that these figures speak of.",
@@ -61,10 +63,15 @@ public final class LatestAnswer {
   }
 
   private static void write(Page page, WindowResult.Sources sources) {
-    page.gauge("window_sources_reporting", "Sources with events in the window.", sources.reporting());
-    page.gauge("window_sources_behind", "Sources that were still awaited when it closed.", sources.behind());
+    page.gauge(
+        "window_sources_reporting", "Sources with events in the window.", sources.reporting());
+    page.gauge(
+        "window_sources_behind",
+        "Sources that were still awaited when it closed.",
+        sources.behind());
     for (String name : sources.behindNames()) {
-      page.flag("window_source_behind", "The largest of those sources, by name.", true, "source", name);
+      page.flag(
+          "window_source_behind", "The largest of those sources, by name.", true, "source", name);
     }
   }
 

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Adds up results from the first scrape on, so that a partial window between two scrapes is still
  * counted. It reads them only when scraped. Thread-safe.
  *
- * <p>An outage cuts its windows short before any node can be scraped again. So the first scrape also
- * looks back, but only for the last such window.
+ * <p>An outage cuts its windows short before any node can be scraped again. So the first scrape
+ * also looks back, but only for the last such window.
  */
 public final class ResultTally {
   /** Gives published results from {@code from} on: at least one, and none after {@code to}. */

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -182,6 +183,11 @@ final class NodeBackend implements Backend {
   @Override
   public CompletableFuture<List<byte[]>> results(long from, long to) {
     return feed().read(from, to);
+  }
+
+  @Override
+  public OptionalLong arrivalMs(long window) {
+    return feed().arrivalMs(window);
   }
 
   @Override

@@ -70,6 +70,7 @@ public final class ResultFeed {
   private record Waiter(long window, CompletableFuture<Void> published) {}
 
   private static final int CACHED = 64;
+  private static final int ARRIVALS_KEPT = 256;
 
   /** A larger result would delay the news of it. Those who want it read it from the log. */
   private static final int MAX_SENT_BYTES = 2 << 20;
@@ -93,6 +94,8 @@ public final class ResultFeed {
   private final AtomicReference<Expired> logged;
   private final AtomicLong latest;
   private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
+  // When each of the last runs of results became known here, by its first window.
+  private final NavigableMap<Long, Long> arrivalsMs = new ConcurrentSkipListMap<>();
   // Readers share the connections to storage with appends, and must leave them room.
   private final Throttle reads;
   // These may keep their turns for seconds and then fail, so they wait in a line of their own.
@@ -353,18 +356,31 @@ public final class ResultFeed {
     if (json != null) {
       remember(window, json);
     }
-    boolean news = latest.getAndAccumulate(window, Math::max) < window;
+    long before = latest.getAndAccumulate(window, Math::max);
     // Only now, so that the latest window never seems to have expired.
     expired.accumulateAndGet(gone, Expired::max);
-    if (news) {
+    if (before < window) {
       if (learnedMs != Long.MIN_VALUE) {
         freshnessMs = OptionalLong.of(context.timeMs() - context.layout().endOf(window));
+        arrivalsMs.put(before + 1, context.timeMs());
+        if (arrivalsMs.size() > ARRIVALS_KEPT) {
+          arrivalsMs.pollFirstEntry();
+        }
       }
       learnedMs = loop.nowMs();
       waiters.stream()
           .filter(waiter -> waiter.window() <= window)
           .forEach(waiter -> waiter.published().complete(null));
     }
+  }
+
+  /**
+   * When a published window became known here, unless that was long ago or before this node
+   * started.
+   */
+  public OptionalLong arrivalMs(long window) {
+    Map.Entry<Long, Long> run = arrivalsMs.floorEntry(window);
+    return run == null ? OptionalLong.empty() : OptionalLong.of(run.getValue());
   }
 
   /** Whether the newest result at hand had a source that was done before its window closed. */

@@ -5,6 +5,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Series;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.Results;
 import dev.magpie.summary.RangeSummary;
@@ -13,7 +14,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import dev.magpie.protocol.WindowResult;
 import java.util.concurrent.CompletableFuture;
 
 /** Each region's percentiles over time. A point says what a rollup of its windows would. */
@@ -21,7 +21,9 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
   /** Regions in all points together: some 5 MB of JSON. */
   private static final int MAX_REGIONS = 20_000;
 
-  /** Regions times points: enough for 400 points of the 1,024 regions that are allowed by default. */
+  /**
+   * Regions times points: enough for 400 points of the 1,024 regions that are allowed by default.
+   */
   private static final int MAX_COUNTS = 500_000;
 
   @Override
@@ -45,7 +47,7 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
                 points.add(pointOf(layout, merger.fold()));
               }
               if (regionsIn(points) > MAX_REGIONS) {
-throw tooManyRegions();
+                throw tooManyRegions();
               }
             })
         .thenApply(
@@ -61,7 +63,8 @@ throw tooManyRegions();
                   missing,
                   Span.windowsOf(cutShort),
                   step,
-                  List.copyOf(points), regionEventsOf(points));
+                  List.copyOf(points),
+                  regionEventsOf(points));
             });
   }
 
@@ -79,7 +82,8 @@ throw tooManyRegions();
     for (int i = 0; i < points.size(); i++) {
       for (WindowResult.Region region : points.get(i).regions()) {
         counts
-            .computeIfAbsent(region.region(), first -> new ArrayList<>(Collections.nCopies(points.size(), 0L)))
+            .computeIfAbsent(
+                region.region(), first -> new ArrayList<>(Collections.nCopies(points.size(), 0L)))
             .set(i, region.events());
       }
       if (counts.size() * points.size() > MAX_COUNTS) {

@@ -2,6 +2,7 @@ package dev.magpie.server.runtime;
 
 import dev.magpie.protocol.Refusal;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /** Carries a reader's question across a takeover. */
@@ -27,6 +28,9 @@ public final class Retry {
   }
 
   public static String reasonOf(Throwable failure) {
+    if (Loop.cause(failure) instanceof TimeoutException timeout && timeout.getMessage() == null) {
+      return "no answer came in time";
+    }
     String message = failure.getMessage();
     return message == null ? failure.toString() : message;
   }

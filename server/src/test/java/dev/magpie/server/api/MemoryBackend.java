@@ -16,6 +16,7 @@ import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.time.ClusterClock;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -247,7 +248,12 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
-  public Set<String> known() {
+  public OptionalLong arrivalMs(long window) {
+    return OptionalLong.empty();
+  }
+
+  @Override
+  public Set<String> names() {
     return Set.copyOf(list().join().regions());
   }
 

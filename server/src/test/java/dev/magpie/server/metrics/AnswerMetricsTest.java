@@ -62,7 +62,10 @@ class AnswerMetricsTest {
 
   @Test
   void aStaleAnswerIsWithdrawn() {
-    assertThat(linesOf(page -> LatestAnswer.write(page, result(4), Set.of(), 100, LatestAnswer.STALE_MS + 1)))
+    assertThat(
+            linesOf(
+                page ->
+                    LatestAnswer.write(page, result(4), Set.of(), 100, LatestAnswer.STALE_MS + 1)))
         .containsExactly("magpie_window_end_timestamp_seconds 5.0");
   }
 

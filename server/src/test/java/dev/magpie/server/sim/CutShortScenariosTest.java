@@ -135,7 +135,9 @@ class CutShortScenariosTest {
         .isEqualTo(
             rollup.events() == 0
                 ? List.of()
-                : List.of(new Series.RegionEvents("eu", results.stream().map(WindowResult::events).toList())));
+                : List.of(
+                    new Series.RegionEvents(
+                        "eu", results.stream().map(WindowResult::events).toList())));
     assertThat(series.cutShort()).isEqualTo(rollup.cutShort());
     assertThat(series.points().stream().filter(Series.Point::cutShort).map(Series.Point::from))
         .isEqualTo(marked);

@@ -20,7 +20,7 @@ final class Regions implements RegionRegistry {
   }
 
   @Override
-  public Set<String> known() {
+  public Set<String> names() {
     throw new UnsupportedOperationException("only scrapes call this");
   }
 

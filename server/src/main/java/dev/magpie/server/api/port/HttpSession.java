@@ -309,7 +309,9 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
       start
           .headers()
           .set("Access-Control-Allow-Origin", origin)
-          .set("Access-Control-Expose-Headers", "Date, " + Headers.TIME)
+          .set(
+              "Access-Control-Expose-Headers",
+              String.join(", ", "Date", Headers.TIME, Headers.ARRIVED))
           .add("Vary", "Origin");
     }
     if (response.status() == Refusal.UNAUTHORIZED) {

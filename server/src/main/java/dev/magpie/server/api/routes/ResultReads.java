@@ -167,7 +167,14 @@ final class ResultReads {
   }
 
   private CompletableFuture<Response> single(long window) {
-    return page(window, window).thenApply(page -> Response.of(200, Response.JSON, page.get(0)));
+    OptionalLong arrivalMs = backend.arrivalMs(window);
+    return page(window, window)
+        .thenApply(page -> Response.of(200, Response.JSON, page.get(0)))
+        .thenApply(
+            response ->
+                arrivalMs.isEmpty()
+                    ? response
+                    : response.with(Headers.ARRIVED, Long.toString(arrivalMs.getAsLong())));
   }
 
   private static Response immutable(Response response) {

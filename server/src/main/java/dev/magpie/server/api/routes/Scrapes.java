@@ -56,7 +56,12 @@ final class Scrapes {
               WindowResult latest = tally.latest();
               if (!"node".equals(only) && latest != null) {
                 long nextDueMs = backend.layout().endOf(latest.window() + 1) + backend.graceMs();
-                LatestAnswer.write(page, latest, backend.regions().known(), merchants, backend.timeMs() - nextDueMs);
+                LatestAnswer.write(
+                    page,
+                    latest,
+                    backend.regions().names(),
+                    merchants,
+                    backend.timeMs() - nextDueMs);
               }
               return Response.of(200, Page.CONTENT_TYPE, page.toBytes());
             },

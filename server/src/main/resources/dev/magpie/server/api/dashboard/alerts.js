@@ -1,10 +1,10 @@
 // Whatever makes the page's figures less than whole and current is said in words, above them.
 
-import { byId, h, show, svg } from "./dom.js";
-import { clock, counted, duration, percent, period, runs } from "./format.js";
+import { byId, h, show, svg, visible } from "./dom.js";
+import { clock, counted, duration, lacksOf, listed, percent, period, runs, whole } from "./format.js";
 import { lost } from "./history.js";
 import { LIVE, linkTo } from "./link.js";
-import { live, nowMs, overdueMs } from "./live.js";
+import { isBehind, live, nowMs, overdueMs } from "./live.js";
 import { marksOf } from "./scene.js";
 
 const ABSENCES = {
@@ -40,6 +40,7 @@ export function shardMap(shards, missing, kind = "partial") {
   );
 }
 
+/** @type {(kind: string, title: string, lines: unknown[], picture?: SVGElement | false) => HTMLElement} */
 export const alert = (kind, title, lines, picture) =>
   h(
     `section.alert.${kind}`,
@@ -51,15 +52,72 @@ export const alert = (kind, title, lines, picture) =>
     picture,
   );
 
-const reasons = (status) =>
-  status.waiting_for.slice(0, 3).map((reason) => `Waiting for: ${reason}`);
+/** @param {Status | undefined} status */
+const idsDown = (status) => (status?.nodes ?? []).filter(({ up }) => !up).map(({ id }) => id);
+
+/**
+ * If nodes are down, the logs' troubles only follow from that. The nodes' view has them all.
+ * @param {Status} status
+ */
+function reasons(status) {
+  const down = idsDown(status);
+  return down.length
+    ? [`Waiting for: ${listed(down)}, which ${down.length === 1 ? "is" : "are"} down.`]
+    : status.waiting_for.slice(0, 3).map((reason) => `Waiting for: ${reason}`);
+}
 
 const nodesLink = () => h("a", { href: linkTo({ view: "nodes" }) }, "See the nodes");
 
+/** @param {Status} status */
+function nodesDown(status) {
+  const down = idsDown(status);
+  return alert(
+    "down",
+    `${down.length} of ${counted(status.nodes.length, "node")} ${down.length === 1 ? "is" : "are"} down: ${listed(down)}`,
+    [[`That is as ${status.node} sees it. Another failure may stop the results. `, nodesLink()]],
+  );
+}
+
+/** @param {Windows} windows */
+function spanOf({ from, to }) {
+  const { window_ms } = live.settings.layout;
+  return period({ start_ms: from * window_ms, end_ms: (to + 1) * window_ms });
+}
+
+/** @param {Scene} scene */
+function cutShort({ answer: { cut_short, sources } }) {
+  const meaning =
+    "The real traffic may be higher than every figure and bound here. Requests that came later count in a later window.";
+  if (Array.isArray(cut_short)) {
+    const windows = cut_short.reduce((sum, { from, to }) => sum + to - from + 1, 0);
+    return alert("cut-short", `Cut short: ${counted(windows, "window")} of this range closed too early`, [
+      meaning,
+      listed(cut_short.map(spanOf), 5),
+    ]);
+  }
+  const names = sources.behind_names.map(visible);
+  const others = sources.behind - names.length;
+  return alert("cut-short", "Cut short: this window closed before all its requests had come", [
+    meaning,
+    names.length
+      ? `Still awaited: ${names.join(", ")}${others ? ` and ${whole(others)} more` : ""}. Either they were late, or Magpie could not take their requests.`
+      : "Magpie itself could not take requests.",
+  ]);
+}
+
+/** @param {Scene} scene */
+const sampled = ({ answer }) =>
+  alert(
+    "sampled",
+    `Sampled: ${counted(answer.sampled_events, "request")} of ${whole(answer.events)} are only a sample of their traffic`,
+    [
+      "Their senders left other spans out, so the real traffic is higher, and its order may differ. Switch sampling off in those senders.",
+    ],
+  );
+
+/** @param {Scene} scene */
 function partial({ answer, layout }) {
   const missing = missingShardsOf(answer);
-  const spanOf = ({ from, to }) =>
-    period({ start_ms: from * layout.window_ms, end_ms: (to + 1) * layout.window_ms });
   const map = missing.length > 0 && shardMap(layout.shards, missing);
   if (answer.missing) {
     const gaps = answer.missing.map(
@@ -84,6 +142,7 @@ function partial({ answer, layout }) {
   );
 }
 
+/** @param {Scene} scene */
 const redated = ({ answer }) =>
   alert(
     "redated",
@@ -94,6 +153,7 @@ const redated = ({ answer }) =>
     ],
   );
 
+/** @param {Scene} scene */
 const delayed = ({ answer }) =>
   alert(
     "delayed",
@@ -101,6 +161,7 @@ const delayed = ({ answer }) =>
     ["A delay does not weaken its bounds."],
   );
 
+/** @param {Scene} scene */
 function overdue({ layout, status: { value: status } = {} }) {
   const stuck = (status?.groups ?? []).filter((group) => !group.serving);
   const shards = stuck.flatMap(({ first_shard, last_shard }) =>
@@ -125,18 +186,23 @@ const wrongTime = (disagreement) =>
   ]);
 
 /** It stays for as long as the page does, since the loss is final. */
-function lostResults({ window_ms }) {
+function lostResults() {
   const windows = [...lost].sort((a, b) => a - b);
-  const span = period({ start_ms: windows[0] * window_ms, end_ms: (windows.at(-1) + 1) * window_ms });
+  const span = spanOf({ from: windows[0], to: windows.at(-1) });
   return alert("partial", `Lost: ${counted(lost.size, "result")}`, [
     `They lie within ${span}, and were on disks that an operator has given up.`,
   ]);
 }
 
-/** A partial window is on screen for only seconds, and the operator may have looked away. */
-function earlierTrouble({ charts, answer, isLive, range }) {
-  const bad = charts.points.filter((point) => point.status === "partial");
-  if (!isLive || !bad.length || answer?.status === "partial") return null;
+/**
+ * A window is on screen for only seconds, and the operator may have looked away.
+ * @param {Scene} scene
+ * @param {Mark} mark
+ * @param {string} what is wrong with them
+ */
+function earlierTrouble({ charts, answer, isLive, range }, mark, what) {
+  const bad = charts.points.filter((point) => lacksOf(point).includes(mark));
+  if (!isLive || !bad.length || (answer && lacksOf(answer).includes(mark))) return null;
   const link = linkTo({
     ...LIVE,
     ...(bad.at(-1).window
@@ -145,20 +211,29 @@ function earlierTrouble({ charts, answer, isLive, range }) {
   });
   return h(
     "p.notice",
-    `Earlier in these charts: ${counted(bad.length, charts.step === 1 ? "partial window" : "partial step")}. `,
+    `Earlier in these charts: ${counted(bad.length, charts.step === 1 ? "window" : "step")} ${what}. `,
     h("a", { href: link }, `See the last, at ${clock(bad.at(-1).start_ms)}`),
   );
 }
 
-/** The header is always in sight, so it repeats the worst that the alerts say. */
-function connection({ isLive, view }, [mark]) {
+/**
+ * The header is always in sight, so it repeats the worst that the alerts say.
+ * @param {Scene} scene
+ * @param {Mark[]} marks
+ * @returns {[kind: string, text: string]}
+ */
+function connection({ isLive, view, status }, [mark]) {
+  const down = idsDown(status?.value).length;
+  const also = (...parts) =>
+    [...parts, down && `${counted(down, "node")} down`].filter(Boolean).join(" · ");
   if (live.lost) return ["lost", "Disconnected"];
   if (live.openedMs === null) return ["idle", "Connecting"];
-  if (overdueMs()) return ["delayed", "Delayed"];
+  if (overdueMs()) return ["delayed", also("Delayed")];
   const [kind, state] = isLive || view === "nodes" ? ["complete", "Live"] : ["idle", "Paused"];
-  return mark ? [mark, `${state} · ${mark}`] : [kind, state];
+  return [mark ?? (down ? "down" : kind), also(state, mark?.replace("-", " "))];
 }
 
+/** @param {Scene} scene */
 export function drawAlerts(scene) {
   const marks = scene.answer && scene.view !== "nodes" ? marksOf(scene.answer) : [];
   const [kind, state] = connection(scene, marks);
@@ -166,7 +241,7 @@ export function drawAlerts(scene) {
   show(byId("connection"), state);
   document.body.classList.toggle(
     "stale",
-    live.lost !== null || (scene.isLive && (live.openedMs === null || overdueMs() > 0)),
+    live.lost !== null || (scene.isLive && isBehind()),
   );
   show(
     byId("outage"),
@@ -182,19 +257,21 @@ export function drawAlerts(scene) {
   );
 
   document.title = kind === "complete" || kind === "idle" ? "Magpie" : `⚠ ${state} · Magpie`;
-  const waiting = scene.status?.value;
+  const status = scene.status?.value;
   show(
     byId("alerts"),
+    idsDown(status).length > 0 && nodesDown(status),
     live.timeDisagreement && scene.view !== "nodes" && wrongTime(live.timeDisagreement),
-    lost.size > 0 && scene.view !== "nodes" && lostResults(live.settings.layout),
+    lost.size > 0 && scene.view !== "nodes" && lostResults(),
     overdueMs() > 0 && scene.view !== "nodes" && overdue(scene),
-    marks.map((mark) => ({ partial, delayed, redated })[mark](scene)),
+    marks.map((mark) => ({ partial, "cut-short": cutShort, sampled, delayed, redated })[mark](scene)),
     scene.error &&
       scene.view !== "nodes" &&
       alert("idle", "There is no answer for this time", [`The reason: ${scene.error}.`]),
     live.latest === null &&
-      waiting &&
-      alert("idle", "Waiting for the first result", reasons(waiting)),
-    scene.charts && earlierTrouble(scene),
+      status &&
+      alert("idle", "Waiting for the first result", reasons(status)),
+    scene.charts && earlierTrouble(scene, "partial", "with shards missing"),
+    scene.charts && earlierTrouble(scene, "cut-short", "cut short"),
   );
 }

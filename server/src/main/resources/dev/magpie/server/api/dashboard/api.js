@@ -20,6 +20,9 @@ let cluster = null;
 
 export const readFrom = (url) => (base = url);
 
+/** This page's link at the node that is read, since the one that served it may have died. */
+export const workingLink = () => (base ? base + location.hash : location.href);
+
 function askForToken(refusedOne) {
   byId("token-reason").textContent = refusedOne
     ? "That token was refused. It may have been replaced, or may lack the read scope."
@@ -47,15 +50,21 @@ const headers = () => ({
   ...(cluster && { [CLUSTER]: cluster }),
 });
 
-/** Whether the node at this URL gives that window's result in time. */
-export const hasResult = (url, window, timeoutMs) =>
+/**
+ * Asks the node at this URL for that window's result. Null unless it gives the result in time.
+ * @param {string} url
+ * @param {number | "latest"} window
+ * @param {number} timeoutMs
+ * @returns {Promise<{arrivedMs: number} | null>} when it reached that node, or 0 if that is unknown
+ */
+export const lookFor = (url, window, timeoutMs) =>
   fetch(`${url}v1/windows/${window}`, {
     headers: headers(),
     cache: "no-store",
     signal: AbortSignal.timeout(timeoutMs),
   }).then(
-    (response) => response.ok,
-    () => false,
+    ({ ok, headers }) => (ok ? { arrivedMs: Number(headers.get("Magpie-Arrived")) } : null),
+    () => null,
   );
 
 /** A node's answer that is not the one asked for. */
@@ -97,19 +106,33 @@ export class Remote {
   #path = null;
   #busy = false;
   #staleAt = 0;
+  /** @type {{value?: any, error?: string}} */
   #held = {};
 
+  /**
+   * @param {(response: Response) => Promise<any>} [read]
+   * @param {(path: string, error: Refusal) => void} [failed]
+   */
   constructor(read = (response) => response.json(), failed = () => {}) {
     this.#read = read;
     this.#failed = failed;
   }
 
-  /** Gives {value} or {error} if it has them, and otherwise {}. Asks the node if need be. */
+  /**
+   * Gives {value} or {error} if it has them, and otherwise {}. Asks the node if need be.
+   * @param {string} path
+   * @returns {{value?: any, error?: string}}
+   */
   get(path, freshForMs = Infinity) {
     if (!this.#busy && (path !== this.#path || Date.now() >= this.#staleAt)) {
       this.#fetch(path, freshForMs);
     }
     return path === this.#path ? this.#held : {};
+  }
+
+  /** The next get asks again. */
+  expire() {
+    this.#staleAt = 0;
   }
 
   /** The last answer, whichever question it was for. */

@@ -183,7 +183,10 @@ export class Chart {
     byId("tooltip").hidden = true;
   }
 
-  /** While results are overdue, a live chart moves on without them and shows the hole. */
+  /**
+   * While results are overdue, a live chart moves on without them and shows the hole.
+   * @returns {[number, number]}
+   */
   #timeRange() {
     if (!this.#scene) return [0, 1];
     const { drawn: range, layout, isLive } = this.#scene;
@@ -255,7 +258,7 @@ export class Chart {
       h(
         "p",
         period(point),
-        marksOfPoint(point).map((kind) => chip(kind, kind)),
+        marksOfPoint(point).map((kind) => chip(kind)),
       ),
       rows.reverse(),
     );
@@ -278,7 +281,9 @@ export class Chart {
     const release = (down, up) => {
       // After uPlot's own handler, which would draw the selection again.
       setTimeout(() =>
-        uPlot.sync("time").plots.forEach((plot) => plot.setSelect({ width: 0, height: 0 }, false)),
+        uPlot
+          .sync("time")
+          .plots.forEach((plot) => plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false)),
       );
       const [from, to] = [windowAt(down), windowAt(up)].sort((a, b) => a - b);
       if (from < to && Math.abs(up.clientX - down.clientX) >= SHORTEST_DRAG_PX)

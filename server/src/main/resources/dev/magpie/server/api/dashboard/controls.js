@@ -1,10 +1,10 @@
 // The header, the toolbar and the keyboard. Each control only changes the link.
 
-import { announce } from "./api.js";
+import { announce, workingLink } from "./api.js";
 import { byId, chip, h, show } from "./dom.js";
-import { counted, day, duration, period, zone } from "./format.js";
+import { counted, day, duration, isWhole, period, zone } from "./format.js";
 import { LIVE, SPANS_MS, VIEWS, adjust, go, linkTo, viewLink } from "./link.js";
-import { live, nowMs } from "./live.js";
+import { isBehind, live, nowMs } from "./live.js";
 import { currentScene, marksOf } from "./scene.js";
 
 const THEME = "magpie.theme";
@@ -61,8 +61,8 @@ const pickRange = inTime(({ range, layout }) => {
 });
 
 const showRange = inTime(({ layout }) => {
-  const [start, end] = ["range-from", "range-to"]
-    .map((id) => Date.parse(byId(id).value) / layout.window_ms)
+  const [start, end] = [byId("range-from"), byId("range-to")]
+    .map(({ value }) => Date.parse(value) / layout.window_ms)
     .sort((a, b) => a - b);
   const to = Math.min(Math.ceil(end) - 1, live.latest);
   go({ ...LIVE, from: Math.min(Math.floor(start), to), to });
@@ -80,19 +80,19 @@ function toast(text) {
 const copyLink = inTime(async ({ isLive, view }) => {
   if (isLive && view !== "nodes") go({ at: live.latest });
   try {
-    await navigator.clipboard.writeText(location.href);
+    await navigator.clipboard.writeText(workingLink());
     toast("Link copied");
   } catch {
     // Browsers keep the clipboard from pages that are served without TLS.
-    toast("The address bar now holds the link");
+    if (workingLink() === location.href) toast("The address bar now holds the link");
+    else prompt("The page has moved to another node. This is its link there:", workingLink());
   }
 });
 
 function moveFocus(by) {
-  const links = [...document.querySelectorAll("#ranking tbody a")];
-  links[
-    Math.max(0, Math.min(links.length - 1, links.indexOf(document.activeElement) + by))
-  ]?.focus();
+  const links = [...(document.querySelector("#ranking tbody")?.querySelectorAll("a") ?? [])];
+  const focused = links.findIndex((link) => link === document.activeElement);
+  links[Math.max(0, Math.min(links.length - 1, focused + by))]?.focus();
 }
 
 const KEYS = new Map(
@@ -141,9 +141,9 @@ export function connectControls() {
   };
   Object.entries(clicks).forEach(([id, action]) => byId(id).addEventListener("click", action));
   byId("range-dialog").addEventListener("submit", showRange);
-  byId("search").addEventListener("input", ({ target }) => adjust({ q: target.value }));
-  byId("any-region").addEventListener("change", ({ target }) =>
-    go({ region: target.value, merchant: null }),
+  byId("search").addEventListener("input", () => adjust({ q: byId("search").value }));
+  byId("any-region").addEventListener("change", () =>
+    go({ region: byId("any-region").value, merchant: null }),
   );
   document.addEventListener("keydown", (event) => {
     const action = !event.metaKey && !event.ctrlKey && !event.altKey && actionFor(event);
@@ -153,7 +153,8 @@ export function connectControls() {
   });
 }
 
-function momentOf({ link, layout, answer }) {
+/** @param {Scene} scene */
+function momentOf({ link, layout, answer, isLive }) {
   const from = answer?.from ?? link.from ?? link.at ?? live.latest;
   const to = answer?.to ?? link.to ?? from;
   const during = { start_ms: from * layout.window_ms, end_ms: (to + 1) * layout.window_ms };
@@ -162,10 +163,10 @@ function momentOf({ link, layout, answer }) {
   const age = during.end_ms - 2_000 < nowMs() ? ` · ${duration(nowMs() - during.end_ms)} ago` : "";
   return [
     h("strong", { "data-window": answer?.window }, period(during)),
-    answer &&
-      (answer.status === "complete" ? ["complete", ...marks] : marks).map((kind) =>
-        chip(kind, kind),
-      ),
+    isLive && isBehind()
+      ? chip("idle", "out of date")
+      : answer && isWhole(answer) && chip("complete"),
+    marks.map((kind) => chip(kind)),
     h("span.muted", `${day(during.start_ms)}, ${zone(during.start_ms)} · ${what}${age}`),
   ];
 }
@@ -182,7 +183,7 @@ export function drawControls(scene) {
   if (byId("time").hidden) return;
   show(byId("pause"), isLive ? "Pause" : "Go live");
   byId("pause").classList.toggle("primary", !isLive);
-  byId("later").setAttribute("aria-disabled", (link.to ?? link.at ?? Infinity) >= live.latest);
+  byId("later").ariaDisabled = String((link.to ?? link.at ?? Infinity) >= live.latest);
   byId("spans").parentElement.hidden = view !== "overview";
   show(byId("moment"), momentOf(scene));
   show(

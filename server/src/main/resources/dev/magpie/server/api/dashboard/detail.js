@@ -3,7 +3,7 @@
 import { Remote } from "./api.js";
 import { Chart } from "./chart.js";
 import { byId, h, nameOf, show, visible } from "./dom.js";
-import { compact, counted, exactLatency, interval, latency, whole } from "./format.js";
+import { compact, counted, exactLatency, interval, isWhole, lacksOf, latency, whole } from "./format.js";
 import { stepsOf } from "./history.js";
 import { linkTo } from "./link.js";
 import { live } from "./live.js";
@@ -13,7 +13,12 @@ import { rateOf } from "./scene.js";
 const HEIGHT = 170;
 
 const lookUp = new Remote();
+const lookUpTotal = new Remote();
 let open = null;
+
+/** @type {(name: string, windows: Windows, step: number) => string} */
+const historyPath = (name, { from, to }, step) =>
+  `v1/merchants?${new URLSearchParams({ name })}&from=${from}&to=${to}&step=${step}`;
 
 function figure(makeChart) {
   const [caption, host] = [h("figcaption"), h("div")];
@@ -21,7 +26,10 @@ function figure(makeChart) {
   return { caption, chart: makeChart(host) };
 }
 
-/** A result bounds every merchant, listed or not. */
+/**
+ * A result bounds every merchant, listed or not.
+ * @type {(answer: Answer, name: string) => Bounds & {count: number, unlisted?: boolean}}
+ */
 const boundsIn = (answer, name) =>
   answer.top_merchants.find(({ merchant }) => merchant === name) ?? {
     count: 0,
@@ -30,13 +38,51 @@ const boundsIn = (answer, name) =>
     unlisted: true,
   };
 
-/** A merchant's history does not tell how much was redated, so the other charts' points do. */
+/**
+ * An answer gives one bound for all that it does not list. The node knows a closer one for each.
+ * @param {Answer} answer
+ * @param {string} name
+ * @returns {Bounds}
+ */
+function boundsOfUnlisted(answer, name) {
+  const { from, to, windows = 1, unlisted_upper } = answer;
+  const { value } = lookUpTotal.get(historyPath(name, answer, to - from + 1));
+  // A window may have a result but no summary, and a range may have grown between the two answers.
+  return value?.windows === windows
+    ? { lower: value.lower, upper: Math.min(value.upper, unlisted_upper) }
+    : { lower: 0, upper: unlisted_upper };
+}
+
+/**
+ * @param {Answer} answer
+ * @param {string} name
+ */
+function totalOf(answer, name) {
+  const listed = boundsIn(answer, name);
+  const { lower, upper } = listed.unlisted ? boundsOfUnlisted(answer, name) : listed;
+  if (!isWhole(answer)) {
+    const lack = lacksOf(answer)[0].replace("-", " ");
+    return `At least ${counted(lower, "request")}. There is no upper bound, since this answer is ${lack}.`;
+  }
+  if (!listed.unlisted) return `${counted(listed.count, "request")} (${interval(listed, answer)})`;
+  if (lower === upper) return `Not in the top 100: ${counted(upper, "request")} (exact)`;
+  return `Not in the top 100: ${lower ? `${whole(lower)} to` : "at most"} ${counted(upper, "request")}`;
+}
+
+/**
+ * @param {Answer[]} points
+ * @param {string} band
+ */
+const truthIn = (points, band) =>
+  `The truth lies within ${band}${points.every(isWhole) ? "" : ", except where a window lacks requests"}.`;
+
+/** A merchant's history does not tell how much was redated or sampled, so the other charts' points do. */
 function withRedated(points, charted) {
   const keyOf = ({ from, to }) => `${from} ${to}`;
   const byRange = new Map(charted.map((point) => [keyOf(point), point]));
   return points.map((point) => {
-    const { events, redated_events } = byRange.get(keyOf(point)) ?? {};
-    return { ...point, events, redated_events };
+    const { events, redated_events, sampled_events } = byRange.get(keyOf(point)) ?? {};
+    return { ...point, events, redated_events, sampled_events };
   });
 }
 
@@ -48,7 +94,7 @@ function countsOf(name, { charts, range }) {
   if (charts.step === 1 && inHand.every((point) => !point.unlisted || point.upper === 0))
     return { points: inHand };
   const { step, from, to } = stepsOf({ ...range, to: Math.min(range.to, live.latest) });
-  const { error } = lookUp.get(`v1/merchants?${new URLSearchParams({ name, from, to, step })}`);
+  const { error } = lookUp.get(historyPath(name, { from, to }, step));
   const known =
     lookUp.last?.merchant === name
       ? lookUp.last.points.filter((point) => point.from >= from && point.to <= to)
@@ -81,15 +127,11 @@ function merchantPanel(name) {
       h("span.key.accent", "Requests a second"),
       h(
         "span.muted",
-        error ? `From the top 100 alone: ${error}.` : "The truth lies within the band.",
+        error ? `From the top 100 alone: ${error}.` : truthIn(points, "the band"),
       ),
     );
     chart.draw(scene, points);
-    if (!scene.answer) return "";
-    const now = boundsIn(scene.answer, name);
-    return now.unlisted
-      ? `Not in the top 100: at most ${counted(now.upper, "request")}`
-      : `${counted(now.count, "request")} (${interval(now, scene.answer)})`;
+    return scene.answer && totalOf(scene.answer, name);
   };
   return { charts: [chart], draw };
 }
@@ -109,9 +151,9 @@ function regionPanel(name) {
       );
       figures[i].chart.draw(scene);
     });
-    return (
-      scene.answer && `${counted(region?.events ?? 0, "request")}. The truth lies within each band.`
-    );
+    if (!scene.answer) return "";
+    const requests = `${isWhole(scene.answer) ? "" : "At least "}${counted(region?.events ?? 0, "request")}`;
+    return `${requests}. ${truthIn([...scene.charts.points, scene.answer], "each band")}`;
   };
   return { charts: figures.map(({ chart }) => chart), draw };
 }

@@ -1,6 +1,13 @@
 // Names come from outside, so nothing here ever parses markup: a string is always a text node.
 
-export const byId = (id) => document.getElementById(id);
+/**
+ * @template {string} Id
+ * @param {Id} id
+ */
+export const byId = (id) =>
+  /** @type {Id extends keyof Controls ? Controls[Id] : HTMLElement} */ (
+    document.getElementById(id)
+  );
 
 const flatten = (children) =>
   children.flat(Infinity).filter((child) => child != null && child !== false && child !== "");
@@ -60,7 +67,8 @@ export const visible = (name) =>
 
 export const nameOf = (name) => h("bdi.name", { title: visible(name) }, visible(name));
 
-export const chip = (kind, text) => h(`span.chip.${kind}`, text);
+/** @type {(kind: string, text?: string) => HTMLElement} */
+export const chip = (kind, text = kind.replace("-", " ")) => h(`span.chip.${kind}`, text);
 
 export const empty = (text) => h("p.empty", text);
 

@@ -21,10 +21,35 @@ export const latency = (us) => inUnits(us, rounded);
 /** For the ends of an interval, which would no longer be bounds if they were rounded. */
 export const exactLatency = (us) => inUnits(us, unrounded);
 
-/** Bounds that meet say nothing of what is missing, so only a complete answer's are exact. */
+/**
+ * Why an answer's figures may be below the real traffic, the worst first.
+ * @param {Answer} answer
+ * @returns {Mark[]}
+ */
+export function lacksOf({ status, cut_short, sampled_events }) {
+  /** @type {Mark[]} */
+  const lacks = [];
+  if (status === "partial") lacks.push("partial");
+  if (Array.isArray(cut_short) ? cut_short.length > 0 : cut_short) lacks.push("cut-short");
+  if (sampled_events > 0) lacks.push("sampled");
+  return lacks;
+}
+
+/**
+ * Only then does an upper bound say anything about the real traffic.
+ * @param {Answer} answer
+ */
+export const isWhole = (answer) => lacksOf(answer).length === 0;
+
+/**
+ * Bounds that meet say nothing of what is missing, so only a whole answer's are exact.
+ * @param {Bounds} bounds
+ * @param {Answer | null} [answer]
+ * @param {(value: number) => string} [format]
+ */
 export function interval({ lower, upper }, answer, format = whole) {
   if (lower !== upper) return `${format(lower)} – ${format(upper)}`;
-  return answer?.status === "complete" ? "exact" : "±0 as included";
+  return answer && isWhole(answer) ? "exact" : "±0 as included";
 }
 
 export function duration(ms) {

@@ -1,6 +1,6 @@
 // The event stream, read with fetch because an EventSource can carry no token.
 
-import { announce, hasResult, jittered, readFrom, reasonOf, request } from "./api.js";
+import { announce, jittered, lookFor, readFrom, reasonOf, request } from "./api.js";
 import { noteLost, remember } from "./history.js";
 
 /** A node says something every five seconds. A paused or cut-off one closes no connection. */
@@ -37,7 +37,7 @@ export const live = {
 
 /** Where the page can read, beginning with its own address. */
 let nodes = [{ id: null, url: "" }];
-/** Ends the stream, or the pause before the next try. */
+/** @type {(value?: unknown) => void} Ends the stream, or the pause before the next try. */
 let reconnect = () => {};
 let firstOpenedMs = null;
 /** What ended by then is never marked: a node that the page has left may have been late alone. */
@@ -61,6 +61,9 @@ const waitedMs = () => nowMs() - (live.latest + 2) * live.settings.layout.window
 export function overdueMs() {
   return live.openedMs !== null && live.latest !== null && isDelay(waitedMs()) ? waitedMs() : 0;
 }
+
+/** Whether a newer result than the page's latest should be there. */
+export const isBehind = () => live.openedMs === null || overdueMs() > 0;
 
 function noteDelay(window, sinceEndMs) {
   if ((window + 1) * live.settings.layout.window_ms > unjudgedUntilMs) {
@@ -117,7 +120,8 @@ async function streamPath(newSignal) {
 const isForgotten = () => document.hidden && Date.now() - hiddenSince > HIDDEN_FOR_MS;
 
 async function listen() {
-  let connection, watchdog, settling;
+  let connection = new AbortController();
+  let watchdog, settling;
   const opened = () => {
     live.openedMs ??= nowMs();
     firstOpenedMs ??= live.openedMs;
@@ -181,11 +185,14 @@ async function keepLookingElsewhere() {
     if (others.length === 0 || !(isLate || live.lost)) continue;
     const { id, url } = others[turn % others.length];
     const wanted = live.lost ? (live.latest ?? "latest") : live.latest + 1;
-    const isThere = await hasResult(url, wanted, 2 * ELSEWHERE_MS);
-    if (isThere && (live.lost || (wanted !== "latest" && live.latest < wanted))) {
+    const found = await lookFor(url, wanted, 2 * ELSEWHERE_MS);
+    if (found && (live.lost || (wanted !== "latest" && live.latest < wanted))) {
       readFrom(url);
       live.node = id;
-      unjudgedUntilMs = firstOpenedMs ?? -Infinity;
+      const wasLateThereToo =
+        wanted !== "latest" &&
+        isDelay(found.arrivedMs - (wanted + 1) * live.settings.layout.window_ms);
+      if (!wasLateThereToo) unjudgedUntilMs = firstOpenedMs ?? -Infinity;
       reconnect();
     }
   }

@@ -1,5 +1,5 @@
 import { byId, empty, h, nameOf, row, show, table, visible } from "./dom.js";
-import { interval, share, tenths, whole } from "./format.js";
+import { interval, isWhole, share, tenths, whole } from "./format.js";
 import { LIVE, linkTo } from "./link.js";
 
 const COLUMNS = [
@@ -12,16 +12,24 @@ const COLUMNS = [
   ["Certain", "certain"],
 ];
 
-/** It claims a direction only if the two intervals prove one. */
+/**
+ * It claims a direction only if the two intervals prove one.
+ * @param {Bounds & {count: number}} now
+ * @param {Scene} scene
+ * @param {(Bounds & {count: number}) | undefined} before
+ */
 function change(now, { answer, previous }, before) {
   if (!previous) return h("span.muted", "–");
   if (String(previous.missing_shards) !== String(answer.missing_shards)) {
     return h("span.muted", { title: "The two windows cover different shards" }, "n/a");
   }
+  if (previous.cut_short || answer.cut_short) {
+    return h("span.muted", { title: "One of the two windows was cut short" }, "n/a");
+  }
   if (!before || (before.upper === 0 && now.lower > 0))
     return h(
       now.lower > previous.unlisted_upper ? "span.large" : "span.muted",
-      { title: `At most ${whole(previous.unlisted_upper)} in the window before` },
+      { title: `At most ${whole(previous.unlisted_upper)} were counted in the window before` },
       "new",
     );
   const [least, most] = [now.lower - before.upper, now.upper - before.lower];
@@ -35,7 +43,10 @@ function change(now, { answer, previous }, before) {
   );
 }
 
-/** The total is exact, so the listed merchants' bounds also bound the rest. */
+/**
+ * The total is exact, so the listed merchants' bounds also bound the rest.
+ * @param {Answer} answer
+ */
 function restOf({ events, top_merchants }) {
   const without = (field) =>
     Math.max(
@@ -61,12 +72,20 @@ function bar({ lower, upper }, largest) {
   return h("span.bar", { style: `--lower:${width(lower)};--upper:${width(upper)}` });
 }
 
+/**
+ * A pasted name often brings a space or an invisible character along.
+ * @param {string | null} search
+ */
+const nameIn = (search) => (search ?? "").replace(/^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu, "");
+
+/** @param {Scene} scene */
 function ranking(scene) {
   const { answer, previous, link } = scene;
   if (!answer) return empty(scene.error ? "No answer." : "Loading…");
   if (answer.events === 0) return empty("No requests were counted in this time.");
   const before = new Map(previous?.top_merchants.map((merchant) => [merchant.merchant, merchant]));
-  const wanted = (link.q ?? "").toLowerCase();
+  const sought = nameIn(link.q);
+  const wanted = sought.toLowerCase();
   const largest = Math.max(...answer.top_merchants.map((merchant) => merchant.upper));
   const open = (merchant, text, tabindex) =>
     h("a", { href: linkTo({ merchant, region: null }), tabindex }, text);
@@ -107,15 +126,19 @@ function ranking(scene) {
     h(
       "td.empty",
       { colspan: COLUMNS.length },
-      `No listed merchant matches. Any other had at most ${whole(answer.unlisted_upper)} requests. `,
-      open(link.q, "Look up this exact name"),
+      `“${visible(sought)}” is not in the top 100. `,
+      open(sought, "Look up this exact name"),
     ),
   );
+  const isListed = answer.top_merchants.some(({ merchant }) => merchant === sought);
   const rest = restOf(answer);
-  const restLabel = ["Everything else", h("small", `none above ${whole(answer.unlisted_upper)}`)];
+  const restLabel = [
+    "Everything else",
+    h("small", `none above ${whole(answer.unlisted_upper)}${isWhole(answer) ? "" : " as included"}`),
+  ];
   return table(
     COLUMNS,
-    h("tbody", rows.length ? rows : unlisted),
+    h("tbody", rows, sought && !isListed && unlisted),
     h(
       "tfoot",
       row(COLUMNS, [

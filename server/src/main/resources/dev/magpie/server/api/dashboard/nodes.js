@@ -12,6 +12,8 @@ const COLUMNS = [
   ["Stored", "number"],
 ];
 
+const USUAL_COPIES = 3;
+
 /** A status gives CPU time so far, so the load is the difference between two. */
 let samples = [];
 
@@ -54,8 +56,23 @@ function nodeRows({ nodes, groups, publisher }) {
     );
 }
 
-function groupCell(group, mostCopies) {
-  const thin = group.copies < mostCopies ? "delayed" : "";
+/**
+ * A status does not say how many copies are wanted. If all groups have the same number, it is too
+ * few if it is under the usual one, and only the machines that are down keep it there.
+ * @param {Status} status
+ */
+function copiesWanted({ nodes, groups }) {
+  const storing = nodes.filter((node) => node.roles.includes("storage") && !node.draining);
+  const machines = (some) => new Set(some.map((node) => node.machine)).size;
+  const most = Math.max(...groups.map((group) => group.copies));
+  return most >= machines(storing.filter((node) => node.up))
+    ? Math.max(most, Math.min(USUAL_COPIES, machines(storing)))
+    : most;
+}
+
+/** @type {(group: GroupStatus, wanted: number) => HTMLElement} */
+function groupCell(group, wanted) {
+  const thin = group.copies < wanted ? "delayed" : "";
   return h(
     `li.${group.serving ? thin : "partial"}`,
     { title: `Group ${group.group}, epoch ${group.epoch}` },
@@ -83,7 +100,7 @@ function clusterOf(status) {
       bad ? "partial" : "",
     );
   };
-  const mostCopies = Math.max(...groups.map((group) => group.copies));
+  const wanted = copiesWanted(status);
   return [
     status.waiting_for.length > 0 && alert("delayed", "The cluster is waiting", status.waiting_for),
     h(
@@ -107,7 +124,7 @@ function clusterOf(status) {
       ),
       h(
         "ul.groups",
-        groups.map((group) => groupCell(group, mostCopies)),
+        groups.map((group) => groupCell(group, wanted)),
       ),
     ),
     h(
@@ -118,6 +135,7 @@ function clusterOf(status) {
   ];
 }
 
+/** @param {Scene} scene */
 export function drawNodes({ status: { value, error } = {} }) {
   const status = value ?? samples.at(-1)?.status;
   show(

@@ -1,7 +1,7 @@
 import { missingShardsOf, shardMap } from "./alerts.js";
 import { Chart } from "./chart.js";
 import { byId, h, show, tile } from "./dom.js";
-import { compact, counted, duration, percent, whole } from "./format.js";
+import { compact, counted, duration, lacksOf, percent, whole } from "./format.js";
 import { drawMerchants } from "./merchants.js";
 import { PERCENTILES, drawRegions } from "./regions.js";
 import { marksOf, rateOf } from "./scene.js";
@@ -10,8 +10,11 @@ const LABELS = ["Requests", "Shards included", "Top merchants", "Percentiles", "
 
 let traffic;
 
-/** How far the truth can lie from the figure shown, at worst, as a share of that figure. */
-function accuracy(figures) {
+/**
+ * How far the truth can lie from the figure shown, at worst, as a share of that figure.
+ * @param {(Bounds & {value: number})[]} figures
+ */
+function accuracy(figures, ifNone = "exact") {
   const widest = figures.reduce(
     (most, { value, lower, upper }) =>
       Math.max(most, Math.max(upper - value, value - lower) / Math.max(1, value)),
@@ -19,7 +22,7 @@ function accuracy(figures) {
   );
   // Rounded up, so that it is still a bound.
   const unit = 10 ** (Math.floor(Math.log10(widest)) - 1);
-  return widest ? `±${percent(Math.ceil(widest / unit) * unit)}` : "exact";
+  return widest ? `±${percent(Math.ceil(widest / unit) * unit)}` : ifNone;
 }
 
 /** On flat traffic the counts are small, and a share of them would say little. */
@@ -38,11 +41,13 @@ function countAccuracy(merchants) {
 
 const blank = (label) => tile(label, "–", "\u00a0");
 
+/** @param {Scene} scene */
 function tiles({ answer, layout }) {
   if (!answer) return LABELS.map(blank);
   const { events, redated_events, top_merchants, regions } = answer;
   const missing = missingShardsOf(answer);
   const marks = marksOf(answer);
+  const [lack = ""] = lacksOf(answer);
   const small = (text) => h("small", text);
   const leftOut = answer.to - answer.from + 1 - (answer.windows ?? 1);
   const gaps = [
@@ -51,7 +56,11 @@ function tiles({ answer, layout }) {
   ].filter(Boolean);
   const rate = (events * 1000) / (Math.max(1, answer.windows ?? 1) * layout.window_ms);
   return [
-    [[compact(rate), small("a second")], `${whole(events)} in all`],
+    [
+      [compact(rate), small("a second")],
+      `${whole(events)} in all${lack && ", perhaps too few"}`,
+      lack,
+    ],
     [
       [whole(layout.shards - missing.length), small(`of ${whole(layout.shards)}`)],
       [h("span", gaps.join(", ") || "none missing"), shardMap(layout.shards, missing)],
@@ -60,23 +69,28 @@ function tiles({ answer, layout }) {
     [
       [
         top_merchants.filter((merchant) => merchant.certain).length,
-        small(`of ${top_merchants.length} certain${gaps.length ? " in this part" : ""}`),
+        small(`of ${top_merchants.length} certain${lack && " in this part"}`),
       ],
       // The bounds say nothing of what is missing, so the real traffic may be anything above them.
-      gaps.length ? "true counts may be higher" : countAccuracy(top_merchants),
-      gaps.length ? "partial" : "",
+      lack ? "true counts may be higher" : countAccuracy(top_merchants),
+      lack,
     ],
     [
-      accuracy(regions.flatMap((region) => PERCENTILES.map(({ of }) => of(region)))),
-      gaps.length ? "for the included events only" : `at worst, in ${counted(regions.length, "region")}`,
-      gaps.length ? "partial" : "",
+      accuracy(
+        regions.flatMap((region) => PERCENTILES.map(({ of }) => of(region))),
+        lack ? "±0" : "exact",
+      ),
+      lack ? "for the included events only" : `at worst, in ${counted(regions.length, "region")}`,
+      lack,
     ],
     [
       percent(events ? redated_events / events : 0),
       counted(redated_events, "request"),
       marks.includes("redated") ? "redated" : "",
     ],
-  ].map((parts, i) => (events === 0 && i > 1 ? blank(LABELS[i]) : tile(LABELS[i], ...parts)));
+  ].map(([value, note, kind], i) =>
+    events === 0 && i > 1 ? blank(LABELS[i]) : tile(LABELS[i], value, note, String(kind)),
+  );
 }
 
 function noteOn({ charts, layout }) {
@@ -89,7 +103,7 @@ export function drawOverview(scene) {
   show(byId("tiles"), tiles(scene));
   show(byId("timeline-note"), noteOn(scene));
   traffic ??= new Chart(byId("traffic"), {
-    label: "Requests a second over time, with partial, delayed and redated windows marked",
+    label: "Requests a second over time, with troubled windows marked",
     height: 128,
     scale: "zero",
     filled: true,

@@ -1,6 +1,7 @@
+import { Remote } from "./api.js";
 import { Chart } from "./chart.js";
 import { byId, h, nameOf, show, visible } from "./dom.js";
-import { compact, exactLatency, interval, latency } from "./format.js";
+import { compact, exactLatency, interval, isWhole, latency, listed } from "./format.js";
 import { linkTo } from "./link.js";
 
 /** A cluster may have a thousand regions. The busiest get a chart, and a list opens the others. */
@@ -8,11 +9,14 @@ const MOST_CHARTS = 16;
 /** With fewer requests, a p99 doubles by chance. */
 const FEWEST_FOR_SURGE = 1_000;
 
+/** A new region shows with its first request, so the list only has to bring those that are silent. */
+const LIST_FRESH_MS = 300_000;
+
 export const PERCENTILES = [
-  ["p50", 0.5, "p50"],
-  ["p99", 0.99, "p99"],
-  ["p99.9", 0.999, "p999"],
-].map(([label, q, colour]) => ({
+  { label: "p50", q: 0.5, colour: "p50" },
+  { label: "p99", q: 0.99, colour: "p99" },
+  { label: "p99.9", q: 0.999, colour: "p999" },
+].map(({ label, q, colour }) => ({
   label,
   colour,
   of(region) {
@@ -37,9 +41,17 @@ export const latencyChart = (host, name, percentiles, options) =>
 
 const cards = new Map();
 
-/** By the whole of the charts, so that a region that falls silent stays in sight. */
+const registry = new Remote();
+/** @type {string[]} As last heard. The list cannot be read while the voters have no quorum. */
+let registered = [];
+
+/**
+ * By the whole of the charts, so that a region that falls silent keeps its place.
+ * @param {Scene} scene
+ */
 function busiestFirst({ charts, answer }) {
-  const events = new Map();
+  registered = registry.get("v1/regions", LIST_FRESH_MS).value?.regions ?? registered;
+  const events = new Map(registered.map((name) => [name, 0]));
   for (const point of [...charts.points, answer].filter(Boolean)) {
     point.regions.forEach(({ region, events: n }) =>
       events.set(region, (events.get(region) ?? 0) + n),
@@ -82,7 +94,7 @@ function headingOf(name, scene) {
       "h3",
       h("a", { href: linkTo({ region: name, merchant: null }) }, nameOf(name)),
       surge(name, scene) ||
-        (answer && h("small", region ? `${compact(region.events)} requests` : "no requests")),
+        (answer && h("small", `${compact(region?.events ?? 0)} requests`)),
     ),
     h(
       "dl",
@@ -99,8 +111,19 @@ function headingOf(name, scene) {
   ];
 }
 
+/** @param {Scene} scene */
 export function drawRegions(scene) {
+  const { answer } = scene;
   const all = busiestFirst(scene);
+  const heard = new Set(answer?.regions.map(({ region }) => region));
+  const silent = all.filter((name) => !heard.has(name)).map(visible);
+  show(
+    byId("silent-regions"),
+    answer &&
+      isWhole(answer) &&
+      silent.length > 0 &&
+      h("p.notice", h("b", "Silent, with 0 requests: "), listed(silent)),
+  );
   // In order of name, so that each keeps its place.
   const names = all.slice(0, MOST_CHARTS).sort();
   for (const [name, card] of cards) {

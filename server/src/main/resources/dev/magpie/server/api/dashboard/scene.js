@@ -1,9 +1,10 @@
 // Works out, from the link and what has arrived, everything that the views draw.
 
 import { Remote } from "./api.js";
+import { lacksOf } from "./format.js";
 import { pointsOf, resultOf, rollupOf } from "./history.js";
 import { SPANS_MS, currentLink } from "./link.js";
-import { live, overdueMs } from "./live.js";
+import { live } from "./live.js";
 
 /** So many misplaced events can be the whole of a p99's tail. */
 const HEAVILY_REDATED = 0.01;
@@ -11,14 +12,32 @@ const FRESH_MS = 10_000;
 const FEWEST_DRAWN = 18;
 
 const status = new Remote();
+/** The node that was read when the status was last looked at. */
+let statusNode = null;
 
-/** What is wrong with a window or a range, the worst first. */
-export const marksOf = (answer, isDelayed = live.delaysMs.has(answer.window)) =>
-  [
-    answer.status === "partial" && "partial",
-    isDelayed && "delayed",
-    answer.events > 0 && answer.redated_events >= HEAVILY_REDATED * answer.events && "redated",
-  ].filter(Boolean);
+/**
+ * What is wrong with a window or a range, the worst first.
+ * @param {Answer} answer
+ * @returns {Mark[]}
+ */
+export function marksOf(answer, isDelayed = live.delaysMs.has(answer.window)) {
+  const marks = lacksOf(answer);
+  if (isDelayed) marks.push("delayed");
+  if (answer.events > 0 && answer.redated_events >= HEAVILY_REDATED * answer.events) {
+    marks.push("redated");
+  }
+  return marks;
+}
+
+/**
+ * A move is the first sign that a node has died, so the next node is asked at once.
+ * @returns {Scene["status"]}
+ */
+function currentStatus() {
+  if (statusNode !== live.node) status.expire();
+  statusNode = live.node;
+  return status.get("v1/status", FRESH_MS);
+}
 
 /** A chart's point may span many windows, and is delayed if any of them was. */
 export function marksOfPoint(point) {
@@ -40,6 +59,7 @@ export function rateOf({ count, lower = count, upper = count }, { start_ms, end_
   };
 }
 
+/** @returns {{value?: Answer, previous?: Answer, error?: string}} */
 function answerFor(link, charts) {
   if (link.from !== null) {
     return (link.view ?? "overview") === "overview"
@@ -50,17 +70,16 @@ function answerFor(link, charts) {
   return resultOf(link.at ?? live.latest, charts.loading);
 }
 
+/** @returns {Scene} */
 export function currentScene() {
   const link = currentLink();
+  /** @type {Scene} */
   const scene = {
     link,
     view: link.view ?? "overview",
     isLive: link.at === null && link.from === null,
   };
-  // A status makes the node ask every other, so it is fetched only where it is shown.
-  if (link.view === "nodes" || overdueMs() || (live.openedMs !== null && live.latest === null)) {
-    scene.status = status.get("v1/status", FRESH_MS);
-  }
+  if (link.view === "nodes" || live.openedMs !== null) scene.status = currentStatus();
   if (live.latest === null) return scene;
 
   const { layout } = live.settings;

@@ -13,6 +13,7 @@ const STAGES = {
 /**
  * Lays a tree out in a box that is 1,000 wide and one high for each level. A level says how many
  * summaries went in and came out, but not which met which, so they are dealt out evenly.
+ * @param {{inputs: number, outputs: number, depth: number}[]} all from the shards up
  */
 function layOut([leaves, ...levels]) {
   const paths = { edges: "", leaves: "", links: "", merges: "" };
@@ -26,6 +27,7 @@ function layOut([leaves, ...levels]) {
     inputs.forEach((input) => curve(input, merge));
     return merge;
   };
+  /** @type {(inputs: {x: number, y: number}[], y: number) => {x: number, y: number}} */
   const chain = ([first, ...others], y) =>
     others.reduce((sum, input, i) => {
       const link = { x: input.x, y: y + 0.75 * (1 - (i + 1) / others.length) };

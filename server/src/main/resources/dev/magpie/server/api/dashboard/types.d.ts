@@ -1,0 +1,104 @@
+// The answers of the API as the page uses them, and what it makes of them. Only the type checker
+// reads this. openapi.json describes each field.
+
+interface Windows {
+  from: number;
+  to: number;
+}
+
+interface Bounds {
+  lower: number;
+  upper: number;
+}
+
+interface Merchant extends Bounds {
+  merchant: string;
+  count: number;
+  certain: boolean;
+}
+
+interface Region {
+  region: string;
+  events: number;
+  percentiles: { q: number; value_us: number; lower_us: number; upper_us: number }[];
+}
+
+/** A result, a rollup, or a point of a series or of a merchant's history. */
+interface Answer extends Windows {
+  start_ms: number;
+  end_ms: number;
+  status: "complete" | "partial";
+  events: number;
+  redated_events?: number;
+  sampled_events?: number;
+  /** A rollup lists the windows. */
+  cut_short?: boolean | Windows[];
+  top_merchants?: Merchant[];
+  unlisted_upper?: number;
+  regions?: Region[];
+
+  // Only in a result.
+  window?: number;
+  missing_shards?: number[];
+  sources?: { reporting: number; behind: number; behind_names?: string[] };
+
+  // Only in a rollup.
+  windows?: number;
+  missing?: (Windows & { reason: string; shards: number[] })[];
+}
+
+interface NodeStatus {
+  id: string;
+  machine: string;
+  roles: string[];
+  up: boolean;
+  draining: boolean;
+}
+
+interface GroupStatus {
+  group: number;
+  epoch: number;
+  first_shard: number;
+  last_shard: number;
+  owner: string | null;
+  serving: boolean;
+  copies: number;
+}
+
+interface Status {
+  node: string;
+  waiting_for: string[];
+  nodes: NodeStatus[];
+  groups: GroupStatus[];
+}
+
+type Mark = "partial" | "cut-short" | "sampled" | "delayed" | "redated";
+
+/** All that the views draw. Until the first result it has only the first four. */
+interface Scene {
+  link: ReturnType<typeof import("./link.js").currentLink>;
+  view: string;
+  isLive: boolean;
+  status?: { value?: Status; error?: string };
+  layout?: { window_ms: number; shards: number };
+  span?: string;
+  range?: Windows;
+  drawn?: Windows;
+  charts?: { points: Answer[]; step?: number; loading?: boolean; error?: string };
+  answer?: Answer;
+  previous?: Answer;
+  error?: string;
+}
+
+/** The elements of index.html that are used as more than elements, by their ids. */
+interface Controls {
+  remember: HTMLInputElement;
+  search: HTMLInputElement;
+  token: HTMLInputElement;
+  "range-from": HTMLInputElement;
+  "range-to": HTMLInputElement;
+  "any-region": HTMLSelectElement;
+  "help-dialog": HTMLDialogElement;
+  "range-dialog": HTMLDialogElement;
+  "token-dialog": HTMLDialogElement;
+}
