@@ -1,132 +1,44 @@
-"""Drills of what lies around a cluster, and of what takes long: an external ZooKeeper, certificates, the installer, the alerts, expiry and large counts."""
+"""Drills of what lies around a cluster, and of what takes long: a backup of the metadata, certificates, the installer, the alerts, expiry and large counts."""
 
 import json
 import os
 import re
 import shutil
-import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from datetime import datetime, timezone
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import traffic
 from cluster import MAGPIE
-from mishaps import contents
 from run import fetch, magpie
 from stage import PORTS, WINDOW_MS, WITHOUT_DATA, address_of, drill
 from users import java
 from wire import call, knock, use_secrets
 
 ROOT = Path(MAGPIE).parent
-SERVERS = (1, 2, 3)
-
-
-class Ensemble:
-    """Three ZooKeeper servers that are none of Magpie's, from the library that it ships."""
-
-    address = ",".join(f"127.0.0.1:218{i}" for i in SERVERS)
-
-    def __init__(self, stage):
-        self.stage, self.dir, self.processes = stage, stage.dir / "zookeeper", {}
-        self.erase()
-        self.start()
-
-    def erase(self):
-        shutil.rmtree(self.dir, ignore_errors=True)
-        for i in SERVERS:
-            (folder := self.dir / str(i)).mkdir(parents=True)
-            (folder / "myid").write_text(str(i))
-            (folder / "zoo.cfg").write_text(
-                f"tickTime=500\ninitLimit=20\nsyncLimit=4\ndataDir={folder}\nclientPort=218{i}\npreAllocSize=1024\nadmin.enableServer=false\n"
-                + "".join(f"server.{j}=127.0.0.1:228{j}:238{j}\n" for j in SERVERS))
-
-    def start(self):
-        for i in SERVERS:
-            if i not in self.processes or self.processes[i].poll() is not None:
-                with open(self.stage.dir / f"zookeeper-{i}.log", "a") as log:
-                    self.processes[i] = subprocess.Popen(
-                        ["java", "-Xmx200m", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-cp", f"{ROOT}/cli/target/lib/*",
-                         "org.apache.zookeeper.server.quorum.QuorumPeerMain", self.dir / str(i) / "zoo.cfg"], stdout=log, stderr=log)
-        self.leader()
-
-    def leader(self):
-        def leads(i):
-            with suppress(OSError), socket.create_connection(("127.0.0.1", 2180 + i), 2) as link:
-                link.sendall(b"srvr")
-                return b"Mode: leader" in link.makefile("rb").read()
-        self.stage.until(lambda: any(map(leads, SERVERS)), "a leader of the ensemble")
-        return next(filter(leads, SERVERS), 1)
-
-    def send(self, sign, *servers):
-        self.stage.note(f"{sign.name} ZooKeeper {servers or 'all'}")
-        for i in servers or SERVERS:
-            self.processes[i].send_signal(sign)
-            if sign == SIGKILL:
-                self.processes[i].wait()
-
-
-def found_on_ensemble(stage):
-    ensemble = Ensemble(stage)
-    stage.found(voters=None, zookeeper=f"{ensemble.address}/magpie")
-    stage.begin()
-    return ensemble
 
 
 @drill
-def external_zookeeper(stage):
-    """The ensemble's servers crash and pause, alone and with nodes. A node loses its disk, and in the end the ensemble is empty for a while."""
-    ensemble = found_on_ensemble(stage)
-    for sign, everyone, least, most in ((SIGKILL, False, 2, 4), (SIGSTOP, False, 7, 9), (SIGSTOP, True, 8, 12), (SIGKILL, True, 8, 12)):
-        victim = stage.publisher()
-        ensemble.send(sign, *([] if everyone else [ensemble.leader()]))
-        stage.outage([victim], stage.rng.choice([SIGKILL, SIGSTOP]), least, most)
-        ensemble.send(SIGCONT)
-        ensemble.start()
-        stage.settle()
-    stage.disk_fault("old", everyone=True)
-    stage.settle()
-
-    ensemble.send(SIGKILL)
-    stage.kill()
-    real, before = ensemble.dir.rename(stage.dir / "real"), contents(stage.data("n1"))
-    ensemble.erase()
-    ensemble.start()
-    refused = stage.is_refused("n1")
-    stage.kill()
-    stage.expect("P72", refused and contents(stage.data("n1")) == before, "a node took an empty ensemble, or changed its disk", refused)
-    ensemble.send(SIGKILL)
-    shutil.rmtree(ensemble.dir)
-    real.rename(ensemble.dir)
-    ensemble.start()
-    stage.restart()
-
-
-def go_back(stage, ensemble, with_nodes):
-    """Puts the whole ensemble back to a copy that lacks a takeover, and restores the metadata as the documents say."""
-    ensemble.send(SIGSTOP)
-    shutil.copytree(ensemble.dir, stage.dir / "backup")
-    ensemble.send(SIGCONT)
+def metadata_backup(stage):
+    """All voters are put back to a copy that lacks a takeover, and the metadata is restored from the disks as the documents say."""
+    stage.found()
+    stage.begin()
+    stage.send(stage.nodes, SIGSTOP)
+    for node in stage.nodes:
+        shutil.copytree(stage.data(node) / "voter", stage.dir / f"backup-{node}")
+    stage.send(stage.nodes, SIGCONT)
     stage.restart(stage.publisher())
     stage.wait(6, 8)
-    if with_nodes:
-        stage.kill()
-    ensemble.send(SIGKILL)
-    shutil.rmtree(ensemble.dir)
-    (stage.dir / "backup").rename(ensemble.dir)
-    ensemble.start()
+    stage.kill()
+    for node in stage.nodes:
+        shutil.rmtree(stage.data(node) / "voter")
+        (stage.dir / f"backup-{node}").rename(stage.data(node) / "voter")
     stage.start()
-    restarted = set()
 
     def says_so():
-        # A node that ran through the restore stops once and asks to be started again, which its supervisor would do.
-        for node in stage.nodes:
-            if not with_nodes and node not in restarted and not stage.alive(node) and "start it again" in (stage.dir / node / "node.log").read_text():
-                restarted.add(node)
-                stage.start(node)
         return any("older than its disk" in json.dumps(stage.status(node)) for node in stage.nodes)
 
     said = stage.within(60, says_so)
@@ -137,18 +49,6 @@ def go_back(stage, ensemble, with_nodes):
         (stage.data(node) / "storage/restore-metadata").touch()
     stage.start()
     stage.settle()
-
-
-@drill
-def zookeeper_backup(stage):
-    """An external ensemble is restored from a backup while all nodes are down."""
-    go_back(stage, found_on_ensemble(stage), with_nodes=True)
-
-
-@drill
-def zookeeper_backup_live(stage):
-    """An external ensemble is restored from a backup under running nodes."""
-    go_back(stage, found_on_ensemble(stage), with_nodes=False)
 
 
 def certify_until(secrets, node, end):

@@ -1,6 +1,6 @@
 # A copy of the cluster took over the real logs in an external BookKeeper
 
-Status: partly fixed.
+Status: fixed, by [removing the external BookKeeper](external-stores.md). The rest of this entry tells of the partial fix before that.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 

@@ -1,6 +1,6 @@
 # With an external BookKeeper, metadata that goes back loses the newest segments
 
-Status: partly fixed.
+Status: fixed, by [removing the external BookKeeper](external-stores.md). The rest of this entry tells of the partial fix before that.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 

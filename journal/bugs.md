@@ -37,8 +37,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Partly fixed
 
-- [A copy of the cluster took over the real logs in an external BookKeeper](bug-copy-writes-to-external-bookkeeper.md)
-- [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
 - [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
@@ -60,6 +58,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Fixed
 
+- [A copy of the cluster took over the real logs in an external BookKeeper](bug-copy-writes-to-external-bookkeeper.md)
+- [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [A node that starts beside a paused voter can set the cluster's time back](bug-paused-voter-sets-time-back.md)
 - [After a give-up, a window that had not ended was called lost](bug-open-window-called-lost.md)
 - [Results that were given up are published again if the time has gone back](bug-lost-results-and-time-set-back.md)

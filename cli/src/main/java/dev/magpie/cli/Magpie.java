@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.magpie.cli.admin.DrainCommand;
 import dev.magpie.cli.admin.GiveUpCommand;
 import dev.magpie.cli.admin.LeapCommand;
+import dev.magpie.cli.admin.MigrateCommand;
 import dev.magpie.cli.admin.RegionsCommand;
 import dev.magpie.cli.admin.RemoveCommand;
 import dev.magpie.cli.admin.ReplaceVoterCommand;
@@ -65,6 +66,7 @@ import picocli.CommandLine.TypeConversionException;
       GiveUpCommand.class,
       LeapCommand.class,
       UpgradeCommand.class,
+      MigrateCommand.class,
       BridgeCommand.class,
       LoadCommand.class,
       BenchCommand.class,

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** The directions in which code may depend on other code. */
 class ArchitectureTest {
+  // It reads an external BookKeeper, with the ZooKeeper of that.
+  private static final String MIGRATION = "dev.magpie.server.migrate..";
   private static final JavaClasses MAGPIE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -81,13 +83,13 @@ class ArchitectureTest {
 
   @Test
   void bookKeeperStaysInsideTheStorage() {
-    onlyInside("org.apache.bookkeeper..", "dev.magpie.server.storage..");
+    onlyInside("org.apache.bookkeeper..", "dev.magpie.server.storage..", MIGRATION);
   }
 
   @Test
   void zooKeeperStaysInsideTheMetadata() {
     onlyInside("org.apache.curator..", "dev.magpie.server.metadata..");
-    onlyInside("org.apache.zookeeper..", "dev.magpie.server.metadata..");
+    onlyInside("org.apache.zookeeper..", "dev.magpie.server.metadata..", MIGRATION);
   }
 
   @Test
@@ -107,10 +109,10 @@ class ArchitectureTest {
         .check(MAGPIE);
   }
 
-  private static void onlyInside(String library, String home) {
+  private static void onlyInside(String library, String... home) {
     noClasses()
         .that()
-        .resideOutsideOfPackage(home)
+        .resideOutsideOfPackages(home)
         .should()
         .dependOnClassesThat()
         .resideInAPackage(library)

@@ -26,14 +26,11 @@ final class ConfigReader {
   private ConfigReader() {}
 
   static NodeConfig read(TomlTable file, Path folder) {
+    refuseExternalStores(file);
     file.only(
         ENDPOINT_KEYS
-            + " machine zone roles data_dir listen insecure voters zookeeper security storage cluster"
+            + " machine zone roles data_dir listen insecure voters security storage cluster"
             + " otlp standby failure_timeout small");
-    NodeConfig.require(
-        !file.table("storage").has("bookkeeper"),
-        "storage.bookkeeper is no longer supported. Remove it, and move the logs of the stopped"
-            + " cluster to its own storage with `magpie migrate`");
     TomlTable storage = file.table("storage").only("copies max_bytes replace_after");
     TomlTable cluster =
         file.table("cluster")
@@ -42,7 +39,7 @@ final class ConfigReader {
                     + " second_round grace partial_after max_wait retention results_retention region_limit");
     List<Endpoint> voters = file.tables("voters").stream().map(ConfigReader::voter).toList();
     Endpoint self = self(file, voters);
-    if (!file.has("voters") && !file.has("zookeeper")) {
+    if (!file.has("voters")) {
       voters = List.of(self);
     }
     return new NodeConfig(
@@ -73,10 +70,6 @@ final class ConfigReader {
         // reaches. See journal/security.md.
         file.flag("insecure"),
         voters,
-        // An external ZooKeeper lets you use servers that you already run. No gain was measured.
-        // Off, since Magpie cannot guard their disks against going back in time as it does its own.
-        // Set it only if you must use those servers. See journal/old-disk-voters.md.
-        file.textOrNull("zookeeper"),
         storage.number("copies", 3),
         // A cap keeps room for others on a shared disk. Nothing was measured, and no journal entry
         // weighs it. Off, since a node at its cap refuses writes although its disk has room. Set it
@@ -94,6 +87,17 @@ final class ConfigReader {
         // machines or users can reach a port; magpie setup does so by itself. See
         // journal/security.md.
         file.has("security") ? security(file.table("security"), folder) : null);
+  }
+
+  static void refuseExternalStores(TomlTable file) {
+    NodeConfig.require(
+        !file.has("zookeeper"),
+        "zookeeper is no longer supported. List voters in its place, and move the metadata of the"
+            + " stopped cluster to them with `magpie migrate`");
+    NodeConfig.require(
+        !file.table("storage").has("bookkeeper"),
+        "storage.bookkeeper is no longer supported. Remove it, and move the logs of the stopped"
+            + " cluster to its own storage with `magpie migrate`");
   }
 
   private static SecurityFiles security(TomlTable table, Path folder) {

@@ -26,7 +26,6 @@ final class ConfigWriter {
     out.text("data_dir", config.dataDir().toString());
     out.text("listen", config.listen());
     out.bare("insecure", config.insecure());
-    out.text("zookeeper", config.zookeeper());
     if (config.security() != null) {
       out.security(config.security());
     }

@@ -35,7 +35,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
 
   // The default ports of a node lie 100 apart.
   private static final int MAX_NODES_ON_A_HOST = 100;
-  private static final String SHARED = "insecure zookeeper storage cluster otlp";
+  private static final String SHARED = "insecure storage cluster otlp";
 
   public static Inventory parse(String toml) {
     return parse(toml, List.of());
@@ -43,8 +43,9 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
 
   /** {@code earlierVoters}: their ids, if the cluster has been set up before. */
   public static Inventory parse(String toml, List<String> earlierVoters) {
-    TomlTable file =
-        TomlTable.parse(toml).only("machines port install_dir config_dir data_dir " + SHARED);
+    TomlTable file = TomlTable.parse(toml);
+    ConfigReader.refuseExternalStores(file);
+    file.only("machines port install_dir config_dir data_dir " + SHARED);
     Path configDir = folder(file, "config_dir", "/etc/magpie");
     List<Place> places = new ArrayList<>();
     for (TomlTable group : file.tables("machines")) {
@@ -53,7 +54,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     requireDistinct(places, Place::id, "two nodes would be called ");
     requireDistinct(
         places, place -> place.host() + ":" + place.port(), "two nodes would listen at ");
-    if (!file.has("zookeeper") && places.stream().noneMatch(one -> one.roles().contains("voter"))) {
+    if (places.stream().noneMatch(one -> one.roles().contains("voter"))) {
       List<String> voters = earlierVoters.isEmpty() ? chooseVoters(places) : earlierVoters;
       for (String voter : voters) {
         NodeConfig.require(

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * All that a node is told. docs/configuration.md describes each value.
  *
  * @param small the launcher, which reads the file too, fits the JVM into 256 MB
- * @param voters sorted by id; empty exactly when {@code zookeeper} names an external ensemble
- * @param zookeeper as {@code host:port,host:port/root}
+ * @param voters sorted by id
  * @param maxStoredBytes {@link #NO_CAP}, or the most that this node's storage may hold
  * @param security null if every port is plain and open to whoever reaches it
  */
@@ -38,7 +37,6 @@ public record NodeConfig(
     String listen,
     boolean insecure,
     List<Endpoint> voters,
-    @Nullable String zookeeper,
     int copies,
     long maxStoredBytes,
     long replaceAfterMs,
@@ -71,11 +69,7 @@ public record NodeConfig(
             + listen
             + " lets anyone who reaches it read and change everything; add [security], for which"
             + " `magpie secrets` makes the files, or on a network that you trust set insecure = true");
-    require(
-        insecure || security == null || zookeeper == null,
-        "[security] does not cover an external ZooKeeper; set insecure = true to"
-            + " accept plain links to it");
-    checkMetadata(self, roles, voters, zookeeper);
+    checkMetadata(self, roles, voters);
     require(copies == 1 || copies == 3, "storage.copies must be 3, or 1 for a single node");
     require(copies == 3 || voters.size() <= 1, "storage.copies = 1 is only for a single node");
     require(maxStoredBytes > 0, "storage.max_bytes must be more than zero");
@@ -100,7 +94,6 @@ public record NodeConfig(
         self.host(),
         false,
         voters,
-        null,
         copies,
         NO_CAP,
         DEFAULT_REPLACE_AFTER_MS,
@@ -124,7 +117,6 @@ public record NodeConfig(
         listen,
         insecure,
         voters,
-        zookeeper,
         copies,
         maxStoredBytes,
         replaceAfterMs,
@@ -146,9 +138,8 @@ public record NodeConfig(
         failover,
         dataDir,
         listen,
-        zookeeper != null,
+        false,
         voters,
-        zookeeper,
         copies,
         maxStoredBytes,
         replaceAfterMs,
@@ -229,16 +220,8 @@ public record NodeConfig(
     }
   }
 
-  private static void checkMetadata(
-      Endpoint self, Set<Role> roles, List<Endpoint> voters, @Nullable String zookeeper) {
-    if (zookeeper == null) {
-      require(Set.of(1, 3, 5).contains(voters.size()), "there must be 1, 3 or 5 voters");
-    } else {
-      require(voters.isEmpty(), "give either voters or zookeeper, not both");
-      require(
-          zookeeper.matches("[^/,\\s]+:\\d+(,[^/,\\s]+:\\d+)*(/[\\w-][\\w.-]*)+"),
-          "zookeeper must be servers and a root path, like zk1:2181,zk2:2181/magpie");
-    }
+  private static void checkMetadata(Endpoint self, Set<Role> roles, List<Endpoint> voters) {
+    require(Set.of(1, 3, 5).contains(voters.size()), "there must be 1, 3 or 5 voters");
     require(
         voters.stream().map(Endpoint::id).distinct().count() == voters.size(),
         "two voters have the same id");

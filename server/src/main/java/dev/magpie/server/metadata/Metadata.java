@@ -67,7 +67,7 @@ public final class Metadata implements AutoCloseable {
   // That of the data folder, which follows the cluster's.
   private volatile int format;
 
-  private interface Step<T> {
+  interface Step<T> {
     T run() throws JoinRefused, ExecutionException, InterruptedException;
   }
 
@@ -117,6 +117,28 @@ public final class Metadata implements AutoCloseable {
       Supplier<List<Seat>> seats,
       LongSupplier firstWindow)
       throws JoinRefused, IOException, InterruptedException {
+    return join(config, peers, voters, seats, firstWindow, false);
+  }
+
+  /** The same for {@code magpie migrate}, while the logs are in an external BookKeeper. */
+  public static Metadata joinToMigrate(
+      NodeConfig config, Peers peers, Supplier<List<Endpoint>> voters, Supplier<List<Seat>> seats)
+      throws JoinRefused, IOException, InterruptedException {
+    LongSupplier never =
+        () -> {
+          throw new IllegalStateException("the voters have lost the cluster");
+        };
+    return join(config, peers, voters, seats, never, true);
+  }
+
+  private static Metadata join(
+      NodeConfig config,
+      Peers peers,
+      Supplier<List<Endpoint>> voters,
+      Supplier<List<Seat>> seats,
+      LongSupplier firstWindow,
+      boolean migrating)
+      throws JoinRefused, IOException, InterruptedException {
     KeptFile identityFile = Identity.fileIn(config.dataDir());
     FirstStart firstStart = new FirstStart(config.dataDir());
     Optional<Identity> identity = Identity.of(config.dataDir());
@@ -127,6 +149,9 @@ public final class Metadata implements AutoCloseable {
     Store store = new Store(new StoreSession(config, voters));
     try {
       Charter found = persist(() -> charter(store, config, identity, firstWindow));
+      if (!migrating) {
+        found.storage().requireEmbedded();
+      }
       found.admit(config.settings(), StorageKind.of(config));
       Charter charter = persist(() -> upgrade.raiseCluster(store, found, voters));
       Metadata metadata = new Metadata(config, peers, store, charter, identityFile, firstStart);
@@ -268,7 +293,10 @@ public final class Metadata implements AutoCloseable {
       throws JoinRefused {
     String ours = config.dataDir() + " belongs to cluster " + clusterId;
     if (!stored.exists()) {
-      throw new JoinRefused(ours + ", but the metadata store holds no cluster");
+      throw new JoinRefused(
+          ours
+              + ", but the metadata store holds no cluster. If that was kept in an external"
+              + " ZooKeeper, move it with `magpie migrate`");
     }
     String found = Charter.read(stored.bytes()).clusterId();
     if (!found.equals(clusterId)) {
@@ -395,7 +423,7 @@ public final class Metadata implements AutoCloseable {
     }
   }
 
-  private static <T> T persist(Step<T> step) throws JoinRefused, InterruptedException {
+  static <T> T persist(Step<T> step) throws JoinRefused, InterruptedException {
     for (int tries = 1; ; tries++) {
       try {
         return step.run();

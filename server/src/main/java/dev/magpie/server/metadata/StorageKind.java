@@ -23,11 +23,14 @@ record StorageKind(int copies, @Nullable String bookkeeperRoot) {
       faults.add(
           "storage.copies is %d here, but %d in the cluster".formatted(copies, cluster.copies));
     }
-    if (cluster.bookkeeperRoot != null) {
-      faults.add(
+    return faults;
+  }
+
+  void requireEmbedded() throws JoinRefused {
+    if (bookkeeperRoot != null) {
+      throw new JoinRefused(
           "the cluster's logs are in an external BookKeeper, which is no longer supported; stop all"
               + " nodes, and move the logs with `magpie migrate`");
     }
-    return faults;
   }
 }

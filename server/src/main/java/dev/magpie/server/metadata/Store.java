@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
@@ -82,7 +83,7 @@ final class Store {
     @Override
     public void process(WatchedEvent event) {
       if (event.getPath() != null) {
-        onChange.accept(event.getPath().substring(session.root().length() + 1));
+        onChange.accept(event.getPath().substring(StoreSession.OWN_ROOT.length() + 1));
       }
     }
   }
@@ -187,6 +188,14 @@ final class Store {
             : Op.setData(absolute(path), bytes, version));
   }
 
+  /** Writes an entry so many times in one step, to raise its version by as much. */
+  CompletableFuture<Boolean> rewrite(String path, byte[] bytes, int version, int times) {
+    return transact(
+        IntStream.range(version, version + times)
+            .mapToObj(each -> Op.setData(absolute(path), bytes, each))
+            .toArray(Op[]::new));
+  }
+
   /** Changes an entry only while the others still have those versions too. */
   CompletableFuture<Boolean> writeIf(
       Map<String, Integer> others, String path, byte[] bytes, int version) {
@@ -287,6 +296,6 @@ final class Store {
   }
 
   private String absolute(String path) {
-    return session.root() + "/" + path;
+    return StoreSession.OWN_ROOT + "/" + path;
   }
 }

@@ -33,7 +33,6 @@ import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.client.ConnectStringParser;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +63,6 @@ final class StoreSession implements AutoCloseable {
 
   private final Supplier<List<InetSocketAddress>> servers;
   private final @Nullable NodeTls tls;
-  private final String root;
   private final CuratorFramework curator;
   private final ScheduledExecutorService watchdog = Threads.scheduler("metadata-watchdog");
   private volatile @Nullable Handle handle;
@@ -86,18 +84,8 @@ final class StoreSession implements AutoCloseable {
             config.has(Role.VOTER)
                 ? 1
                 : Crowd.stretchAfterWaiting((System.nanoTime() - beganNanos) / 1_000_000);
-    String external = config.zookeeper();
-    tls = external == null ? InnerPorts.tls() : null;
-    if (external == null) {
-      servers = () -> addressesOf(voters.get(), config.id());
-      root = OWN_ROOT;
-    } else {
-      ConnectStringParser parsed = new ConnectStringParser(external);
-      List<InetSocketAddress> listed = new ArrayList<>(parsed.getServerAddresses());
-      Collections.shuffle(listed);
-      servers = () -> listed;
-      root = parsed.getChrootPath();
-    }
+    tls = InnerPorts.tls();
+    servers = () -> addressesOf(voters.get(), config.id());
     curator =
         CuratorFrameworkFactory.builder()
             .connectString("chosen-by-the-picker")
@@ -119,11 +107,6 @@ final class StoreSession implements AutoCloseable {
         .sorted(Comparator.comparing(voter -> !voter.id().equals(self)))
         .map(voter -> InetSocketAddress.createUnresolved(voter.host(), voter.ports().metadata()))
         .toList();
-  }
-
-  /** The path below which this cluster keeps everything. */
-  String root() {
-    return root;
   }
 
   /** Every later session carries no request until this test of its server has passed. */

@@ -85,7 +85,7 @@ public final class UpgradeFromFormat8 {
       if (!present.isEmpty()) {
         waitFor(
             present.stream().sorted().toList() + " to stop running Magpie 0.3.0, or to time out");
-      } else if (!all.isEmpty() && answering(all, Objects::isNull).size() <= all.size() / 2) {
+      } else if (answering(all, Objects::isNull).size() <= all.size() / 2) {
         waitFor("most voters to be upgraded");
       } else if (store
           .write(Metadata.CHARTER, Charter.inFormat(TO, stored), stored.version())

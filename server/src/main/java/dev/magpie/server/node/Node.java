@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.cluster.Availability;
-import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Crowd;
-import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
@@ -56,7 +54,6 @@ public final class Node implements AutoCloseable {
   private static final long HAND_OVER_MS = 4000;
 
   private final NodeConfig config;
-  private final InstantSource wall;
   // Closed in the reverse of the order in which they were opened.
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private final ThreadWatch threadWatch = new ThreadWatch();
@@ -73,7 +70,6 @@ public final class Node implements AutoCloseable {
 
   private Node(NodeConfig config, InstantSource wall) throws IOException, InterruptedException {
     this.config = config;
-    this.wall = wall;
     try {
       SecurityFiles files = config.security();
       control = loop("control");
@@ -99,7 +95,7 @@ public final class Node implements AutoCloseable {
               config.settings().layout().windowMs(),
               timeFile.read(),
               this::timeReferences,
-              this::timeDeputies,
+              List::of,
               () -> requireNonNull(metadata).storeClockMs(),
               this::stretch);
       seatKeeper = own(new SeatKeeper(config, peers, seating, control::nowMs));
@@ -206,6 +202,12 @@ public final class Node implements AutoCloseable {
     throw member.evicted().get();
   }
 
+  /** Takes part in {@code magpie migrate} in place of serving, and returns when that is done. */
+  public void migrate(@Nullable String zookeeper, @Nullable String bookkeeper)
+      throws JoinRefused, IOException, InterruptedException, ExecutionException {
+    new Migration(config, peers, seatKeeper, backend::waitFor).run(zookeeper, bookkeeper);
+  }
+
   /** Hands this node's logs to others if it can, and stops. */
   @Override
   public void close() {
@@ -237,37 +239,14 @@ public final class Node implements AutoCloseable {
     closeResources();
   }
 
-  /** The voters, who are known before there is a cluster; without any, the first few members. */
+  /** The voters, who are known before there is a cluster. */
   private List<ClusterClock.Voter> timeReferences() {
-    Metadata member = metadata;
-    if (member == null && !founding && !(config.has(Role.VOTER) && peers.hasCluster())) {
+    if (metadata == null && !founding && !(config.has(Role.VOTER) && peers.hasCluster())) {
       // It has no use for the time yet, and the voters may be busy with a crowd and an election.
       // Until it has a cluster, a stranger at a voter's address would answer it too.
       return List.of();
     }
-    if (!config.voters().isEmpty() || member == null) {
-      return seating.holders().stream()
-          .map(one -> new ClusterClock.Voter(one.id(), one.peerAddress()))
-          .toList();
-    }
-    List<Member> members = List.copyOf(member.directory().view().members().values());
-    int odd = Math.min(5, (members.size() - 1) | 1);
-    return members.stream()
-        .limit(odd)
-        .map(one -> new ClusterClock.Voter(one.id(), one.peerAddress()))
-        .toList();
-  }
-
-  /** With an external ZooKeeper the cluster works without its first members, so data must age. */
-  private List<ClusterClock.Voter> timeDeputies() {
-    Metadata member = metadata;
-    if (member == null || !config.voters().isEmpty()) {
-      return List.of();
-    }
-    ClusterView view = member.directory().view();
-    return view.members().values().stream()
-        .filter(one -> view.present().contains(one.id()))
-        .limit(5)
+    return seating.holders().stream()
         .map(one -> new ClusterClock.Voter(one.id(), one.peerAddress()))
         .toList();
   }
@@ -279,10 +258,7 @@ public final class Node implements AutoCloseable {
 
   private long currentWindow() {
     founding = true;
-    long timeMs =
-        config.voters().isEmpty()
-            ? wall.millis()
-            : clock.whenAgreed().thenApply(agreed -> clock.timeMs()).join();
+    long timeMs = clock.whenAgreed().thenApply(agreed -> clock.timeMs()).join();
     return config.settings().layout().windowOf(timeMs);
   }
 

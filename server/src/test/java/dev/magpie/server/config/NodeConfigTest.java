@@ -58,10 +58,10 @@ class NodeConfigTest {
   }
 
   @Test
-  void anExternalZooKeeperTakesAwayTheVote() {
+  void aNodeThatIsNotListedHasNoVote() {
     NodeConfig config =
         parse(
-            "zookeeper = 'a:1,b:2/x/y'; host = '::1'; port = 9000; machine = 'rack \"4\"';"
+            "voters = [{id = 'v', host = 'h'}]; host = '::1'; port = 9000; machine = 'rack \"4\"';"
                 + " storage.max_bytes = '2GiB';"
                 + " cluster.partial_after = 'never'");
 
@@ -110,11 +110,10 @@ class NodeConfigTest {
           listen = '0.0.0.0'                | set insecure = true
           host = '10.0.0.1'                 | set insecure = true
           security.ca = 'ca.pem'            | security.certificate is missing
-          zookeeper = 'a:1/x'; security = {ca='a', certificate='b', key='c', tokens='d'} | does not cover
           host = 'a:7401'                   | without a port
           host = 'magpie_1'; insecure = true | cannot be part of a URL
           host = '1:2:3'; insecure = true   | cannot be part of a URL
-          zookeeper = 'a:2181'              | a root path
+          zookeeper = 'a:2181/x'            | `magpie migrate`
           storage.copies = 2                | storage.copies must be 3
           storage.max_bytes = 'lots'        | storage.max_bytes: 'lots' is not a size
           voters = [{id = 'n1'}]            | voters[0].host is missing

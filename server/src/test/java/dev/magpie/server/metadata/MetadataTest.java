@@ -467,28 +467,6 @@ class MetadataTest {
     assertThat(node.directory().claim("log", 1).get()).isTrue();
   }
 
-  @Test
-  void anExternalZooKeeperKeepsClustersApartByTheirRoots() throws Exception {
-    Rig outside = rig.closeLater(new Rig(rig.dir.resolve("outside"), 1));
-    outside.closeLater(new StockServer(outside, 0));
-    String dead = "127.0.0.1:" + Rig.port() + ",";
-    String servers = dead + "127.0.0.1:" + outside.voters.get(0).ports().metadata();
-    Metadata a = startExternal("a", servers + "/shared/one").join();
-    Metadata b = startExternal("b", servers + "/shared/one").join();
-    Metadata c = startExternal("c", servers + "/shared/two").join();
-
-    assertThat(a.clusterId()).isEqualTo(b.clusterId()).isNotEqualTo(c.clusterId());
-    assertThat(a.directory().claim("log", 0).get()).isTrue();
-    assertThat(b.directory().claim("log", 0).get()).isFalse();
-    assertThat(c.directory().claim("log", 0).get()).isTrue();
-  }
-
-  private TestNode startExternal(String id, String zookeeper) throws Exception {
-    return start(
-        "id = '%s'\ndata_dir = '%s'\nmachine = 'm'\npeer_port = %d\nzookeeper = '%s'"
-            .formatted(id, id, Rig.port(), zookeeper));
-  }
-
   private TestNode start(String toml) throws Exception {
     return rig.start(NodeConfig.parse(toml, rig.dir));
   }

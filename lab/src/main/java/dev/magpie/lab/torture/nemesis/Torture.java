@@ -189,7 +189,6 @@ public record Torture(
               self.host(),
               sandboxed,
               endpoints.subList(0, voters),
-              null,
               3,
               NodeConfig.NO_CAP,
               REPLACE_AFTER_MS,

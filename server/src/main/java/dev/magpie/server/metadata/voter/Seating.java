@@ -88,7 +88,7 @@ public final class Seating {
     claimAddress(seats);
   }
 
-  /** In the order of their seats; none with an external ZooKeeper. */
+  /** In the order of their seats. */
   public List<Endpoint> holders() {
     return seats.stream().map(Endpoint::of).toList();
   }

@@ -1,0 +1,151 @@
+package dev.magpie.server.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metadata.JoinRefused;
+import dev.magpie.server.metadata.Metadata;
+import dev.magpie.server.metadata.MetadataMigration;
+import dev.magpie.server.metadata.voter.SeatKeeper;
+import dev.magpie.server.migrate.LogMigration;
+import dev.magpie.server.net.NettyPeers;
+import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.Peers;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's part in {@code magpie migrate}. It runs its voter and its storage, and takes no
+ * events. The voter in the first seat does the copying, and the others wait for the charter to say
+ * that it is done.
+ */
+final class Migration {
+  /** Only a node that runs the migration answers. */
+  @Peers.Named("migration.how-far")
+  record HowFar() implements Peers.Request<Progress> {}
+
+  record Progress(boolean done) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
+  private static final long POLL_MS = 250;
+  private static final long ASK_MS = 2000;
+
+  private final NodeConfig config;
+  private final NettyPeers peers;
+  private final SeatKeeper seatKeeper;
+  private final Consumer<String> status;
+  private volatile boolean done;
+  private String awaited = "";
+
+  Migration(NodeConfig config, NettyPeers peers, SeatKeeper seatKeeper, Consumer<String> status) {
+    this.config = config;
+    this.peers = peers;
+    this.seatKeeper = seatKeeper;
+    this.status = status;
+    peers.serve(HowFar.class, asked -> completedFuture(new Progress(done)));
+  }
+
+  void run(@Nullable String zookeeper, @Nullable String bookkeeper)
+      throws JoinRefused, IOException, InterruptedException, ExecutionException {
+    waitFor("the voters, which must all run `magpie migrate`");
+    try (MetadataMigration store = new MetadataMigration(config, seatKeeper::servers)) {
+      if (!store.hasCluster() && zookeeper == null) {
+        throw new IllegalArgumentException(
+            "the voters hold no cluster; name the ZooKeeper that does with --zookeeper");
+      }
+      if (zookeeper != null && isCopier()) {
+        waitFor("the metadata to be copied");
+        store.copyFrom(zookeeper);
+      }
+      while (!store.hasCluster()) {
+        pauseFor(copier() + " to copy the metadata");
+      }
+      if (!store.namesBookKeeper()) {
+        finish(store);
+      } else if (bookkeeper == null) {
+        throw new IllegalArgumentException(
+            "the cluster's logs are in an external BookKeeper; name it with --bookkeeper");
+      } else {
+        moveLogs(store, bookkeeper);
+      }
+    }
+  }
+
+  private void moveLogs(MetadataMigration store, String bookkeeper)
+      throws JoinRefused, IOException, InterruptedException, ExecutionException {
+    try (Metadata member =
+        Metadata.joinToMigrate(config, peers, seatKeeper::servers, seatKeeper.seating()::seats)) {
+      peers.belongTo(member.clusterId());
+      peers.speak(member::format);
+      seatKeeper.joined(member);
+      while (seatKeeper.hasAnotherHistory()) {
+        pauseFor("an operator, since its voter has another history");
+      }
+      try (Storage storage = Storage.open(config, member)) {
+        if (isCopier()) {
+          waitFor("the logs to be copied");
+          List<String> logs = Context.allLogsOf(config.settings().layout());
+          LogMigration.run(bookkeeper, member.clusterId(), logs, storage.logs());
+          store.forgetBookKeeper();
+        }
+        while (store.namesBookKeeper()) {
+          pauseFor(copier() + " to copy the logs");
+        }
+        finish(store);
+      }
+    }
+  }
+
+  /** The others need the voters to learn that all is done, so none leaves before they have. */
+  private void finish(MetadataMigration store) throws JoinRefused, InterruptedException {
+    List<String> others =
+        Stream.concat(
+                seatKeeper.seating().holders().stream().map(Endpoint::peerAddress),
+                store.memberAddresses().stream())
+            .distinct()
+            .toList();
+    done = true;
+    while (Futures.valuesOf(others.stream().map(this::ask).toList()).join().stream()
+        .flatMap(Optional::stream)
+        .anyMatch(its -> !its.done())) {
+      pauseFor("the other nodes to see that the migration is done");
+    }
+  }
+
+  private CompletableFuture<Optional<Progress>> ask(String address) {
+    return peers
+        .ask(address, new HowFar(), ASK_MS)
+        .handle((its, silence) -> Optional.ofNullable(its));
+  }
+
+  private String copier() {
+    return seatKeeper.seating().holders().get(0).id();
+  }
+
+  private boolean isCopier() {
+    return copier().equals(config.id());
+  }
+
+  private void pauseFor(String what) throws InterruptedException {
+    waitFor(what);
+    Thread.sleep(POLL_MS);
+  }
+
+  private void waitFor(String what) {
+    if (!what.equals(awaited)) {
+      LOG.info("Waiting for {}", what);
+      status.accept(what);
+      awaited = what;
+    }
+  }
+}
