@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings absent until the node has joined
  * @param clock absent until the node has joined
  * @param lagMs how long ago the oldest unpublished window ended, or 0 if it has not
+ * @param copies on how many machines new events should be stored, or 0 until the node has joined
  */
 public record ClusterStatus(
     String node,
@@ -28,8 +29,22 @@ public record ClusterStatus(
     @Nullable Long latestWindow,
     long lagMs,
     @Nullable Clock clock,
+    int copies,
     List<Node> nodes,
     List<Group> groups) {
+
+  /** What a number of copies means for an operator, in plain words. */
+  public static String describeCopies(int copies) {
+    return switch (copies) {
+      case 4 ->
+          "4 copies, receipts at 3: logs go on without one machine, also after a restart of all,"
+              + " and outvote one that is resumed from a snapshot";
+      case 3 ->
+          "3 copies, receipts at 2: after a restart, logs may wait for an absent machine, and none"
+              + " may be resumed from a snapshot. Four copies, on five or more machines, have neither limit";
+      default -> "1 copy: a lost disk loses events";
+    };
+  }
 
   /**
    * The cluster's time, and how the voters' clocks stand to it.

@@ -83,6 +83,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (status.settings() != null) {
       out.println(describe(status.settings()));
     }
+    if (status.copies() > 0) {
+      out.println(ClusterStatus.describeCopies(status.copies()));
+    }
     if (status.clock() != null) {
       out.println(describe(status.clock()));
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.server.config.Inventory;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
@@ -92,6 +93,9 @@ public final class SetupCommand implements Callable<Integer> {
     }
     Files.write(voters, inventory.voters());
     inventory.voterWarnings().forEach(spec.commandLine().getErr()::println);
+    spec.commandLine()
+        .getErr()
+        .println("Events get " + ClusterStatus.describeCopies(inventory.copies()) + ".");
     deleteFoldersOfFormerHosts(hosts.keySet());
     json.print(
         Map.of(

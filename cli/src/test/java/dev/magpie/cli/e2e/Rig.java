@@ -200,7 +200,8 @@ final class Rig implements AutoCloseable {
             ClusterStatus status = asked.api().status();
             assertThat(status.ready()).as("%s", status).isTrue();
             assertThat(status.waitingFor()).allMatch(lastingWait);
-            assertThat(status.groups()).allMatch(group -> group.serving() && group.copies() == 3);
+            assertThat(status.groups())
+                .allMatch(group -> group.serving() && group.copies() == status.copies());
             assertThat(status.nodes())
                 .hasSameSizeAs(cluster.nodes())
                 .allMatch(node -> node.up() && node.shortSegments() == 0);

@@ -7,6 +7,7 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.cluster.Copies;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
@@ -182,7 +183,7 @@ public final class LocalCluster {
     List<Endpoint> voters = votersOf(basePort, nodes, seats);
     LocalCluster cluster = new LocalCluster(Files.createDirectories(dir));
     for (Endpoint self : all) {
-      cluster.add(self, voters, nodes < 3 ? 1 : 3, settings);
+      cluster.add(self, voters, nodes < 3 ? 1 : Copies.AUTO, settings);
     }
     return cluster;
   }

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
  * file alone where that cannot be undone.
  *
  * @param spanAttributes the keys of a span's merchant, region and source
+ * @param copies as in {@link Copies}
  */
 public record SharedSettings(
     long graceMs,
@@ -27,7 +28,8 @@ public record SharedSettings(
     long retentionMs,
     long resultsRetentionMs,
     int regionLimit,
-    List<String> spanAttributes) {
+    List<String> spanAttributes,
+    int copies) {
   private static final int NODES_NAMED = 3;
 
   public SharedSettings {
@@ -102,12 +104,21 @@ public record SharedSettings(
 
   private Map<String, String> byKey() {
     return Map.of(
-        "cluster.grace", Durations.format(graceMs),
-        "cluster.partial_after", Durations.format(partialAfterMs),
-        "cluster.max_wait", Durations.format(maxWaitMs),
-        "cluster.retention", Durations.format(retentionMs),
-        "cluster.results_retention", Durations.format(resultsRetentionMs),
-        "cluster.region_limit", String.valueOf(regionLimit),
-        "otlp", spanAttributes.toString());
+        "cluster.grace",
+        Durations.format(graceMs),
+        "cluster.partial_after",
+        Durations.format(partialAfterMs),
+        "cluster.max_wait",
+        Durations.format(maxWaitMs),
+        "cluster.retention",
+        Durations.format(retentionMs),
+        "cluster.results_retention",
+        Durations.format(resultsRetentionMs),
+        "cluster.region_limit",
+        String.valueOf(regionLimit),
+        "storage.copies",
+        Copies.format(copies),
+        "otlp",
+        spanAttributes.toString());
   }
 }

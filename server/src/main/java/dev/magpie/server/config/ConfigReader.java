@@ -3,6 +3,7 @@ package dev.magpie.server.config;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.cluster.Copies;
 import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.cluster.Role;
@@ -70,7 +71,7 @@ final class ConfigReader {
         // reaches. See journal/security.md.
         file.flag("insecure"),
         voters,
-        storage.number("copies", 3),
+        storage.is("copies", "auto") ? Copies.AUTO : storage.number("copies", Copies.AUTO),
         // A cap keeps room for others on a shared disk. Nothing was measured, and no journal entry
         // weighs it. Off, since a node at its cap refuses writes although its disk has room. Set it
         // where the node does not have the disk to itself.

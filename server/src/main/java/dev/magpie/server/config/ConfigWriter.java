@@ -3,6 +3,7 @@ package dev.magpie.server.config;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
+import dev.magpie.server.cluster.Copies;
 import dev.magpie.server.otlp.SpanAttributes;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,11 @@ final class ConfigWriter {
 
   private void storage(NodeConfig config) {
     line("\n[storage]");
-    bare("copies", config.copies());
+    if (config.copies() == Copies.AUTO) {
+      text("copies", Copies.format(config.copies()));
+    } else {
+      bare("copies", config.copies());
+    }
     text("replace_after", Durations.format(config.replaceAfterMs()));
     if (config.maxStoredBytes() != NodeConfig.NO_CAP) {
       text("max_bytes", config.maxStoredBytes() + "B");

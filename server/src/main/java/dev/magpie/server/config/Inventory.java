@@ -1,5 +1,6 @@
 package dev.magpie.server.config;
 
+import dev.magpie.server.cluster.Copies;
 import dev.magpie.server.cluster.Role;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -198,11 +199,18 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     places.stream().map(key).forEach(value -> NodeConfig.require(seen.add(value), fault + value));
   }
 
+  /** On how many machines these nodes will store each event. */
+  public int copies() {
+    return Copies.among(
+        nodes.stream().map(node -> node.config().member()).toList(),
+        nodes.get(0).config().copies());
+  }
+
   private void requireEveryRole() {
     NodeConfig.require(!nodes.isEmpty(), "there are no [[machines]] with hosts");
-    NodeConfig any = nodes.get(0).config();
+
     for (Role role : List.of(Role.INGEST, Role.SHARD, Role.STORAGE, Role.API)) {
-      int needed = role == Role.STORAGE ? any.copies() : 1;
+      int needed = role == Role.STORAGE ? copies() : 1;
       long hosts =
           nodes.stream()
               .map(Node::config)

@@ -2,6 +2,7 @@ package dev.magpie.server.config;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.server.cluster.Availability;
+import dev.magpie.server.cluster.Copies;
 import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param small the launcher, which reads the file too, fits the JVM into 256 MB
  * @param voters sorted by id
+ * @param copies as in {@link Copies}
  * @param maxStoredBytes {@link #NO_CAP}, or the most that this node's storage may hold
  * @param security null if every port is plain and open to whoever reaches it
  */
@@ -70,8 +72,10 @@ public record NodeConfig(
             + " lets anyone who reaches it read and change everything; add [security], for which"
             + " `magpie secrets` makes the files, or on a network that you trust set insecure = true");
     checkMetadata(self, roles, voters);
-    require(copies == 1 || copies == 3, "storage.copies must be 3, or 1 for a single node");
-    require(copies == 3 || voters.size() <= 1, "storage.copies = 1 is only for a single node");
+    require(
+        Set.of(Copies.AUTO, 1, 3, 4).contains(copies),
+        "storage.copies must be \"auto\", 3 or 4, or 1 for a single node");
+    require(copies != 1 || voters.size() <= 1, "storage.copies = 1 is only for a single node");
     require(maxStoredBytes > 0, "storage.max_bytes must be more than zero");
     require(replaceAfterMs > 0, "storage.replace_after must be more than zero");
     require(resultsRetentionMs > 0, "cluster.results_retention must be more than zero");
@@ -203,7 +207,8 @@ public record NodeConfig(
             settings.retentionMs(),
             resultsRetentionMs,
             regionLimit,
-            otlp.keys()));
+            otlp.keys(),
+            copies));
   }
 
   static Set<Role> possibleRoles(Endpoint self, List<Endpoint> voters) {

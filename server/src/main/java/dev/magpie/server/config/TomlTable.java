@@ -80,6 +80,11 @@ final class TomlTable {
     return value(key, JsonNode::isInt, "a whole number").asInt(fallback);
   }
 
+  /** Whether the value is this very text. */
+  boolean is(String key, String text) {
+    return text.equals(values.path(key).textValue());
+  }
+
   boolean flag(String key) {
     return value(key, JsonNode::isBoolean, "true or false").asBoolean();
   }

@@ -6,22 +6,24 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a cluster's logs are kept, and in how many copies. Any node may come to write any log, so a
- * receipt is only as good as the weakest node's setting, and all must have the same.
+ * Where a cluster's logs are kept, and whether they have more than one copy. That never changes.
  *
+ * @param copies 1, or 3 for any greater number
  * @param bookkeeperRoot set in the charter of a cluster that Magpie 0.3 ran on an external
  *     BookKeeper, until {@code magpie migrate} has moved its logs
  */
 record StorageKind(int copies, @Nullable String bookkeeperRoot) {
   static StorageKind of(NodeConfig config) {
-    return new StorageKind(config.copies(), null);
+    return new StorageKind(config.copies() == 1 ? 1 : 3, null);
   }
 
   List<String> differencesFrom(StorageKind cluster) {
     List<String> faults = new ArrayList<>();
     if (copies != cluster.copies) {
       faults.add(
-          "storage.copies is %d here, but %d in the cluster".formatted(copies, cluster.copies));
+          copies == 1
+              ? "storage.copies is 1 here, but more in the cluster"
+              : "storage.copies is 1 in the cluster, but not here");
     }
     return faults;
   }

@@ -249,7 +249,7 @@ final class NodeBackend implements Backend {
           parts().metadata(),
           parts().clock().status(),
           seatKeeper.seating(),
-          config.copies(),
+          parts().storage().logs().copies(),
           isWell());
     }
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
@@ -267,6 +267,7 @@ final class NodeBackend implements Backend {
             null,
             0,
             null,
+            0,
             List.of(),
             List.of()));
   }

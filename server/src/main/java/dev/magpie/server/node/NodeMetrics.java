@@ -94,7 +94,7 @@ final class NodeMetrics {
       parts.core().groups().sessionUsage().forEach((log, usage) -> writeSessions(page, log, usage));
       FailoverController failover = parts.core().failover();
       if (failover != null) {
-        writeLogs(page, failover);
+        writeLogs(page, failover, parts.storage().logs().copies());
       }
     }
   }
@@ -191,8 +191,8 @@ final class NodeMetrics {
         usage.ofLargestSource() < NOTABLE_SESSIONS ? "" : usage.largestSource());
   }
 
-  private void writeLogs(Page page, FailoverController failover) {
-    page.gauge("copies_wanted", "The copies that an entry should have.", config.copies());
+  private void writeLogs(Page page, FailoverController failover, int copies) {
+    page.gauge("copies_wanted", "The copies that an entry should have.", copies);
     for (LogState state : failover.states()) {
       String[] log = {"log", state.log()};
       page.flag(

@@ -152,6 +152,7 @@ final class StatusSurvey {
         latest < context.firstWindow() ? null : latest,
         Math.max(0, context.timeMs() - layout.endOf(latest + 1)),
         clock,
+        copies,
         view.members().values().stream().map(this::describe).toList(),
         groups);
   }

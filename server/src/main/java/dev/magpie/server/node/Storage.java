@@ -2,6 +2,9 @@ package dev.magpie.server.node;
 
 import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Copies;
+import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Metadata;
@@ -14,6 +17,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The logs as this node reaches them, and its own share of their copies if it holds one. */
@@ -25,7 +30,7 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
     List<String> names = Context.logsOf(config.settings().layout());
     LogSettings settings =
         new LogSettings(
-            config.copies(),
+            copiesIn(metadata.directory(), config.copies()),
             LogSettings.SEGMENT_BYTES,
             log -> segmentAge(config, log),
             log -> Placement.heirOf(log, metadata.directory().view(), names));
@@ -47,6 +52,21 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
             config.maxStoredBytes(),
             Duration.ofMillis(config.replaceAfterMs()));
     return new Storage(logs, StorageNode.start(logs, disk));
+  }
+
+  /** Every writer asks at every tick, and a crowd is long to go through. */
+  private static IntSupplier copiesIn(Directory directory, int setting) {
+    record Known(ClusterView view, int copies) {}
+    AtomicReference<@Nullable Known> last = new AtomicReference<>();
+    return () -> {
+      ClusterView view = directory.view();
+      Known known = last.get();
+      if (known == null || !known.view().equals(view)) {
+        known = new Known(view, Copies.in(view, setting));
+        last.set(known);
+      }
+      return known.copies();
+    };
   }
 
   /** Logs are trimmed by whole segments, so this is how long data may outlive its retention. */

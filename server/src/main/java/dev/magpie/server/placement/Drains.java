@@ -2,6 +2,7 @@ package dev.magpie.server.placement;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Copies;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
@@ -48,7 +49,7 @@ public final class Drains {
               .map(Member::machine)
               .distinct()
               .count();
-      int needed = role == Role.STORAGE ? copies : 1;
+      int needed = role == Role.STORAGE ? Copies.in(view, after, copies) : 1;
       if (member.has(role) && machines < needed) {
         throw Refusal.conflict(
             "without %s, the role %s would be up on %d machines, and it needs %d; add a node first"

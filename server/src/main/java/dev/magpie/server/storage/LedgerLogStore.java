@@ -59,7 +59,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     Segment segmentAfter(End end, LedgerWriter ledger) {
       long lost =
           end.mayHaveGoneOn() ? Math.max(0, pastLoss.applyAsLong(end.index()) - end.index()) : 0;
-      return new Segment(ledger.ledger(), end.index() + lost, ledger.members(), lost);
+      return new Segment(ledger.ledger(), end.index() + lost, ledger.members(), lost).after(end.digest());
     }
   }
 
@@ -95,7 +95,8 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     this.reader = new SegmentReader(fleet, health, loop);
     LedgerOpener opener = new LedgerOpener(fleet, health, settings, loop);
     this.shared =
-        new SegmentWriter.Shared(settings, manifests, opener, fleet, loop, new Writers(loop));
+        new SegmentWriter.Shared(
+            settings, manifests, opener, fleet, health, loop, new Writers(loop));
   }
 
   /** Keeps the logs on the cluster's own storage nodes. */
@@ -328,7 +329,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     return (OwnFleet) fleet;
   }
 
-  /** How many copies each segment should have. */
+  /** How many copies a new segment gets. */
   public int copies() {
     return shared.settings().copies();
   }
@@ -405,10 +406,15 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                               now.openLedger() == old.openLedger()
                                       && now.mayYetList(segment.ledger())
                                       && admission.test(now, segment.members())
-                                  ? now.continuedBy(segment, epoch)
+                                  ? continued(now, segment, epoch)
                                   : now)
                       .thenApplyAsync(now -> writerOf(log, old, now, segment, ledger), loop);
                 }));
+  }
+
+  private Manifest continued(Manifest old, Segment segment, long epoch) {
+    Manifest continued = old.continuedBy(segment, epoch);
+    return old.open() == null ? continued.yetToTell(fleet.firstToAsk()) : continued;
   }
 
   private @Nullable LogWriter writerOf(
@@ -431,7 +437,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     Segment segment = manifest.segments().get(place);
     long end = Math.min(to, manifest.endOf(place));
     return reader
-        .read(segment, segment.entryOf(from), segment.entryOf(end))
+        .read(manifest.stretchAt(place), segment.entryOf(from), segment.entryOf(end))
         .thenApply(
             entries -> {
               if (entries.get(0).isTombstone()) {

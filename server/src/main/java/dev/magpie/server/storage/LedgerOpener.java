@@ -5,10 +5,10 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.manifest.Segment;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Starts ledgers on the best members. */
 final class LedgerOpener {
@@ -17,21 +17,26 @@ final class LedgerOpener {
 
   private final Fleet fleet;
   private final Health health;
-  private final int copies;
-  private final Function<String, Optional<String>> heir;
+  private final LogSettings settings;
+
   private final Loop loop;
 
   LedgerOpener(Fleet fleet, Health health, LogSettings settings, Loop loop) {
     this.fleet = fleet;
     this.health = health;
-    this.copies = settings.copies();
-    this.heir = settings.heir();
+    this.settings = settings;
+
     this.loop = loop;
   }
 
   /** Gives a ledger whose marker is durable. If no manifest comes to list it, it is garbage. */
   CompletableFuture<LedgerWriter> open(String log, boolean rollOver) {
-    List<String> members = health.choose(copies, heir.apply(log));
+    int copies = settings.copies();
+    List<String> members = new ArrayList<>(health.choose(copies, settings.heir().apply(log)));
+    if (Segment.hasSpare(copies)) {
+      // The first has no vote between two versions of an entry.
+      members.sort(Comparator.comparing(node -> !fleet.isOnThisMachine(node)));
+    }
     String obstacle = health.obstacle(members, copies);
     if (obstacle != null) {
       return LogException.failed(obstacle);
@@ -44,13 +49,17 @@ final class LedgerOpener {
 
   /** Whether a new ledger would be better off than this one. */
   boolean canImprove(LedgerWriter ledger) {
-    if (ledger.fitMembers() == copies) {
+    int copies = settings.copies();
+    boolean resize = ledger.members().size() != copies;
+    if (!resize && ledger.fitMembers() == copies) {
       return health.canSpread(ledger.members());
     }
     List<Health.State> best = health.choose(copies).stream().map(health::of).toList();
+    long fit = best.stream().filter(Health.State::isFit).count();
     return ledger.hasRestartedMember()
-        || ledger.liveMembers() < Segment.quorumOf(copies)
-        || best.stream().filter(Health.State::isFit).count() > ledger.fitMembers();
+        || ledger.liveMembers() < ledger.quorum()
+        || fit > ledger.fitMembers()
+        || (resize && fit >= Segment.quorumOf(copies));
   }
 
   private CompletableFuture<LedgerWriter> await(LedgerWriter ledger) {
@@ -66,7 +75,7 @@ final class LedgerOpener {
     ledger.tick();
     // The marker may show that members are slow. Waiting for them would hold up a better choice.
     if (loop.nowMs() > deadlineMs
-        || (ledger.fitMembers() < Segment.quorumOf(copies) && canImprove(ledger))) {
+        || (ledger.fitMembers() < ledger.quorum() && canImprove(ledger))) {
       ledger
           .opened()
           .completeExceptionally(

@@ -18,16 +18,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one ledger's entries to its members, and counts how many are durable. Each member is fed at
  * its own pace, so a slow one holds up nothing; one that falls too far behind is left to repair.
  * Confined to the store's loop.
  *
- * <p>A member on the writer's own machine is sent an entry only once another member has synced it.
- * If the machine is resumed from a snapshot, the writer uses ids again, and that member has
- * forgotten them too. Only a member elsewhere can refuse the new bytes.
+ * <p>If the writer's machine is resumed from a snapshot, the writer uses ids again, and a member on
+ * that machine has forgotten them too. Four members outvote it. Among three, it is sent an entry
+ * only once another member has synced it, since only a member elsewhere can refuse the new bytes.
  */
 final class LedgerWriter {
   private static final int IN_FLIGHT_BYTES = 4 << 20;
@@ -45,7 +47,7 @@ final class LedgerWriter {
   private static final class Copy {
     final String node;
     final Health.State health;
-    // It is on the writer's machine, and another member is not.
+    // It is one of three, and on the writer's machine, and another member is not.
     final boolean comesSecond;
     final Set<Long> syncedOutOfOrder = new HashSet<>();
     long synced;
@@ -104,7 +106,8 @@ final class LedgerWriter {
   private long addedAtLastTick;
   // A member on another machine has synced the entries below this. The marker needs none.
   private long syncedElsewhere = 1;
-  private long bytes;
+  private LedgerEntry last;
+  private int durableChecksum;
   private long durable;
   private int rollOvers;
   private boolean fenced;
@@ -119,15 +122,17 @@ final class LedgerWriter {
     this.loop = loop;
     this.createdMs = loop.nowMs();
     List<String> here = members.stream().filter(fleet::isOnThisMachine).toList();
-    boolean spread = here.size() < members.size();
+    boolean holdBack = here.size() < members.size() && !Segment.hasSpare(members.size());
     this.copies =
         members.stream()
-            .map(node -> new Copy(node, health.of(node), spread && here.contains(node)))
+            .map(node -> new Copy(node, health.of(node), holdBack && here.contains(node)))
             .toList();
     this.quorum = Segment.quorumOf(members.size());
     this.alwaysSpent = isSpent();
-    add(log.getBytes(UTF_8));
-    this.marker = requireNonNull(kept.get(0L));
+    byte[] name = log.getBytes(UTF_8);
+    this.marker = LedgerEntry.of(ledger, 0, -1, name.length, name);
+    this.last = marker;
+    add(marker);
   }
 
   long ledger() {
@@ -136,6 +141,20 @@ final class LedgerWriter {
 
   List<String> members() {
     return copies.stream().map(copy -> copy.node).toList();
+  }
+
+  int quorum() {
+    return quorum;
+  }
+
+  /** What a segment that ends with the durable entries is closed with. */
+  @Nullable Integer digest() {
+    return Segment.hasSpare(copies.size()) ? durableChecksum : null;
+  }
+
+  /** Whether enough members are up to be told that the log goes on elsewhere. */
+  boolean canBeLeft() {
+    return count(copy -> !copy.health.isUp()) <= 1;
   }
 
   /** Completes when the marker is durable. */
@@ -152,15 +171,29 @@ final class LedgerWriter {
 
   /**
    * Tells the members that are up that the segment may be closed, so that they refuse this writer
-   * if it forgets that. Completes when they have answered.
+   * if it forgets that. Completes when they have answered, or once three of four have taken note.
    */
   CompletableFuture<Void> announceRollOver() {
     rollOvers++;
-    return Futures.all(
+    List<CompletableFuture<Added>> answers =
         copies.stream()
             .filter(copy -> copy.health.isUp())
             .map(copy -> send(copy, LedgerEntry.announcement(ledger)))
-            .toList());
+            .toList();
+    if (!Segment.hasSpare(copies.size())) {
+      return Futures.all(answers);
+    }
+    CompletableFuture<Void> noted = new CompletableFuture<>();
+    AtomicInteger lacking = new AtomicInteger(quorum);
+    for (CompletableFuture<Added> answer : answers) {
+      answer.thenAccept(
+          added -> {
+            if (added == Added.SYNCED && lacking.decrementAndGet() == 0) {
+              noted.complete(null);
+            }
+          });
+    }
+    return noted;
   }
 
   private CompletableFuture<Added> send(Copy copy, LedgerEntry entry) {
@@ -187,7 +220,7 @@ final class LedgerWriter {
    */
   boolean isDue(long maxBytes, Duration maxAge) {
     boolean isOld = isSpent() ? !alwaysSpent : loop.nowMs() - createdMs >= ageLimitMs(maxAge);
-    return added > 1 && (bytes >= maxBytes || isOld);
+    return added > 1 && (last.ledgerBytes() >= maxBytes || isOld);
   }
 
   /** A roll-over makes pending entries wait again, so it gives a spell of delays time to pass. */
@@ -287,8 +320,12 @@ final class LedgerWriter {
   }
 
   void add(byte[] payload) {
-    bytes += payload.length;
-    kept.put(added, LedgerEntry.of(ledger, added, durable - 1, bytes, payload));
+    last = last.next(durable - 1, payload);
+    add(last);
+  }
+
+  private void add(LedgerEntry entry) {
+    kept.put(added, entry);
     unansweredSinceMs.put(added++, loop.nowMs());
     copies.forEach(this::feed);
   }
@@ -417,7 +454,7 @@ final class LedgerWriter {
     }
     long before = durable;
     while (count(c -> c.synced > durable) >= quorum) {
-      durable++;
+      durableChecksum = requireNonNull(kept.get(durable++)).checksum();
     }
     if (!copy.comesSecond) {
       syncedElsewhere = Math.max(syncedElsewhere, copy.synced);

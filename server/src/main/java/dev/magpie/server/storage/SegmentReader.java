@@ -9,6 +9,8 @@ import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.storage.manifest.Stretch;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -35,20 +37,22 @@ public final class SegmentReader {
    * One or more of the ledger's entries {@code [from, to)}, from the first on. Either all or none
    * of them are tombstones.
    */
-  CompletableFuture<List<LedgerEntry>> read(Segment segment, long from, long to) {
-    return new Read(segment, health.byPromise(segment.members()), from, to).start();
+  CompletableFuture<List<LedgerEntry>> read(Stretch stretch, long from, long to) {
+    return new Read(stretch, health.byPromise(stretch.segment().members()), from, to).start();
   }
 
   /** The same, for a node that lacks them. */
   public CompletableFuture<List<LedgerEntry>> readFromOthers(
-      String self, Segment segment, long from, long to) {
-    List<String> others = segment.members().stream().filter(node -> !node.equals(self)).toList();
+      String self, Stretch stretch, long from, long to) {
+    List<String> others =
+        stretch.segment().members().stream().filter(node -> !node.equals(self)).toList();
     return others.isEmpty()
         ? LogException.failed("its only copy is lost")
-        : new Read(segment, health.byPromise(others), from, to).start();
+        : new Read(stretch, health.byPromise(others), from, to).start();
   }
 
   private final class Read {
+    private final Stretch stretch;
     private final Segment segment;
     private final List<String> holders;
     private final long from;
@@ -57,10 +61,13 @@ public final class SegmentReader {
     private final Set<String> emptyHanded = ConcurrentHashMap.newKeySet();
     // By holder, the row of tombstones with which its answer began.
     private final Map<String, List<LedgerEntry>> tombstones = new ConcurrentHashMap<>();
+    // The answers of holders with a vote that they could not prove.
+    private final List<List<LedgerEntry>> unproven = new ArrayList<>();
     private final CompletableFuture<List<LedgerEntry>> result = new CompletableFuture<>();
 
-    Read(Segment segment, List<String> holders, long from, long to) {
-      this.segment = segment;
+    Read(Stretch stretch, List<String> holders, long from, long to) {
+      this.stretch = stretch;
+      this.segment = stretch.segment();
       this.holders = holders;
       this.from = from;
       this.to = to;
@@ -77,10 +84,29 @@ public final class SegmentReader {
       }
       String node = holders.get(turn);
       CompletableFuture<List<LedgerEntry>> answer =
-          fleet.bookies().read(node, segment.ledger(), from, to);
+          ProvenRead.of(fleet.bookies(), node, stretch, from, to)
+              .thenApply(row -> row.proven() ? row.entries() : seconded(node, row.entries()));
       Futures.doneOrAfter(
               answer.thenAccept(entries -> answered(node, entries)), loop, ASK_ANOTHER_MS)
           .thenRun(() -> ask(turn + 1));
+    }
+
+    /**
+     * As many of them as another holder has too, if both have a vote. Only one version gets two.
+     */
+    private synchronized List<LedgerEntry> seconded(String holder, List<LedgerEntry> entries) {
+      if (!segment.hasVote(holder)) {
+        return List.of();
+      }
+      int agreed = 0;
+      for (List<LedgerEntry> other : unproven) {
+        while (agreed < Math.min(entries.size(), other.size())
+            && entries.get(agreed).checksum() == other.get(agreed).checksum()) {
+          agreed++;
+        }
+      }
+      unproven.add(entries);
+      return entries.subList(0, agreed);
     }
 
     /** A node that was given up may have returned, so tombstones yield to any member that is up. */

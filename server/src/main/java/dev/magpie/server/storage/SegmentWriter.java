@@ -1,5 +1,6 @@
 package dev.magpie.server.storage;
 
+import com.google.common.base.Verify;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
@@ -7,6 +8,7 @@ import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Fleet;
+import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
@@ -15,9 +17,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * <p>It announces the roll-over to the old members before it records it. So they refuse it if its
  * machine is resumed from a snapshot that knows only the old ledger.
  *
- * <p>No entry counts in a new segment alone until its members have synced the manifest's tail, so
- * that the segment can be found even if the metadata goes back in time.
+ * <p>No entry counts in a new segment alone until its members and those of the one before have
+ * synced the manifest's tail, so that the segment is found even if the metadata goes back in time.
  *
  * <p>All state is confined to the store's loop.
  */
@@ -45,6 +49,8 @@ final class SegmentWriter implements LogWriter {
   private static final int TICKS_BETWEEN_ROLLS = 4;
   // A member that is silent for longer must not keep the log from moving away from it.
   private static final long ANNOUNCEMENT_MS = 200;
+  // Four members are never left unannounced. After this, the roll-over is dropped and tried anew.
+  private static final long FULL_ANNOUNCEMENT_MS = 3000;
 
   /** What all writers of a store share. */
   record Shared(
@@ -52,6 +58,7 @@ final class SegmentWriter implements LogWriter {
       Manifests manifests,
       LedgerOpener opener,
       Fleet fleet,
+      Health health,
       Loop loop,
       Writers writers) {}
 
@@ -84,6 +91,7 @@ final class SegmentWriter implements LogWriter {
   // Its successor, while the manifest may or may not list that.
   private @Nullable Open next;
   private CompletableFuture<Void> tailDelivered;
+  private List<String> untold = List.of();
   private boolean rolling;
   private volatile long unansweredMs;
   private int ticksSinceRoll;
@@ -117,7 +125,7 @@ final class SegmentWriter implements LogWriter {
     this.spent = ledger.isSpent();
     this.fittingBytes = ledger.fittingBytes();
     this.copies = ledger.reachedMembers();
-    this.tailDelivered = deliverTail(continued, taken.open());
+    this.tailDelivered = deliverTail(continued);
     ledger.onChange(this::report);
     shared.writers().add(this);
   }
@@ -250,9 +258,11 @@ final class SegmentWriter implements LogWriter {
     copies = ledger.reachedMembers();
     reachesQuorum = ledger.reachesQuorum();
     if (!pending.isEmpty() && ++ticksWithoutProgress > STUCK_TICKS) {
-      fail("is waiting for storage node " + String.join(" or ", ledger.laggards()));
+      fail("is waiting for storage node " + String.join(" or ", new TreeSet<>(awaited())));
     } else if (!rolling
         && ++ticksSinceRoll >= TICKS_BETWEEN_ROLLS
+        && tailDelivered.isDone()
+        && (ledger.canBeLeft() || !shared.fleet().takesAnnouncements())
         && (ledger.isDue(shared.settings().segmentBytes(), maxAge)
             || shared.opener().canImprove(ledger))) {
       rolling = true;
@@ -269,6 +279,16 @@ final class SegmentWriter implements LogWriter {
                 rolling = false;
               });
     }
+  }
+
+  private List<String> awaited() {
+    List<String> laggards = current.ledger().laggards();
+    if (tailDelivered.isDone() || untold.isEmpty()) {
+      return laggards.isEmpty() ? current.segment().members() : laggards;
+    }
+    return shared
+        .health()
+        .likelyAwaited(Stream.concat(untold.stream(), laggards.stream()).toList());
   }
 
   /**
@@ -291,6 +311,7 @@ final class SegmentWriter implements LogWriter {
   }
 
   private void opened(RollOver rollOver, BiPredicate<Manifest, List<String>> admission) {
+    report();
     if (current.ledger().hasForgotten(rollOver.synced())) {
       // To close the segment here would cut off entries that were acknowledged before.
       fail("has been put back to an earlier state");
@@ -301,7 +322,9 @@ final class SegmentWriter implements LogWriter {
       return;
     }
     LedgerWriter ledger = rollOver.ledger();
-    Open successor = new Open(new Segment(ledger.ledger(), reported, ledger.members()), ledger);
+    Verify.verify(reported == current.durableEnd(), "the digest is that of another entry");
+    Segment segment = new Segment(ledger.ledger(), reported, ledger.members());
+    Open successor = new Open(segment.after(current.ledger().digest()), ledger);
     next = successor;
     ledger.onChange(this::report);
     pending.forEach(append -> ledger.add(append.entry()));
@@ -311,7 +334,12 @@ final class SegmentWriter implements LogWriter {
             ledger.ledger() >= manifest.ledgersFrom() && admission.test(manifest, ledger.members());
     Runnable record = () -> record(old, successor, admits);
     if (shared.fleet().takesAnnouncements()) {
-      shared.loop().after(announce(ledger), done -> record.run(), never -> {});
+      shared
+          .loop()
+          .after(
+              announce(ledger),
+              announced -> (announced ? record : (Runnable) this::endRollOver).run(),
+              never -> {});
     } else {
       record.run();
     }
@@ -319,12 +347,15 @@ final class SegmentWriter implements LogWriter {
 
   /**
    * It also waits until the new ledger has the pending entries: the old members may have taken
-   * those already, and a resumed writer could still acknowledge them.
+   * those already, and a resumed writer could still acknowledge them. Tells whether the roll-over
+   * may be recorded.
    */
-  private CompletableFuture<Void> announce(LedgerWriter successor) {
+  private CompletableFuture<Boolean> announce(LedgerWriter successor) {
     CompletableFuture<Void> safe =
         CompletableFuture.allOf(current.ledger().announceRollOver(), successor.flushed());
-    return Futures.doneOrAfter(safe, shared.loop(), ANNOUNCEMENT_MS);
+    boolean strict = current.segment().hasSpare();
+    return Futures.doneOrAfter(safe, shared.loop(), strict ? FULL_ANNOUNCEMENT_MS : ANNOUNCEMENT_MS)
+        .thenApply(due -> safe.isDone() || !strict);
   }
 
   /**
@@ -354,25 +385,42 @@ final class SegmentWriter implements LogWriter {
 
   private void recorded(Manifest manifest, Open successor) {
     if (manifest.openLedger() == successor.segment().ledger()) {
-      tailDelivered.cancel(false);
-      tailDelivered = deliverTail(manifest, current.segment());
+      tailDelivered = deliverTail(manifest);
       current = successor;
     } else if (manifest.openLedger() != current.segment().ledger()) {
       fail("was taken over");
       return;
     }
     // Otherwise a node has restarted or begun to drain since, and no manifest will list the ledger.
+    endRollOver();
+  }
+
+  private void endRollOver() {
     next = null;
     rolling = false;
     report();
   }
 
-  private CompletableFuture<Void> deliverTail(Manifest manifest, @Nullable Segment former) {
-    CompletableFuture<Void> delivered = shared.fleet().deliverTail(log, manifest, former);
-    if (!delivered.isDone()) {
-      shared.loop().after(delivered, done -> report(), cancelled -> {});
+  private CompletableFuture<Void> deliverTail(Manifest manifest) {
+    untold = manifest.untold();
+    CompletableFuture<Void> delivered = shared.fleet().deliverTail(log, manifest);
+    if (shared.fleet().takesAnnouncements()) {
+      shared.loop().after(delivered, done -> delivered(manifest), cancelled -> {});
     }
     return delivered;
+  }
+
+  /** If the manifest never hears of it, the next takeover only tells the same nodes again. */
+  private void delivered(Manifest manifest) {
+    report();
+    if (!manifest.untold().isEmpty()) {
+      shared
+          .manifests()
+          .update(
+              log,
+              now -> now.openLedger() == manifest.openLedger() ? now.yetToTell(List.of()) : now)
+          .exceptionally(failure -> null);
+    }
   }
 
   private void fail(String what) {

@@ -246,7 +246,7 @@ class MetadataTest {
     try (TestNode single = start(toml.replace("copies = 3", "copies = 1"))) {
       assertThatThrownBy(single::join)
           .isInstanceOf(JoinRefused.class)
-          .hasMessage("storage.copies is 1 here, but 3 in the cluster");
+          .hasMessage("storage.copies is 1 here, but more in the cluster");
     }
     assertThat(first.directory().view().members()).containsOnlyKeys("v0");
   }

@@ -120,7 +120,8 @@ final class Host {
             its.retentionMs(),
             plan.resultsRetentionMs(),
             1024,
-            spanAttributes.keys());
+            spanAttributes.keys(),
+            3);
     member =
         new Member(
             id, member.machine(), null, member.roles(), id, id, id, Availability.READY, shared);

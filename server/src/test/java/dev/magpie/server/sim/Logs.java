@@ -149,7 +149,7 @@ final class Logs {
             fleet,
             new Health(fleet, life.newStorageLoop(), random),
             seen,
-            new LogSettings(3, plan.segmentBytes(), log -> age, heir),
+            new LogSettings(plan::copies, plan.segmentBytes(), log -> age, heir),
             loop,
             () -> {});
     if (life.host.member.has(Role.STORAGE)) {

@@ -208,9 +208,9 @@ class PlantedBugsTest {
             "believing a restarted bookie",
             List.of(DURABLE),
             new Edit(
-                STORAGE + "fleet/Recovery.java",
-                "answer.knows() == Knows.NEVER_HAD_IT",
-                "answer.knows() != Knows.NO_ANSWER && answer.knows() != Knows.DAMAGED")),
+                STORAGE + "fleet/Poll.java",
+                "return count(Knows.NEVER_HAD_IT) >= needed",
+                "return count(Knows.NEVER_HAD_IT) + count(Knows.MAY_HAVE_LOST_IT) >= needed")),
         new Bug(
             "taking appends after a restart has lost the fence",
             List.of(DURABLE),
@@ -221,10 +221,7 @@ class PlantedBugsTest {
         new Bug(
             "ending a log on the word of one member",
             List.of(DURABLE),
-            new Edit(
-                STORAGE + "fleet/Recovery.java",
-                "stillPossible.decrementAndGet() < quorum",
-                "stillPossible.decrementAndGet() <= quorum")),
+            new Edit(STORAGE + "fleet/Poll.java", "- quorum + 1;", "- quorum;")),
         new Bug(
             "ending a log while a member is silent",
             List.of(DURABLE),
@@ -235,7 +232,10 @@ class PlantedBugsTest {
         new Bug(
             "ending a log at a damaged entry",
             List.of(DURABLE),
-            new Edit(STORAGE + "fleet/Recovery.java", "unsure.size() < quorum", "true")),
+            new Edit(
+                STORAGE + "fleet/Recovery.java",
+                "awaited.isEmpty() || unsure.size() < quorum",
+                "true")),
         new Bug(
             "no write-back in recovery",
             List.of(DURABLE),

@@ -107,7 +107,8 @@ final class SimulatedDisk implements LocalStore {
   }
 
   /** The entry, synced or not, or null if it is missing or damaged. */
-  @Nullable LedgerEntry read(long ledger, long entryId) {
+  @Override
+  public @Nullable LedgerEntry read(long ledger, long entryId) {
     for (Write write : unsynced) {
       if (write.entry().ledger() == ledger && write.entry().id() == entryId) {
         return write.entry();

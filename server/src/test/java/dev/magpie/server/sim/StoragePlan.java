@@ -8,7 +8,12 @@ import java.util.List;
  *
  * @param dedicatedNodes how many nodes do nothing but store; if none, every node has a bookie
  */
-record StoragePlan(int dedicatedNodes, long segmentBytes, long segmentAgeMs, long replaceAfterMs) {
+record StoragePlan(
+    int dedicatedNodes, long segmentBytes, long segmentAgeMs, long replaceAfterMs, int copies) {
+  StoragePlan(int dedicatedNodes, long segmentBytes, long segmentAgeMs, long replaceAfterMs) {
+    this(dedicatedNodes, segmentBytes, segmentAgeMs, replaceAfterMs, 3);
+  }
+
   /** So that a scenario's crashes and cuts touch no bookie, however many nodes they hit. */
   static final StoragePlan DEDICATED =
       new StoragePlan(3, LogSettings.SEGMENT_BYTES, 15_000, 300_000);

@@ -6,26 +6,25 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.cluster.Documents.Document;
-import dev.magpie.server.cluster.Member;
-import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.bookie.Disk;
+import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.Fleet;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.storage.manifest.Segment;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -35,37 +34,34 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ManifestTailTest extends OldMetadataFixture {
   @Test
   void segmentsOnOtherMachinesAreListedAgainToo() throws Exception {
-    loseASegmentThatOnlyDAndEKnow();
+    loseASegmentThatOnlyDAndEHold();
     cluster.start("a", "b", "c", "d", "e");
     assertNothingIsLost();
   }
 
   @Test
   void aSegmentIsKeptThoughAllThatKnowOfItAreDown() throws Exception {
-    loseASegmentThatOnlyDAndEKnow();
+    loseASegmentThatOnlyDAndEHold();
     assertThatTheLogWaitsForDAndEAndLosesNothing();
   }
 
   @Test
   void soIsItInACrowd() throws Exception {
-    loseASegmentThatOnlyDAndEKnow();
+    loseASegmentThatOnlyDAndEHold();
     cluster.bystanders = Crowd.SMALL;
     cluster.start("a", "b", "c", "d", "e");
     assertNothingIsLost();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a, b and c are as they would be had d and e never joined",
-      withExceptions = AssertionError.class)
   void soIsOneOnNodesThatTheMetadataHasForgottenToo() throws Exception {
-    loseASegmentThatOnlyDAndEKnow();
-    for (String node : List.of("d", "e")) {
-      cluster.changes.put(
-          node,
-          m -> new Member(node, node, null, Set.of(Role.API), "", "", "", Availability.READY));
-    }
+    loseASegmentThatOnlyDAndEHold();
+    cluster.forgotten.addAll(List.of("d", "e"));
     cluster.start(ALL);
+    assertNoTakeover();
+
+    cluster.forgotten.clear();
+    cluster.start("d", "e");
     assertNothingIsLost();
   }
 
@@ -73,6 +69,18 @@ class ManifestTailTest extends OldMetadataFixture {
   void soIsTheFirstSegmentOfALog() throws Exception {
     loseTheFirstSegment();
     assertThatTheLogWaitsForDAndEAndLosesNothing();
+  }
+
+  @Test
+  void soIsAFirstSegmentOnNodesThatTheMetadataHasForgottenToo() throws Exception {
+    loseTheFirstSegment();
+    cluster.forgotten.addAll(List.of("d", "e"));
+    cluster.start(ALL);
+    assertNoTakeover();
+
+    cluster.forgotten.clear();
+    cluster.start("d", "e");
+    assertNothingIsLost();
   }
 
   @Test
@@ -84,10 +92,7 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a, b and c are as they would be had the writer crashed together with d and e",
-      withExceptions = AssertionError.class)
-  void soIsOneThatBeganWhileTheFormerMembersRanButWereCutOff() throws Exception {
+  void aWriterAcknowledgesNothingElsewhereWhileItsFormerMembersAreCutOff() throws Exception {
     cluster.add("a", "b", "c", "d", "e");
     cluster.start(ALL);
     Document before;
@@ -99,7 +104,8 @@ class ManifestTailTest extends OldMetadataFixture {
       List.of(ALL).forEach(node -> client.to(node).reset(1));
       cluster.start("d", "e");
       client.documents.out = false;
-      written.append(writer, 10);
+      assertThatThrownBy(written.append(writer)::join)
+          .hasMessageContaining("waiting for storage node");
     }
     cluster.stop("d", "e");
     putManifestBack(before);
@@ -107,10 +113,43 @@ class ManifestTailTest extends OldMetadataFixture {
     assertNothingIsLost();
   }
 
+  /** Its writer recorded a segment on d and e, and crashed before it sent any tail. */
   @Test
-  @ExpectedToFail(
-      value = "a, b and c are as they would be had d and e taken a segment that the metadata lost",
-      withExceptions = AssertionError.class)
+  void aTakeoverFirstTellsThoseWhomAnEmptySegmentsWriterHasNotTold() throws Exception {
+    cluster.add("a", "b", "c", "d", "e");
+    cluster.start(ALL);
+    write(1);
+    Document before = metadata.read("logs/" + LOG).join();
+    cluster.stop(ALL);
+    cluster.start("d", "e");
+    Client client = cluster.client();
+    List<String> members = List.of("c", "d", "e");
+    long ledger = client.store.fleet().create(LOG, members, true).join();
+    for (String node : List.of("d", "e")) {
+      LedgerEntry marker = LedgerEntry.of(ledger, 0, -1, 0, new byte[0]);
+      await(() -> client.store.fleet().bookies().append(node, marker).join() == Added.SYNCED);
+    }
+    client
+        .store
+        .manifests()
+        .update(LOG, old -> old.continuedBy(new Segment(ledger, 10, members), 1))
+        .join();
+
+    await(
+        () ->
+            String.valueOf(catchThrowable(client.store.takeOver(LOG, 2)::join))
+                .contains("a or b or c, which must hear"));
+    cluster.start("a", "b");
+    client.to("a").reset(cluster.node("a").port);
+    written.append(client.takeOver(LOG, 2), 10);
+    client.close();
+    putManifestBack(before);
+    cluster.start("c");
+
+    assertNothingIsLost();
+  }
+
+  @Test
   void aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines() throws Exception {
     cluster.add("a", "b", "c", "d", "e");
     cluster.start(ALL);
@@ -152,9 +191,13 @@ class ManifestTailTest extends OldMetadataFixture {
 
   @Test
   void thoseThatKnowOfItReportItsLossWhenTheyReturn() throws Exception {
-    loseASegmentThatOnlyDAndEKnow();
+    loseASegmentThatOnlyDAndEHold();
+    // More than one bad disk: all former members have lost the tail.
+    for (String node : ALL) {
+      cluster.node(node).rollBack();
+    }
     cluster.start(ALL);
-    cluster.client().store.declareLost("e").join();
+
     cluster.client().takeOver(LOG, 2);
 
     cluster.start("d", "e");
@@ -251,7 +294,10 @@ class ManifestTailTest extends OldMetadataFixture {
     await(
         () -> {
           assertThat(catchThrowable(store.takeOver(LOG, 2)::join)).isNotNull();
-          return store.waitingFor().toString().contains("waiting for storage node d or e");
+          return store
+              .waitingFor()
+              .toString()
+              .matches(".*waiting for storage node (d or e|e or d).*");
         });
 
     cluster.start("d", "e");
@@ -259,17 +305,17 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   private void loseTheFirstSegment() throws Exception {
-    cluster.add(ALL);
-    cluster.start("d", "e");
+    cluster.start("a", "b", "c", "d", "e");
+    fill(ALL);
     try (Client client = cluster.client()) {
+      await(() -> Stream.of("d", "e").allMatch(node -> client.store.health().of(node).isFit()));
       written.append(client.takeOver(LOG, 1), 10);
     }
-    cluster.stop("d", "e");
-    putManifestBack(Document.NONE);
+    stopAllAndPutBack(Document.NONE);
   }
 
-  /** The members of the last listed segment were away when the log moved to other machines. */
-  private void loseASegmentThatOnlyDAndEKnow() throws Exception {
+  /** The members of the last listed segment had no room, so the log moved to other machines. */
+  private void loseASegmentThatOnlyDAndEHold() throws Exception {
     cluster.add("a", "b", "c", "d", "e");
     cluster.start(ALL);
     Document before;
@@ -278,13 +324,31 @@ class ManifestTailTest extends OldMetadataFixture {
       written.append(writer, 10);
       client.documents.out = true;
       before = metadata.read("logs/" + LOG).join();
-      cluster.stop(ALL);
+      long first = writer.mark().segment();
+      fill(ALL);
       cluster.start("d", "e");
-      List.of("d", "e").forEach(node -> cluster.node(node).documents().out = true);
+      await(() -> Stream.of("d", "e").allMatch(node -> client.store.health().of(node).isFit()));
+      Stream.of("a", "b", "c", "d", "e").forEach(node -> cluster.node(node).documents().out = true);
       client.documents.out = false;
+      await(() -> writer.mark().segment() != first);
       written.append(writer, 10);
     }
-    cluster.stop("d", "e");
-    putManifestBack(before);
+    stopAllAndPutBack(before);
+  }
+
+  /** They then take tails, but no entries that two others have room for. */
+  private void fill(String... nodes) throws Exception {
+    cluster.stop(nodes);
+    for (String node : nodes) {
+      cluster.node(node).snapshot();
+    }
+    Stream.of(nodes).forEach(node -> cluster.node(node).maxStoredBytes = 1);
+    cluster.start(nodes);
+  }
+
+  private void stopAllAndPutBack(Document manifest) throws Exception {
+    cluster.stop("a", "b", "c", "d", "e");
+    Stream.of(ALL).forEach(node -> cluster.node(node).maxStoredBytes = Long.MAX_VALUE);
+    putManifestBack(manifest);
   }
 }

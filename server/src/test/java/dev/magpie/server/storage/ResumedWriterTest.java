@@ -69,7 +69,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     long ledger = forgotten.fleet().create(LOG, List.of(ALL), true).join();
     Segment next = new Segment(ledger, 10, List.of(ALL));
     Manifest rolled = forgotten.manifests().update(LOG, old -> old.continuedBy(next, 1)).join();
-    forgotten.fleet().deliverTail(LOG, rolled, null).join();
+    forgotten.fleet().deliverTail(LOG, rolled).join();
 
     assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("taken over");
   }
@@ -190,7 +190,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     Client forgotten = cluster.client();
     forgotten.to("a").reset(1);
     Manifest rolled = rollOverAtTen(forgotten.store, "b", "c");
-    forgotten.store.fleet().deliverTail(LOG, rolled, null).join();
+    forgotten.store.fleet().deliverTail(LOG, rolled).join();
     cluster.node("c").documents().out = false;
     client.to("b").reset(1);
     client.to("c").reset(cluster.node("c").port);

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -258,7 +259,13 @@ public final class StorageCluster implements AutoCloseable {
   }
 
   void segmentBytes(long bytes) {
-    settings = new LogSettings(settings.copies(), bytes, settings.segmentAge());
+    settings = new LogSettings(settings.copiesNow(), bytes, settings.segmentAge(), settings.heir());
+  }
+
+  /** For the clients and nodes that start from now on. */
+  void copies(IntSupplier copies) {
+    settings =
+        new LogSettings(copies, settings.segmentBytes(), settings.segmentAge(), settings.heir());
   }
 
   /** Adds nodes. Those whose names begin with the same letter share a machine. */
@@ -348,7 +355,8 @@ public final class StorageCluster implements AutoCloseable {
     }
   }
 
-  private Client client(String id) throws IOException {
+  /** A client on that node's machine. */
+  Client client(String id) throws IOException {
     Client client = new Client(id);
     clients.add(client);
     return client;

@@ -13,6 +13,7 @@ import dev.magpie.lab.torture.record.Duties;
 import dev.magpie.lab.torture.record.Notebook;
 import dev.magpie.lab.torture.record.Recorder;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.server.cluster.Copies;
 import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.Endpoint;
@@ -189,7 +190,7 @@ public record Torture(
               self.host(),
               sandboxed,
               endpoints.subList(0, voters),
-              3,
+              Copies.AUTO,
               NodeConfig.NO_CAP,
               REPLACE_AFTER_MS,
               settings,

@@ -16,13 +16,16 @@ import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.ManifestTail;
 import dev.magpie.server.storage.manifest.Progress;
 import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.storage.manifest.Stretch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.bookie.Bookie;
@@ -55,6 +58,8 @@ final class GuardedBookie implements Bookie, LocalStore {
   private final TailStore tails;
   private final SyncedAppends synced = new SyncedAppends();
   private final BookieGuard guard = new BookieGuard();
+  private final Map<Long, Chain> chains = new ConcurrentHashMap<>();
+  private final Object offers = new Object();
   private volatile @Nullable MetadataGuard metadata;
 
   GuardedBookie(LedgerStore store, Disk disk, Addressee self, Contact contact) {
@@ -135,8 +140,7 @@ final class GuardedBookie implements Bookie, LocalStore {
             }
           };
       BookieGuard.Verdict verdict =
-          guard.append(
-              ledger, id, rollOvers, () -> store.add(entry, false, context, noteAndAnswer));
+          guard.append(ledger, id, rollOvers, () -> take(entry, false, context, noteAndAnswer));
       if (verdict != BookieGuard.Verdict.TAKEN) {
         throw BookieException.create(
             verdict == BookieGuard.Verdict.FENCED
@@ -154,17 +158,40 @@ final class GuardedBookie implements Bookie, LocalStore {
       throws IOException, BookieException, InterruptedException {
     try {
       admit(entry, to);
-      long ledger = LedgerEntry.ledgerOf(entry);
-      long id = LedgerEntry.idOf(entry);
       Consumer<Boolean> answer = answerTo(entry, callback, context);
-      if (isNeedless(entry)) {
-        store.confirm(context, answer);
-      } else {
-        guard.restore(ledger, id, () -> store.add(entry, true, context, answer));
+      if (!Addressee.isOffer(to)) {
+        writeBack(entry, context, answer);
+        return;
+      }
+      // Neither an append nor another offer may come between the look and the write.
+      guard.fence(LedgerEntry.ledgerOf(entry));
+      synchronized (offers) {
+        if (hasAnotherVersionOf(entry)) {
+          throw BookieException.create(BookieException.Code.LedgerFencedException);
+        }
+        writeBack(entry, context, answer);
       }
     } finally {
       entry.release();
     }
+  }
+
+  private void writeBack(ByteBuf entry, Object context, Consumer<Boolean> answer)
+      throws IOException, InterruptedException {
+    if (isNeedless(entry)) {
+      store.confirm(context, answer);
+    } else {
+      guard.restore(
+          LedgerEntry.ledgerOf(entry),
+          LedgerEntry.idOf(entry),
+          () -> take(entry, true, context, answer));
+    }
+  }
+
+  private void take(ByteBuf entry, boolean isWriteBack, Object context, Consumer<Boolean> answer)
+      throws IOException, InterruptedException {
+    store.add(entry, isWriteBack, context, answer);
+    chains.computeIfAbsent(LedgerEntry.ledgerOf(entry), ledger -> new Chain()).add(entry);
   }
 
   @Override
@@ -235,6 +262,25 @@ final class GuardedBookie implements Bookie, LocalStore {
   }
 
   @Override
+  public @Nullable LedgerEntry read(long ledger, long entryId) throws IOException {
+    ByteBuf entry = readIntact(ledger, entryId);
+    if (entry == null) {
+      return null;
+    }
+    try {
+      return LedgerEntry.parse(entry);
+    } finally {
+      entry.release();
+    }
+  }
+
+  @Override
+  public boolean hasSeenArrive(Stretch closed) {
+    Chain chain = chains.get(closed.segment().ledger());
+    return chain != null && chain.covers(closed);
+  }
+
+  @Override
   public boolean hasSynced(long ledger) {
     return store.hasSynced(ledger);
   }
@@ -280,6 +326,7 @@ final class GuardedBookie implements Bookie, LocalStore {
 
   @Override
   public void delete(long ledger) {
+    chains.remove(ledger);
     store.delete(ledger);
   }
 
@@ -413,12 +460,18 @@ final class GuardedBookie implements Bookie, LocalStore {
   private boolean contradictsAnEarlierAppend(ByteBuf entry) throws IOException {
     long ledger = LedgerEntry.ledgerOf(entry);
     long id = LedgerEntry.idOf(entry);
-    ByteBuf earlier = id > 0 && guard.hasTaken(ledger, id) ? readIntact(ledger, id) : null;
+    return id > 0 && guard.hasTaken(ledger, id) && hasAnotherVersionOf(entry);
+  }
+
+  private boolean hasAnotherVersionOf(ByteBuf entry) throws IOException {
+    ByteBuf earlier = readIntact(LedgerEntry.ledgerOf(entry), LedgerEntry.idOf(entry));
     if (earlier == null) {
       return false;
     }
     try {
-      return !earlier.equals(entry);
+      return !earlier.equals(entry)
+          && !LedgerEntry.isTombstone(earlier)
+          && !LedgerEntry.isTombstone(entry);
     } finally {
       earlier.release();
     }

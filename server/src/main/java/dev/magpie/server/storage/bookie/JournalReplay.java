@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the intact entries that an earlier run's last checkpoint did not cover from its journal
@@ -220,9 +221,9 @@ final class JournalReplay implements Closeable {
     owed.put(record.ledger(), (before == null ? files.rollBack() : before) - record.entryBytes());
     LedgerFiles.Appender appender = appenders.get(record.ledger());
     Copy offered = LedgerEntry.isIntact(entry) ? Copy.ofIntact(entry) : Copy.NONE;
-    Copy stored = storedCopy(files, record.entryId());
-    if ((stored != Copy.NONE && stored.compareTo(offered) >= 0)
-        || (offered == Copy.TOMBSTONE && appender != null && appender.has(record.entryId()))) {
+    boolean replayed = appender != null && appender.has(record.entryId());
+    Copy stored = storedCopy(files, record.entryId(), offered == Copy.ENTRY ? entry : null);
+    if (replayed ? offered != Copy.ENTRY : stored != Copy.NONE && stored.compareTo(offered) >= 0) {
       return;
     }
     if (appender == null) {
@@ -236,13 +237,18 @@ final class JournalReplay implements Closeable {
     }
   }
 
-  private static Copy storedCopy(LedgerFiles files, long entryId) throws IOException {
+  /**
+   * @param later an intact entry from the journal. Repair has put it in the place of any other
+   *     version.
+   */
+  private static Copy storedCopy(LedgerFiles files, long entryId, @Nullable ByteBuf later)
+      throws IOException {
     try {
       ByteBuf stored = files.read(entryId);
       if (stored == null) {
         return Copy.NONE;
       }
-      Copy copy = Copy.ofIntact(stored);
+      Copy copy = later == null || later.equals(stored) ? Copy.ofIntact(stored) : Copy.NONE;
       stored.release();
       return copy;
     } catch (LedgerFiles.DamagedException e) {

@@ -1,9 +1,12 @@
 package dev.magpie.server.storage.bookie;
 
+import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.storage.manifest.Stretch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** This node's own ledgers, as {@link Repair} sees them. Thread-safe, and calls may block. */
 public interface LocalStore {
@@ -19,6 +22,14 @@ public interface LocalStore {
 
   /** The size of the entry on this disk, {@link #TOMBSTONE}, or -1 if it is missing or damaged. */
   int check(long ledger, long entryId) throws IOException;
+
+  /** The entry or tombstone on this disk, or null if it is missing or damaged. */
+  @Nullable LedgerEntry read(long ledger, long entryId) throws IOException;
+
+  /** Whether this run has seen the segment arrive in the version of its digest. Does not block. */
+  default boolean hasSeenArrive(Stretch closed) {
+    return false;
+  }
 
   /** Whether all that can be read of the ledger would outlast a power cut. Does not block. */
   boolean hasSynced(long ledger);

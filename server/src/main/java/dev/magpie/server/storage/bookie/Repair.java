@@ -15,6 +15,7 @@ import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.storage.manifest.Stretch;
 import dev.magpie.server.storage.manifest.WriteOffs;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,14 +69,26 @@ public final class Repair {
   // So many of a log's newest ledgers are left to takeovers and roll-overs that may be under way.
   private static final int UNRECORDED_KEPT = 16;
 
-  /**
-   * A closed segment.
-   *
-   * @param entries how many its ledger must hold, with the marker
-   */
-  private record Closed(String log, Segment segment, long entries) {
+  /** A closed segment. */
+  private record Closed(String log, Stretch stretch) {
+    Segment segment() {
+      return stretch.segment();
+    }
+
+    long entries() {
+      return stretch.entries();
+    }
+
     long ledger() {
-      return segment.ledger();
+      return segment().ledger();
+    }
+
+    /** Whether this entry of a copy shows that it, or one before it, was outvoted. */
+    boolean isContradictedBy(LedgerEntry entry, @Nullable LedgerEntry before) {
+      return stretch.digest() != null
+          && !entry.isTombstone()
+          && (entry.contradicts(before)
+              || (entry.id() == entries() - 1 && !stretch.endsWith(entry.id(), entry.checksum())));
     }
   }
 
@@ -86,8 +100,16 @@ public final class Repair {
    * @param end those that were read are intact up to this one
    * @param lacksNext the entry {@code end} is missing or damaged
    * @param tombstones so many were found in a row from {@code end} on
+   * @param last the entry before {@code end}
+   * @param outvoted some entry is not in the version of the segment's digest
    */
-  private record Checked(long end, long bytes, boolean lacksNext, int tombstones) {}
+  private record Checked(
+      long end,
+      long bytes,
+      boolean lacksNext,
+      int tombstones,
+      @Nullable LedgerEntry last,
+      boolean outvoted) {}
 
   private interface DiskCall<T> {
     T run() throws IOException;
@@ -111,6 +133,8 @@ public final class Repair {
   // By ledger: its entries below this id are known to be intact and synced here.
   private final Map<Long, Long> intactBelow = new HashMap<>();
   private final Map<Long, Setback> setbacks = new HashMap<>();
+  // The ledgers that are fetched whole, since nothing says where their losing version begins.
+  private final Set<Long> outvoted = new HashSet<>();
   private volatile WriteOffs.Listing lastWriteOffs = WriteOffs.Listing.NONE;
   private boolean surveyed;
   private long rounds;
@@ -233,6 +257,7 @@ public final class Repair {
     Set<Long> listed = closed.stream().map(Closed::ledger).collect(Collectors.toSet());
     intactBelow.keySet().retainAll(listed);
     setbacks.keySet().retainAll(listed);
+    outvoted.retainAll(listed);
     tombstones.keepOnly(listed);
     List<Closed> mine = closed.stream().filter(c -> isMine(c.segment())).toList();
     // Damage seldom comes alone, so one bad entry casts doubt on those before it too.
@@ -247,7 +272,10 @@ public final class Repair {
       intactBelow.computeIfAbsent(
           segment.ledger(),
           id ->
-              guard.hasTakenAll(id, segment.entries()) && disk.hasSynced(id)
+              guard.hasTakenAll(id, segment.entries())
+                      && disk.hasSynced(id)
+                      && (segment.stretch().digest() == null
+                          || disk.hasSeenArrive(segment.stretch()))
                   ? segment.entries()
                   : 0);
     }
@@ -258,7 +286,9 @@ public final class Repair {
     shortSegments = Math.max(shortSegments, notWhole(mine).size());
 
     return then(
-        then(complete(mine), completed -> adopt(closed, replicas)),
+        then(
+            then(complete(mine), completed -> shrink(mine, replicas)),
+            shrunk -> adopt(closed, replicas)),
         orphans ->
             then(
                 scrub(mine),
@@ -375,8 +405,7 @@ public final class Repair {
     for (int log = 0; log < logs.size(); log++) {
       Manifest manifest = manifests.get(log);
       for (int place = 0; place < manifest.segments().size() - 1; place++) {
-        Segment segment = manifest.segments().get(place);
-        closed.add(new Closed(logs.get(log), segment, segment.entryOf(manifest.endOf(place))));
+        closed.add(new Closed(logs.get(log), manifest.stretchAt(place)));
       }
     }
     closed.sort(Comparator.comparingLong(Closed::ledger).reversed());
@@ -438,20 +467,27 @@ public final class Repair {
     }
     long from = intactBelow.getOrDefault(segment.ledger(), 0L);
     loop.after(
-        then(
-            check(segment, from),
-            checked -> {
-              // An entry can be read before it is synced, as after a fetch that has timed out.
-              if (!disk.hasSynced(segment.ledger())) {
-                return LogException.failed("the disk has not synced the copy yet");
-              }
-              intactBelow.put(segment.ledger(), checked.end());
-              bytesThisRound += checked.bytes();
-              if (checked.tombstones() > 0) {
-                return replaceTombstones(segment, checked.end(), checked.tombstones());
-              }
-              return checked.lacksNext() ? fetch(segment, checked.end()) : completedFuture(null);
-            }),
+        outvoted.contains(segment.ledger())
+            ? fetch(segment, from, null)
+            : then(
+                check(segment, from),
+                checked -> {
+                  if (checked.outvoted()) {
+                    return fetchAllAgain(segment);
+                  }
+                  // An entry can be read before it is synced, as after a fetch that has timed out.
+                  if (!disk.hasSynced(segment.ledger())) {
+                    return LogException.failed("the disk has not synced the copy yet");
+                  }
+                  intactBelow.put(segment.ledger(), checked.end());
+                  bytesThisRound += checked.bytes();
+                  if (checked.tombstones() > 0) {
+                    return replaceTombstones(segment, checked.end(), checked.tombstones());
+                  }
+                  return checked.lacksNext()
+                      ? fetch(segment, checked.end(), checked.last())
+                      : completedFuture(null);
+                }),
         advanced -> {
           setbacks.remove(segment.ledger());
           loop.schedule(pauseMs(), () -> complete(segment, next));
@@ -463,24 +499,39 @@ public final class Repair {
         });
   }
 
+  private CompletableFuture<Void> fetchAllAgain(Closed segment) {
+    LOG.warn("This node's copy of ledger {} was outvoted; fetching it again", segment.ledger());
+    outvoted.add(segment.ledger());
+    intactBelow.put(segment.ledger(), 0L);
+    return LogException.failed("its copy has entries of a writer that was resumed from a snapshot");
+  }
+
   /** Reads some entries from this one on, and stops at one that is not intact. */
   private CompletableFuture<Checked> check(Closed segment, long from) {
     return onDisk(
         () -> {
-          long entry = from;
+          long id = from;
           long bytes = 0;
-          for (long cost = 0; entry < segment.entries() && cost < BYTES_A_CHECK; entry++) {
-            int size = disk.check(segment.ledger(), entry);
-            if (size < 0) {
-              return new Checked(entry, bytes, true, 0);
+          LedgerEntry last =
+              from > 0 && segment.stretch().digest() != null
+                  ? disk.read(segment.ledger(), from - 1)
+                  : null;
+          for (long cost = 0; id < segment.entries() && cost < BYTES_A_CHECK; id++) {
+            LedgerEntry entry = disk.read(segment.ledger(), id);
+            if (entry == null) {
+              return new Checked(id, bytes, true, 0, last, false);
             }
-            if (size == LocalStore.TOMBSTONE) {
-              return new Checked(entry, bytes, false, countTombstones(segment, entry));
+            if (entry.isTombstone()) {
+              return new Checked(id, bytes, false, countTombstones(segment, id), last, false);
             }
-            bytes += size;
-            cost += Math.max(size, PAGE_BYTES);
+            if (segment.isContradictedBy(entry, last)) {
+              return new Checked(id, bytes, false, 0, last, true);
+            }
+            last = entry;
+            bytes += entry.size();
+            cost += Math.max(entry.size(), PAGE_BYTES);
           }
-          return new Checked(entry, bytes, false, 0);
+          return new Checked(id, bytes, false, 0, last, false);
         });
   }
 
@@ -501,15 +552,19 @@ public final class Repair {
         .thenRunAsync(() -> intactBelow.put(segment.ledger(), first + count), loop);
   }
 
-  /** Copies some entries from another member. */
-  private CompletableFuture<Void> fetch(Closed segment, long from) {
+  /**
+   * Copies some entries from another member.
+   *
+   * @param before this disk's entry before the first of them, if that is yet to be proven
+   */
+  private CompletableFuture<Void> fetch(Closed segment, long from, @Nullable LedgerEntry before) {
     if (!disk.hasRoom()) {
       return LogException.failed("the disk has no room");
     }
     return then(
         store
             .reader()
-            .readFromOthers(fleet.self(), segment.segment(), from, segment.entries())
+            .readFromOthers(fleet.self(), segment.stretch(), from, segment.entries())
             .exceptionallyCompose(
                 failure ->
                     fleet
@@ -527,13 +582,40 @@ public final class Repair {
                   if (!answers.stream().allMatch(Bookies.Added.SYNCED::equals)) {
                     return LogException.failed("the disk does not take the copy");
                   }
+                  if (segment.isContradictedBy(entries.get(0), before)) {
+                    return fetchAllAgain(segment);
+                  }
                   // Tombstones are left for the next check, which looks for their entries.
                   if (!entries.get(0).isTombstone()) {
                     intactBelow.put(segment.ledger(), from + entries.size());
                   }
+                  if (entries.get(0).isTombstone() || isWhole(segment)) {
+                    outvoted.remove(segment.ledger());
+                  }
                   bytesThisRound += entries.stream().mapToLong(LedgerEntry::size).sum();
                   return completedFuture(null);
                 }));
+  }
+
+  /** Once the cluster keeps three copies, a fourth member leaves without an heir. */
+  private CompletableFuture<Void> shrink(List<Closed> mine, Replicas replicas) {
+    Map<Closed, List<String>> newMembers = new LinkedHashMap<>();
+    for (Closed segment : mine) {
+      replicas
+          .toBeLeft(segment.segment())
+          .filter(staying -> staying.contains(fleet.self()) && isWhole(segment))
+          .ifPresent(staying -> newMembers.put(segment, staying));
+    }
+    return record(newMembers);
+  }
+
+  private CompletableFuture<Void> record(Map<Closed, List<String>> newMembers) {
+    return Futures.all(
+        newMembers.keySet().stream()
+            .map(Closed::log)
+            .distinct()
+            .map(log -> store.manifests().update(log, manifest -> enter(manifest, log, newMembers)))
+            .toList());
   }
 
   /**
@@ -565,17 +647,7 @@ public final class Repair {
         completed -> {
           List<Closed> left = notWhole(newMembers.keySet());
           left.forEach(newMembers::remove);
-          List<CompletableFuture<Manifest>> entered =
-              newMembers.keySet().stream()
-                  .map(Closed::log)
-                  .distinct()
-                  .map(
-                      log ->
-                          store
-                              .manifests()
-                              .update(log, manifest -> enter(manifest, log, newMembers)))
-                  .toList();
-          return Futures.all(entered).thenApply(all -> left.size());
+          return record(newMembers).thenApply(all -> left.size());
         });
   }
 

@@ -22,6 +22,7 @@ final class Replicas {
   private final Map<String, String> machines = new HashMap<>();
 
   /**
+   * @param copies how many a new segment gets
    * @param isGone whether a node has been away for so long that its copies should be rebuilt
    */
   Replicas(OwnFleet fleet, Health health, int copies, Predicate<String> isGone) {
@@ -41,15 +42,32 @@ final class Replicas {
             .map(this::machineOf)
             .distinct()
             .count()
-        < copies;
+        < wantedOf(segment);
+  }
+
+  /**
+   * A segment keeps three members in a cluster of four copies, and needs only three of its four in
+   * one of three.
+   */
+  private int wantedOf(Segment segment) {
+    return Math.min(copies, Math.max(3, segment.members().size()));
+  }
+
+  /** The members that are enough, if the segment has one too many and that one is leaving. */
+  Optional<List<String>> toBeLeft(Segment segment) {
+    return segment.members().size() > copies ? withoutLeaver(segment.members()) : Optional.empty();
   }
 
   /** The members that a further node should join, or nothing if the segment needs none. */
   Optional<List<String>> toBeJoined(Segment segment) {
     List<String> members = segment.members();
-    if (members.size() < copies) {
+    if (members.size() < wantedOf(segment)) {
       return Optional.of(members);
     }
+    return members.size() > copies ? Optional.empty() : withoutLeaver(members);
+  }
+
+  private Optional<List<String>> withoutLeaver(List<String> members) {
     return first(members, node -> isGone.test(node) || fleet.hasLeftStorage(node))
         .or(() -> first(members, node -> health.of(node).isDraining()))
         .or(() -> first(members, node -> followsOnItsMachine(node, members)))

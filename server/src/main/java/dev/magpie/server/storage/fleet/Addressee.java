@@ -12,7 +12,8 @@ import org.apache.bookkeeper.proto.BookieProtocol;
  * latest run of its bookie that the sender knows of. A connection may lead to another node, or to a
  * process that has been replaced, and neither may answer in the addressee's place.
  *
- * <p>An append also says there how many roll-overs its writer has announced for that ledger.
+ * <p>An append also says there how many roll-overs its writer has announced for that ledger. A
+ * write-back says in that place whether it is only an offer.
  */
 public final class Addressee {
   private static final int RUN_AT = BookieProtocol.MASTER_KEY_LENGTH - Long.BYTES;
@@ -36,6 +37,14 @@ public final class Addressee {
 
   static byte[] withRollOvers(byte[] key, int rollOvers) {
     return ByteBuffer.wrap(key.clone()).putInt(NAME_BYTES, rollOvers).array();
+  }
+
+  public static boolean isOffer(byte[] key) {
+    return rollOversIn(key) != 0;
+  }
+
+  static byte[] asOffer(byte[] key) {
+    return withRollOvers(key, 1);
   }
 
   public byte[] key(long run) {

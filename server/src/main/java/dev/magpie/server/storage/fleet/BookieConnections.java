@@ -155,12 +155,19 @@ public final class BookieConnections implements Bookies {
    */
   @Override
   public CompletableFuture<Added> restore(String node, LedgerEntry entry) {
-    return restore(node, entry, BookieProtocol.FLAG_RECOVERY_ADD, System.nanoTime());
+    return restore(node, entry, key -> key, System.nanoTime());
+  }
+
+  @Override
+  public CompletableFuture<Added> offer(String node, LedgerEntry entry) {
+    return restore(node, entry, Addressee::asOffer, System.nanoTime());
   }
 
   private CompletableFuture<Added> restore(
-      String node, LedgerEntry entry, short flags, long began) {
-    return add(restorer, targetOf(node), entry, flags)
+      String node, LedgerEntry entry, UnaryOperator<byte[]> marking, long began) {
+    Target target = targetOf(node);
+    Target marked = new Target(target.id(), marking.apply(target.key()));
+    return add(restorer, marked, entry, BookieProtocol.FLAG_RECOVERY_ADD)
         .whenComplete(
             (added, never) -> {
               // No probe uses this connection, so none would find that it leads to another node.
@@ -172,7 +179,7 @@ public final class BookieConnections implements Bookies {
             added ->
                 added == Added.FAILED && Futures.millisSince(began) < RESTORE_RETRY_FOR_MS
                     ? Futures.after(RESTORE_PAUSE_MS)
-                        .thenCompose(unused -> restore(node, entry, flags, began))
+                        .thenCompose(unused -> restore(node, entry, marking, began))
                     : CompletableFuture.completedFuture(added));
   }
 

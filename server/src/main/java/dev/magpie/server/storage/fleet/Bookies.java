@@ -50,6 +50,14 @@ public interface Bookies extends AutoCloseable {
   /** Stores an entry that was read from another copy, in spite of fences. */
   CompletableFuture<Added> restore(String node, LedgerEntry entry);
 
+  /**
+   * The same, but a bookie keeps another version of the entry if it has one, and then answers
+   * {@link Added#FENCED}. Two takeovers could otherwise overwrite each other's choice.
+   */
+  default CompletableFuture<Added> offer(String node, LedgerEntry entry) {
+    return restore(node, entry);
+  }
+
   /** Once the bookie has answered, it takes no more appends to the ledger. */
   CompletableFuture<Answer> fenceAndRead(String node, long ledger, long entryId);
 

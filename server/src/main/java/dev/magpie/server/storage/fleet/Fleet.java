@@ -50,14 +50,20 @@ public interface Fleet extends AutoCloseable {
    *
    * @param mayHaveGoneOn any number of entries from this index on may have been acknowledged by
    *     members that an operator has given up
+   * @param digest the checksum of the last entry, if the segment has four members and that is known
+   * @param unheard the members of such a segment without whom the end was found
    */
-  record End(long index, boolean mayHaveGoneOn) {
+  record End(long index, boolean mayHaveGoneOn, @Nullable Integer digest, List<String> unheard) {
+    End(long index, boolean mayHaveGoneOn) {
+      this(index, mayHaveGoneOn, null, List.of());
+    }
+
     public static End at(long index) {
       return new End(index, false);
     }
 
     End atLeast(long other) {
-      return new End(Math.max(index, other), mayHaveGoneOn);
+      return other <= index ? this : new End(other, mayHaveGoneOn, null, unheard);
     }
   }
 
@@ -112,14 +118,16 @@ public interface Fleet extends AutoCloseable {
   }
 
   /**
-   * Completes once the open segment's members durably know that it is listed. It never fails, and
-   * may be cancelled.
-   *
-   * @param former the manifest's open segment before this one
+   * Completes once the open segment's members durably know that it is listed, and the nodes that
+   * the manifest has yet to tell. It never fails, and may be cancelled.
    */
-  default CompletableFuture<Void> deliverTail(
-      String log, Manifest manifest, @Nullable Segment former) {
+  default CompletableFuture<Void> deliverTail(String log, Manifest manifest) {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** The nodes to which a takeover turns if the metadata has no segment of its log. */
+  default List<String> firstToAsk() {
+    return List.of();
   }
 
   /** Whether the bookies take {@link LedgerEntry#announcement announcements} of roll-overs. */

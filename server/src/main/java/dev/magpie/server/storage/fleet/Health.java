@@ -316,6 +316,12 @@ public final class Health {
         : null;
   }
 
+  /** Those of these nodes that are down, or all of them if none is. */
+  public List<String> likelyAwaited(List<String> candidates) {
+    List<String> down = candidates.stream().filter(node -> !of(node).isUp()).toList();
+    return down.isEmpty() ? candidates : down;
+  }
+
   private long millisSince(long ms) {
     return loop.nowMs() - ms;
   }

@@ -10,23 +10,53 @@ import org.jspecify.annotations.Nullable;
  * One entry of a ledger, in BookKeeper's CRC32C format.
  *
  * @param id its place in the ledger
+ * @param previous the checksum of the entry before it. It is stored in the upper half of
+ *     BookKeeper's field for {@code lastConfirmed}, and means nothing in a ledger of Magpie 0.3.
  * @param lastConfirmed every entry up to this id was durable when this one was made
  * @param ledgerBytes the size of the ledger's payloads up to and with this one
  */
 public record LedgerEntry(
-    long ledger, long id, long lastConfirmed, long ledgerBytes, int checksum, byte[] payload) {
+    long ledger,
+    long id,
+    int previous,
+    long lastConfirmed,
+    long ledgerBytes,
+    int checksum,
+    byte[] payload) {
   private static final int HEADER_BYTES = 4 * Long.BYTES;
   private static final int PAYLOAD_OFFSET = HEADER_BYTES + Integer.BYTES;
   private static final long ANNOUNCEMENT_ID = Long.MAX_VALUE;
 
+  /** One that follows no other. */
   public static LedgerEntry of(
       long ledger, long id, long lastConfirmed, long ledgerBytes, byte[] payload) {
+    return of(ledger, id, lastConfirmed < 0 ? -1 : 0, lastConfirmed, ledgerBytes, payload);
+  }
+
+  private static LedgerEntry of(
+      long ledger, long id, int previous, long lastConfirmed, long ledgerBytes, byte[] payload) {
     CRC32C crc = new CRC32C();
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putLong(ledger).putLong(id);
     crc.update(
-        header.putLong(ledger).putLong(id).putLong(lastConfirmed).putLong(ledgerBytes).flip());
+        header.putInt(previous).putInt(Math.toIntExact(lastConfirmed)).putLong(ledgerBytes).flip());
     crc.update(payload);
-    return new LedgerEntry(ledger, id, lastConfirmed, ledgerBytes, (int) crc.getValue(), payload);
+    return new LedgerEntry(
+        ledger, id, previous, lastConfirmed, ledgerBytes, (int) crc.getValue(), payload);
+  }
+
+  /** The entry after this one. */
+  public LedgerEntry next(long nowConfirmed, byte[] nextPayload) {
+    return of(
+        ledger, id + 1, checksum, nowConfirmed, ledgerBytes + nextPayload.length, nextPayload);
+  }
+
+  /** Whether it comes right after the other, but was written behind another version of that. */
+  public boolean contradicts(@Nullable LedgerEntry before) {
+    return before != null
+        && before.id == id - 1
+        && !before.isTombstone()
+        && !isTombstone()
+        && previous != before.checksum;
   }
 
   /** Takes the place of an entry that was given up. It confirms nothing. */
@@ -62,7 +92,7 @@ public record LedgerEntry(
     CRC32C crc = new CRC32C();
     crc.update(bytes.nioBuffer(at, HEADER_BYTES));
     crc.update(bytes.nioBuffer(at + PAYLOAD_OFFSET, bytes.readableBytes() - PAYLOAD_OFFSET));
-    return (int) crc.getValue() == bytes.getInt(at + HEADER_BYTES);
+    return (int) crc.getValue() == checksumOf(bytes);
   }
 
   public static long ledgerOf(ByteBuf bytes) {
@@ -73,13 +103,25 @@ public record LedgerEntry(
     return bytes.getLong(bytes.readerIndex() + Long.BYTES);
   }
 
+  public static int previousOf(ByteBuf bytes) {
+    return bytes.getInt(bytes.readerIndex() + 2 * Long.BYTES);
+  }
+
+  public static long lastConfirmedOf(ByteBuf bytes) {
+    return bytes.getInt(bytes.readerIndex() + 2 * Long.BYTES + Integer.BYTES);
+  }
+
+  public static int checksumOf(ByteBuf bytes) {
+    return bytes.getInt(bytes.readerIndex() + HEADER_BYTES);
+  }
+
   public static byte[] payloadOf(ByteBuf bytes) {
     return ByteBufUtil.getBytes(
         bytes, bytes.readerIndex() + PAYLOAD_OFFSET, bytes.readableBytes() - PAYLOAD_OFFSET);
   }
 
   /** A copy of the entry, or null if it is damaged. */
-  static @Nullable LedgerEntry parse(ByteBuf bytes) {
+  public static @Nullable LedgerEntry parse(ByteBuf bytes) {
     if (!isIntact(bytes)) {
       return null;
     }
@@ -87,7 +129,8 @@ public record LedgerEntry(
     return new LedgerEntry(
         in.readLong(),
         in.readLong(),
-        in.readLong(),
+        in.readInt(),
+        in.readInt(),
         in.readLong(),
         in.readInt(),
         ByteBufUtil.getBytes(in));
@@ -98,7 +141,7 @@ public record LedgerEntry(
   }
 
   public ByteBuf writeTo(ByteBuf out) {
-    out.writeLong(ledger).writeLong(id).writeLong(lastConfirmed).writeLong(ledgerBytes);
-    return out.writeInt(checksum).writeBytes(payload);
+    out.writeLong(ledger).writeLong(id).writeInt(previous).writeInt((int) lastConfirmed);
+    return out.writeLong(ledgerBytes).writeInt(checksum).writeBytes(payload);
   }
 }

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -43,6 +44,13 @@ public final class OwnFleet implements Fleet {
 
   private static final int TOMBSTONES_AT_ONCE = 64;
 
+  // For a fourth member that starts later than the others. Two bad disks are outvoted only with it.
+  private static final long GRACE_MS = 5000;
+  private static final long TELLING_MS = 2000;
+
+  /** Since when takeovers have been waiting for one run of a bookie. */
+  private record Absence(long run, long sinceMs) {}
+
   private record Sites(ClusterView view, List<Site> sites) {}
 
   private final String self;
@@ -52,6 +60,7 @@ public final class OwnFleet implements Fleet {
   private final LedgerIds ids;
   private final WriteOffs writeOffs;
   private final Loop loop;
+  private final Map<String, Absence> absences = new ConcurrentHashMap<>();
   // They are asked for ten times a second, and a crowd is long to go through.
   private volatile @Nullable Sites lastSites;
   private volatile @Nullable Witnesses witnesses;
@@ -216,12 +225,31 @@ public final class OwnFleet implements Fleet {
     Segment open = manifest.open();
     TailSurvey tails = new TailSurvey(this, manifests, health, loop, log, manifest);
     CompletableFuture<End> recovered =
-        open == null ? completedFuture(End.at(0)) : recover(open, tails::weigh);
+        open == null
+            ? tails.awaitAllButOneMachine().thenApply(heard -> End.at(0))
+            : recover(open, tails::weigh);
     CompletableFuture<End> end =
-        recovered.thenCompose(found -> tails.awaitOtherMachines().thenApply(heard -> found));
+        recovered.thenCompose(found -> finishTelling(log, manifest).thenApply(told -> found));
     // Also after a failure: the ledger of a segment that stayed empty may be deleted by now.
     return end.handle((found, failure) -> tails.checkManifest())
         .thenCompose(checked -> checked.thenCompose(current -> end));
+  }
+
+  /** The next manifest forgets who has yet to hear of this one's open segment. */
+  private CompletableFuture<Void> finishTelling(String log, Manifest manifest) {
+    if (manifest.untold().isEmpty()) {
+      return completedFuture(null);
+    }
+    TailDelivery delivery = new TailDelivery(this, requireNonNull(strangers), loop, log, manifest);
+    CompletableFuture<Void> told = delivery.toUntold();
+    return Futures.doneOrAfter(told, loop, TELLING_MS)
+        .thenCompose(
+            due ->
+                told.cancel(false)
+                    ? LogException.failed(
+                        "waiting for storage node %s, which must hear of the log's new segment"
+                            .formatted(String.join(" or ", delivery.awaited())))
+                    : told);
   }
 
   private CompletableFuture<End> recover(Segment open, Recovery.Credibility credibility) {
@@ -245,13 +273,32 @@ public final class OwnFleet implements Fleet {
   }
 
   @Override
-  public CompletableFuture<Void> deliverTail(
-      String log, Manifest manifest, @Nullable Segment former) {
+  public CompletableFuture<Void> deliverTail(String log, Manifest manifest) {
     Strangers heeded = strangers;
     return heeded == null
         ? completedFuture(null)
-        : new TailDelivery(this, heeded, loop, ManifestTail.of(log, manifest))
-            .start(former == null ? List.of() : former.members());
+        : new TailDelivery(this, heeded, loop, log, manifest).toAll();
+  }
+
+  /** A node that has joined and never stored must not keep a new cluster from starting. */
+  @Override
+  public List<String> firstToAsk() {
+    return sites().stream()
+        .filter(site -> !site.draining() && ids.runOf(site.node()) > 0)
+        .map(Site::node)
+        .toList();
+  }
+
+  /** These nodes without those that have left, unless that leaves only one machine. */
+  List<String> beyondOneMachine(List<String> nodes, WriteOffs.Listing given) {
+    Set<String> named = Set.copyOf(nodes);
+    List<Site> left =
+        sites().stream()
+            .filter(site -> named.contains(site.node()) && !given.isGone(site.node()))
+            .toList();
+    return left.stream().map(Site::machine).distinct().count() > 1
+        ? left.stream().map(Site::node).toList()
+        : List.of();
   }
 
   @Override
@@ -348,7 +395,16 @@ public final class OwnFleet implements Fleet {
                         yes && knows != Knows.HAS_IT
                             ? credibility.weigh(node, knows)
                             : completedFuture(yes ? knows : Knows.NO_ANSWER));
-    return new Recovery(bookies, loop, open, notAwaited, ifInStep).run();
+    return new Recovery(bookies, loop, open, notAwaited, ifInStep, this::hasHadItsTime).run();
+  }
+
+  private boolean hasHadItsTime(String node) {
+    Absence absence =
+        absences.merge(
+            node,
+            new Absence(ids.runOf(node), loop.nowMs()),
+            (old, now) -> old.run() == now.run() ? old : now);
+    return loop.nowMs() - absence.sinceMs() >= GRACE_MS;
   }
 
   private CompletableFuture<WriteOffs.Listing> notAwaited() {

@@ -1,31 +1,33 @@
 package dev.magpie.server.storage.fleet;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
-import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.Bookies.Answer;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.fleet.Fleet.End;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fences an open segment and finds its end, believing only those who can know. docs/storage.md has
  * the argument. It goes on as soon as the answers so far decide, so a silent member costs nothing
- * while the other two can vouch.
+ * while the others can vouch.
  */
 final class Recovery {
   /** Says how much a member's word is worth, with the entry or without it. */
@@ -43,6 +45,7 @@ final class Recovery {
   private final Segment segment;
   private final WriteOffs.Listing writeOffs;
   private final Credibility credibility;
+  private final Predicate<String> hasHadItsTime;
   private final int quorum;
   // Every entry up to this one is durable, on the word of a later entry.
   private final AtomicLong confirmed = new AtomicLong(-1);
@@ -57,12 +60,23 @@ final class Recovery {
   // up. With each, the members that call it damaged.
   private final Map<Long, List<String>> givenUp = new ConcurrentHashMap<>();
 
+  // By entry, what the members have said of it.
+  private final Map<Long, Poll> polls = new ConcurrentHashMap<>();
+  // The entries whose versions tie, although one of them may have been acknowledged.
+  private final Set<Long> undecided = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable LedgerEntry lastKept;
+
+  /**
+   * @param hasHadItsTime whether a fourth member has been awaited for long enough after a restart
+   */
   Recovery(
       Bookies bookies,
       Loop loop,
       Segment segment,
       WriteOffs.Listing writeOffs,
-      Credibility credibility) {
+      Credibility credibility,
+      Predicate<String> hasHadItsTime) {
+    this.hasHadItsTime = hasHadItsTime;
     this.credibility = credibility;
     this.bookies = bookies;
     this.loop = loop;
@@ -95,8 +109,16 @@ final class Recovery {
 
   private CompletableFuture<End> endAt(long entries) {
     if (entries > 0) {
-      return completedFuture(
-          new End(segment.indexOf(entries), wasClosed || givenUp.containsKey(entries)));
+      boolean mayHaveGoneOn =
+          wasClosed || givenUp.containsKey(entries) || undecided.contains(entries);
+      if (!segment.hasSpare()) {
+        return completedFuture(new End(segment.indexOf(entries), mayHaveGoneOn));
+      }
+      LedgerEntry last = lastKept;
+      Integer digest =
+          last == null || last.id() != entries - 1 || last.isTombstone() ? null : last.checksum();
+      List<String> unheard = requireNonNull(polls.get(entries)).silent();
+      return completedFuture(new End(segment.indexOf(entries), mayHaveGoneOn, digest, unheard));
     }
     if (segment.members().stream().allMatch(this::isWrittenOff)) {
       return completedFuture(new End(segment.first(), true));
@@ -108,7 +130,8 @@ final class Recovery {
 
   /** Gives the number of entries in the ledger, all made durable. */
   private CompletableFuture<Long> walkFrom(long entryId) {
-    long from = Math.max(entryId, confirmed.get() + 1);
+    // Four members are also asked for the last confirmed entry, to which the next must belong.
+    long from = Math.max(entryId, confirmed.get() + (segment.hasSpare() ? 0 : 1));
     List<CompletableFuture<Optional<LedgerEntry>>> verdicts =
         LongStream.range(from, from + ENTRIES_AT_ONCE).mapToObj(this::find).toList();
     return keep(verdicts, from, new ArrayList<>());
@@ -124,11 +147,14 @@ final class Recovery {
     }
     return verdicts
         .get(copies.size())
+        .thenApply(
+            found -> found.filter(entry -> !segment.hasSpare() || !entry.contradicts(lastKept)))
         .thenCompose(
             found -> {
               if (found.isEmpty() && entryId > confirmed.get()) {
                 return Futures.all(copies).thenCompose(unused -> endAtOrBeyond(entryId));
               }
+              lastKept = found.orElse(null);
               copies.add(found.map(this::copy).orElseGet(() -> completedFuture(null)));
               return keep(verdicts, from, copies);
             });
@@ -160,18 +186,18 @@ final class Recovery {
   private CompletableFuture<Optional<LedgerEntry>> find(long entryId) {
     CompletableFuture<Optional<LedgerEntry>> verdict = new CompletableFuture<>();
     Map<String, Knows> lacking = new ConcurrentHashMap<>();
-    AtomicInteger stillPossible = new AtomicInteger(segment.members().size());
+    Poll poll = new Poll(segment);
+    polls.put(entryId, poll);
     List<CompletableFuture<Void>> asked = new ArrayList<>();
     for (String node : segment.members()) {
       asked.add(
           ask(node, entryId)
               .thenApply(
                   answer -> {
-                    if (answer.entry() != null) {
-                      verdict.complete(Optional.of(answer.entry()));
-                    } else if (answer.knows() == Knows.NEVER_HAD_IT
-                        && stillPossible.decrementAndGet() < quorum) {
-                      verdict.complete(Optional.empty());
+                    poll.add(node, answer);
+                    LedgerEntry winner = poll.winner();
+                    if (winner != null || poll.isDenied()) {
+                      verdict.complete(Optional.ofNullable(winner));
                     }
                     return answer.knows();
                   })
@@ -186,12 +212,40 @@ final class Recovery {
     }
     Futures.doneOrAfter(Futures.all(asked), loop, PATIENCE_MS)
         .thenRun(
-            () ->
-                whyWait(entryId, Map.copyOf(lacking))
-                    .ifPresentOrElse(
-                        why -> verdict.completeExceptionally(new LogException(why)),
-                        () -> verdict.complete(Optional.empty())));
+            () -> {
+              if (verdict.isDone()) {
+                return;
+              }
+              LedgerEntry favourite = poll.favourite();
+              (favourite != null || poll.isTied()
+                      ? whyWaitToChoose(entryId, poll)
+                      : whyWait(entryId, Map.copyOf(lacking)))
+                  .ifPresentOrElse(
+                      why -> verdict.completeExceptionally(new LogException(why)),
+                      () -> verdict.complete(Optional.ofNullable(favourite)));
+            });
     return verdict;
+  }
+
+  /**
+   * Why four members cannot settle on the version of an entry yet. If they tie although all have
+   * answered, none was acknowledged.
+   */
+  private Optional<String> whyWaitToChoose(long entryId, Poll poll) {
+    List<String> silent = poll.silent();
+    List<String> awaited = silent.stream().filter(node -> !writeOffs.isGone(node)).toList();
+    if (awaited.size() > (poll.isTied() ? 0 : 1)) {
+      return Optional.of(waitingFor(awaited));
+    }
+    if (poll.isTied() && (!silent.isEmpty() || poll.count(Knows.DAMAGED) > 0)) {
+      undecided.add(entryId);
+    }
+    return Optional.empty();
+  }
+
+  static String waitingFor(List<String> silent) {
+    return "waiting for storage node %s, which may hold acknowledged entries"
+        .formatted(String.join(" or ", silent));
   }
 
   /**
@@ -217,9 +271,9 @@ final class Recovery {
             .toList();
     List<String> silent = awaited.stream().filter(node -> !lacking.containsKey(node)).toList();
     if (!silent.isEmpty()) {
-      return Optional.of(
-          "waiting for storage node %s, which may hold acknowledged entries"
-              .formatted(String.join(" or ", silent)));
+      return unsure.size() < quorum && canDoWithout(awaited, lacking)
+          ? Optional.empty()
+          : Optional.of(waitingFor(silent));
     }
     if (awaited.isEmpty() && unsure.size() >= quorum) {
       givenUp.put(entryId, unsure.stream().filter(lacking::containsKey).toList());
@@ -234,37 +288,21 @@ final class Recovery {
                 Math.max(segment.first(), segment.indexOf(entryId)), String.join(", ", awaited)));
   }
 
+  /**
+   * Three of four members outvote one bad disk. If two of them have restarted, both may have lost
+   * the entry, which only the fourth could show. So it is given some time to start too.
+   */
+  private boolean canDoWithout(List<String> awaited, Map<String, Knows> lacking) {
+    return segment.hasSpare()
+        && awaited.size() == 1
+        && (Collections.frequency(lacking.values(), Knows.MAY_HAVE_LOST_IT) < 2
+            || hasHadItsTime.test(awaited.get(0)));
+  }
+
   private CompletableFuture<Void> copy(LedgerEntry entry) {
-    CompletableFuture<Void> durable = new CompletableFuture<>();
-    Set<String> lacking = ConcurrentHashMap.newKeySet();
-    lacking.addAll(segment.members());
-    List<CompletableFuture<Void>> sent = new ArrayList<>();
-    for (String node : segment.members()) {
-      sent.add(
-          bookies
-              .restore(node, entry)
-              .thenAccept(
-                  added -> {
-                    if (added == Added.SYNCED
-                        && lacking.remove(node)
-                        && segment.members().size() - lacking.size() >= quorum) {
-                      durable.complete(null);
-                    }
-                  }));
-    }
-    Futures.all(sent)
-        .thenRun(
-            () -> {
-              if (lacking.stream().allMatch(writeOffs::isGone)) {
-                durable.complete(null);
-              } else {
-                durable.completeExceptionally(
-                    new LogException(
-                        "waiting for storage node %s to take a copy of the last entries"
-                            .formatted(String.join(" or ", lacking))));
-              }
-            });
-    return durable;
+    return segment.hasSpare() && entry.id() <= confirmed.get()
+        ? completedFuture(null)
+        : new WriteBack(segment, writeOffs).send(bookies, entry);
   }
 
   private CompletableFuture<Answer> ask(String node, long entryId) {

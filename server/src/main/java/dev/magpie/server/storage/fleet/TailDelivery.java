@@ -4,49 +4,73 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.storage.fleet.Bookies.Added;
+import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.ManifestTail;
 import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.storage.manifest.WriteOffs;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** Sends a manifest's tail to the members of its open segment, until a quorum has synced it. */
+/**
+ * Sends a manifest's tail until a quorum of its open segment's members has synced it, and all but
+ * one machine of the nodes that it has yet to tell. A takeover on older metadata must hear those,
+ * and so meets the tail. It is used once, and goes on until what it gives is done or cancelled.
+ */
 final class TailDelivery {
   private static final long RETRY_MS = 50;
+  private static final long WRITE_OFFS_MS = 250;
 
   private final OwnFleet fleet;
   private final Strangers strangers;
   private final Loop loop;
   private final ManifestTail tail;
+  private final List<String> untold;
   private final LedgerEntry entry;
-  private final AtomicInteger lacking;
+  private final Set<String> synced = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> durable = new CompletableFuture<>();
+  private volatile int membersNeeded;
+  private volatile WriteOffs.Listing given = WriteOffs.Listing.NONE;
 
-  TailDelivery(OwnFleet fleet, Strangers strangers, Loop loop, ManifestTail tail) {
+  TailDelivery(OwnFleet fleet, Strangers strangers, Loop loop, String log, Manifest manifest) {
     this.fleet = fleet;
     this.strangers = strangers;
     this.loop = loop;
-    this.tail = tail;
+    this.tail = ManifestTail.of(log, manifest);
+    this.untold = manifest.untold();
     byte[] bytes = tail.toBytes();
     this.entry = LedgerEntry.of(tail.id(), 0, -1, bytes.length, bytes);
-    this.lacking = new AtomicInteger(Segment.quorumOf(tail.open().members().size()));
   }
 
-  /**
-   * Goes on until what it gives is done or cancelled.
-   *
-   * @param formerMembers are sent it once, since a takeover on older metadata turns to them
-   */
-  CompletableFuture<Void> start(List<String> formerMembers) {
+  CompletableFuture<Void> toAll() {
     List<String> members = tail.open().members();
-    members.forEach(this::send);
+    membersNeeded = Segment.quorumOf(members.size());
+    List<String> nodes = Stream.concat(members.stream(), untold.stream()).distinct().toList();
+    // If empty segments lie in between, this spares a takeover the way through their members.
     List<Segment> segments = tail.segments();
-    Segment lastClosed = segments.get(Math.max(0, segments.size() - 2));
-    Stream.concat(formerMembers.stream(), lastClosed.members().stream())
-        .distinct()
-        .filter(node -> !members.contains(node))
+    segments.get(Math.max(0, segments.size() - 2)).members().stream()
+        .filter(node -> !nodes.contains(node))
         .forEach(this::append);
+    return start(nodes);
+  }
+
+  /** For a takeover, whose own tail will go to the open segment's members. */
+  CompletableFuture<Void> toUntold() {
+    return start(untold);
+  }
+
+  /** The untold nodes for which it is waiting. */
+  List<String> awaited() {
+    return fleet.beyondOneMachine(
+        untold.stream().filter(node -> !synced.contains(node)).toList(), given);
+  }
+
+  private CompletableFuture<Void> start(List<String> nodes) {
+    nodes.forEach(this::send);
+    check();
+    later(WRITE_OFFS_MS, this::readWriteOffs);
     return durable;
   }
 
@@ -54,12 +78,35 @@ final class TailDelivery {
     append(node)
         .thenAccept(
             added -> {
-              if (added != Added.SYNCED) {
-                loop.schedule(RETRY_MS, () -> sendAgain(node));
-              } else if (lacking.decrementAndGet() == 0) {
-                durable.complete(null);
+              if (added == Added.SYNCED) {
+                synced.add(node);
+                check();
+              } else {
+                later(RETRY_MS, () -> send(node));
               }
             });
+  }
+
+  private void readWriteOffs() {
+    fleet
+        .writeOffs()
+        .read()
+        .whenComplete(
+            (listing, failure) -> {
+              if (listing != null) {
+                given = listing;
+              }
+              check();
+              later(WRITE_OFFS_MS, this::readWriteOffs);
+            });
+  }
+
+  private void check() {
+    if (!durable.isDone()
+        && tail.open().members().stream().filter(synced::contains).count() >= membersNeeded
+        && awaited().isEmpty()) {
+      durable.complete(null);
+    }
   }
 
   private CompletableFuture<Added> append(String node) {
@@ -69,9 +116,13 @@ final class TailDelivery {
         .exceptionally(failure -> Added.FAILED);
   }
 
-  private void sendAgain(String node) {
-    if (!durable.isDone()) {
-      send(node);
-    }
+  private void later(long ms, Runnable step) {
+    loop.schedule(
+        ms,
+        () -> {
+          if (!durable.isDone()) {
+            step.run();
+          }
+        });
   }
 }

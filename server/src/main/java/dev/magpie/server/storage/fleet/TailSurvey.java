@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,8 +43,7 @@ final class TailSurvey {
   private final Manifest manifest;
   private final Map<String, CompletableFuture<Boolean>> answered = new ConcurrentHashMap<>();
   private final Map<String, ManifestTail> ahead = new ConcurrentHashMap<>();
-  // The members that have run ever since the open segment began.
-  private final Set<String> unbroken = ConcurrentHashMap.newKeySet();
+
   private final CompletableFuture<Void> heardEnough;
 
   /** Begins at once. In a crowd it asks only the open segment's members at first. */
@@ -74,9 +72,7 @@ final class TailSurvey {
 
   /** A member's word that it lacks an entry counts only if it has shown its tail. */
   CompletableFuture<Knows> weigh(String node, Knows claim) {
-    if (claim == Knows.NEVER_HAD_IT) {
-      unbroken.add(node);
-    }
+
     return ask(node).thenApply(shown -> shown ? claim : Knows.NO_ANSWER);
   }
 
@@ -99,21 +95,16 @@ final class TailSurvey {
   }
 
   /**
-   * Call it after the recovery. While the members were down, the log may have moved to other
-   * machines, in metadata that is gone now. A log without segments may have begun there too. Two of
-   * those would know, so only one may be silent.
+   * For a log without segments, which may have begun in metadata that is gone now. All machines but
+   * one were told of that.
    */
-  CompletableFuture<Void> awaitOtherMachines() {
-    Segment open = manifest.open();
-    if (open != null && unbroken.size() >= Segment.quorumOf(open.members().size())) {
-      return completedFuture(null);
-    }
+  CompletableFuture<Void> awaitAllButOneMachine() {
     if (fleet.presentInCrowd().isPresent()) {
       // So that the connections are closed again once they are idle.
       fleet.sites().forEach(site -> health.use(site.node()));
     }
     return heardEnough
-        .thenCompose(heard -> open == null ? fleet.ids().read(true) : completedFuture(null))
+        .thenCompose(heard -> fleet.ids().read(true))
         .thenCompose(runs -> fleet.writeOffs().read())
         .thenCompose(
             given ->
@@ -126,16 +117,8 @@ final class TailSurvey {
 
   /** The nodes that have not shown their tails, unless they are all on one machine. */
   private List<String> silentBeyondOneMachine(WriteOffs.Listing given) {
-    List<Site> silent =
-        fleet.sites().stream()
-            .filter(site -> !site.draining() && !given.isGone(site.node()))
-            // A node that has joined and never stored must not keep a new cluster from starting.
-            .filter(site -> manifest.open() != null || fleet.ids().runOf(site.node()) > 0)
-            .filter(site -> !ask(site.node()).getNow(false))
-            .toList();
-    return silent.stream().map(Site::machine).distinct().count() > 1
-        ? silent.stream().map(Site::node).toList()
-        : List.of();
+    return fleet.beyondOneMachine(
+        fleet.firstToAsk().stream().filter(node -> !ask(node).getNow(false)).toList(), given);
   }
 
   private static CompletableFuture<Void> refuseToGoOnWithout(List<String> nodes) {
@@ -209,7 +192,7 @@ final class TailSurvey {
             .filter(
                 tail ->
                     tails.values().stream().filter(other -> other.confirms(tail)).count()
-                        >= Segment.quorumOf(tail.open().members().size()))
+                        >= Math.min(2, tail.open().members().size()))
             .filter(tail -> !tail.isAheadOf(tail.completing(manifest)))
             .max(Comparator.comparingLong(ManifestTail::id));
     if (confirmed.isPresent()) {

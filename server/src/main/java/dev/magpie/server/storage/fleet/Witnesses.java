@@ -141,18 +141,29 @@ public final class Witnesses {
         .thenCompose(
             given -> {
               Map<String, Progress> bad = new TreeMap<>(progress);
-              bad.entrySet().removeIf(m -> !m.getValue().lost() && !given.isGone(m.getKey()));
+              List<String> unheard =
+                  found.unheard().stream().filter(node -> !given.isGone(node)).toList();
+              bad.entrySet()
+                  .removeIf(
+                      m ->
+                          !m.getValue().lost()
+                              && !given.isGone(m.getKey())
+                              && !unheard.contains(m.getKey()));
               int quorum = Segment.quorumOf(progress.size());
               // Machines that were put back with their memory have not checked their disks.
               Map<String, Progress> suspects =
                   bad.size() < quorum && !known.equals(found) ? progress : bad;
               long limit = reachedByQuorum(open, suspects.values().stream().map(Progress::limit));
-              if (limit <= open.entryOf(known.index())) {
+              if (limit <= open.entryOf(known.index())
+                  && (unheard.isEmpty() || known.equals(found))) {
                 return completedFuture(known);
+              }
+              if (!unheard.isEmpty()) {
+                return LogException.failed(Recovery.waitingFor(unheard));
               }
               if (suspects.keySet().stream().filter(n -> given.covers(n, open.ledger())).count()
                   >= quorum) {
-                return completedFuture(new End(known.index(), true));
+                return completedFuture(new End(known.index(), true, known.digest(), List.of()));
               }
               return LogException.failed(
                   ("entries from %d on may have been acknowledged, but the disks of %s have lost"

@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,17 +18,36 @@ import org.jspecify.annotations.Nullable;
  * @param epoch of the writer that took the log last
  * @param drainsHeeded no node whose drain has this number or a lower one may become a member
  * @param ledgersFrom no ledger with a lower id may be added to the list; it never falls
+ * @param untold the nodes to which a takeover would turn if the metadata lost the open segment, as
+ *     long as they may not have its {@link ManifestTail}
  */
-public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, long ledgersFrom) {
+public record Manifest(
+    long epoch,
+    List<Segment> segments,
+    long drainsHeeded,
+    long ledgersFrom,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> untold) {
   static final Manifest EMPTY = new Manifest(0, List.of(), 0, 0);
 
   public Manifest {
     segments = List.copyOf(segments);
+    untold = untold == null ? List.of() : List.copyOf(untold);
+  }
+
+  public Manifest(long epoch, List<Segment> segments, long drainsHeeded, long ledgersFrom) {
+    this(epoch, segments, drainsHeeded, ledgersFrom, List.of());
+  }
+
+  /** The open segment's own members hear of it anyway. */
+  public Manifest yetToTell(List<String> nodes) {
+    Segment open = open();
+    boolean same = open != null && Set.copyOf(open.members()).equals(Set.copyOf(nodes));
+    return new Manifest(epoch, segments, drainsHeeded, ledgersFrom, same ? List.of() : nodes);
   }
 
   /** The same with another list, for putting it together from its {@link Pages} and back. */
   Manifest withSegments(List<Segment> list) {
-    return new Manifest(epoch, list, drainsHeeded, ledgersFrom);
+    return new Manifest(epoch, list, drainsHeeded, ledgersFrom, untold);
   }
 
   public @Nullable Segment open() {
@@ -62,6 +82,14 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
     }
     Segment next = segments.get(place + 1);
     return next.first() - next.lostBefore();
+  }
+
+  public Stretch stretchAt(int place) {
+    Segment segment = segments.get(place);
+    return place + 1 == segments.size()
+        ? new Stretch(segment, Stretch.OPEN, null)
+        : new Stretch(
+            segment, segment.entryOf(endOf(place)), segments.get(place + 1).digestBefore());
   }
 
   /**
@@ -107,7 +135,8 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
     } else {
       list.add(next);
     }
-    return new Manifest(writersEpoch, list, drainsHeeded, ledgersFrom);
+    return new Manifest(writersEpoch, list, drainsHeeded, ledgersFrom)
+        .yetToTell(open == null ? List.of() : open.members());
   }
 
   public Manifest trimmedBefore(long index) {
@@ -115,7 +144,8 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
         epoch,
         segments.subList(Math.max(0, placeOf(index)), segments.size()),
         drainsHeeded,
-        ledgersFrom);
+        ledgersFrom,
+        untold);
   }
 
   /** Changes a closed segment's members, unless somebody else has changed them. */
@@ -125,7 +155,7 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
     if (place >= 0 && place < list.size() - 1) {
       list.set(place, segment.withMembers(members));
     }
-    return new Manifest(epoch, list, drainsHeeded, ledgersFrom);
+    return new Manifest(epoch, list, drainsHeeded, ledgersFrom, untold);
   }
 
   /**
@@ -139,7 +169,9 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
         foreign
             || copy.openLedger() > openLedger()
             || (copy.openLedger() == openLedger() && copy.firstIndex() >= firstIndex());
-    return copyWins ? new Manifest(epoch, copy.segments, drainsHeeded, copy.ledgersFrom) : this;
+    return copyWins
+        ? new Manifest(epoch, copy.segments, drainsHeeded, copy.ledgersFrom, copy.untold)
+        : this;
   }
 
   /**
@@ -170,13 +202,13 @@ public record Manifest(long epoch, List<Segment> segments, long drainsHeeded, lo
   }
 
   public Manifest heeding(long drain) {
-    return new Manifest(epoch, segments, Math.max(drainsHeeded, drain), ledgersFrom);
+    return new Manifest(epoch, segments, Math.max(drainsHeeded, drain), ledgersFrom, untold);
   }
 
   /** Changes nothing if no ledger below this id could still follow the open one. */
   public Manifest refusingLedgersBelow(long ledger) {
     return ledger <= Math.max(openLedger() + 1, ledgersFrom)
         ? this
-        : new Manifest(epoch, segments, drainsHeeded, ledger);
+        : new Manifest(epoch, segments, drainsHeeded, ledger, untold);
   }
 }
