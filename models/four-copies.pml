@@ -13,6 +13,9 @@
 #ifndef TAKERS
 #define TAKERS 1 /* takeovers, which may overlap */
 #endif
+#ifndef RESUMED
+#define RESUMED 15 /* as a set, the machines that may be; with fewer than all, no disk is old */
+#endif
 #ifndef BAD_DISKS
 #define BAD_DISKS 1 /* with 2, no machine is resumed */
 #endif
@@ -74,15 +77,26 @@ inline done() {
 #define QUORUM 3
 #endif
 
-/* Entries arrive in any order, those of branch X also after the resume. */
+#ifdef IN_ORDER
+#define isInTurn(m, v, e) ((e == 0 || held(m, 0) == v) && (v == Y || !resumed))
+#else
+#define isInTurn(m, v, e) true
+#endif
+
+/* Unless IN_ORDER, entries arrive in any order, those of branch X also after the resume. */
 inline append(m, v, e) {
   d_step {
-    e < ENTRIES && (v == X || resumed) && !(refusing & bitOf(m)) ->
+    e < ENTRIES && (v == X || resumed) && isInTurn(m, v, e) && !(refusing & bitOf(m)) ->
     if
     :: held(m, e) == X + Y - v -> refusing = refusing | bitOf(m)
     :: else ->
        held(m, e) = v;
        synced[(v - 1) * ENTRIES + e] = synced[(v - 1) * ENTRIES + e] | bitOf(m)
+    fi;
+    /* A fourth acknowledgement changes nothing. */
+    if
+    :: size(synced[(v - 1) * ENTRIES + e]) >= QUORUM -> synced[(v - 1) * ENTRIES + e] = 15
+    :: else
     fi;
     for (i : 0 .. ENTRIES - 1) {
       if
@@ -100,12 +114,12 @@ inline append(m, v, e) {
 #define appendY0(m) append(m, Y, 0)
 #define appendY1(m) append(m, Y, 1)
 
-#define mayGoBack(m) ((bad & bitOf(m)) || size(bad) < BAD_DISKS)
+#define mayGoBack(m) ((RESUMED & bitOf(m)) && ((bad & bitOf(m)) || size(bad) < BAD_DISKS))
 
 /* An old disk: the member restarts, and so refuses appends. */
 inline restartEmpty(m) {
   d_step {
-    mayGoBack(m) ->
+    RESUMED == 15 && mayGoBack(m) ->
     bad = bad | bitOf(m);
     refusing = refusing | bitOf(m);
     for (i : 0 .. ENTRIES - 1) { held(m, i) = 0 }
@@ -137,7 +151,7 @@ endless:
   od
 }
 
-/* ---- Takeovers: Recovery and Poll ---- */
+/* ---- Takeovers: Recovery, Poll and WriteBack ---- */
 
 #define said(v) ((answer[0] == v) + saidOutside(v))
 #define saidOutside(v) ((answer[1] == v) + (answer[2] == v) + (answer[3] == v))
@@ -151,14 +165,14 @@ endless:
 #define ENOUGH 3
 #endif
 
-#if defined(FIRST_COPY)
-#define wins(v) (said(v) > 0)
-#elif defined(OWN_MEMBER_VOTES)
-#define wins(v) (said(v) >= 2 || (heard >= ENOUGH && said(v) > 0 && said(X + Y - v) == 0))
-#else
 #define wins(v) \
   (saidOutside(v) >= 2 || \
    (heard >= ENOUGH && saidOutside(X + Y - v) == 0 && (saidOutside(v) > 0 || answer[0] == v)))
+
+#ifdef OWN_MEMBER_VOTES
+#define VOTERS 15
+#else
+#define VOTERS 14
 #endif
 
 #ifdef TIE_ENDS_THE_LOG
@@ -218,7 +232,7 @@ endless:
   :: choose(Y)
   anyMember(offer)
   :: d_step {
-       size(took | rivals) >= 3 && size(took & ~bitOf(0)) >= 2 ->
+       size(took | rivals) >= 3 && size(took & VOTERS) >= 2 ->
        first = (index == 0 -> found : first);
        last = found;
        index++;

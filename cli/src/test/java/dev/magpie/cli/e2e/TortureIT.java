@@ -29,6 +29,13 @@ final class TortureIT {
   }
 
   @Test
+  void keepsEveryPromiseWithFourCopies() throws Exception {
+    ProcessBuilder command = commandFor("four-copies", "at-ack,crash-old-disk,old-disk-trap", LIGHT_LOAD);
+    command.command().add("--nodes=5");
+    assertThat(summaryOf("four-copies", command).get("faults").asInt()).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
   void keepsEveryPromiseThroughPartitionsAndAFullDisk() throws Exception {
     Optional<String> obstacle = Sandbox.obstacle();
     assumeTrue(obstacle.isEmpty() || "true".equals(System.getenv("CI")), obstacle::orElseThrow);

@@ -59,7 +59,8 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     Segment segmentAfter(End end, LedgerWriter ledger) {
       long lost =
           end.mayHaveGoneOn() ? Math.max(0, pastLoss.applyAsLong(end.index()) - end.index()) : 0;
-      return new Segment(ledger.ledger(), end.index() + lost, ledger.members(), lost).after(end.digest());
+      return new Segment(ledger.ledger(), end.index() + lost, ledger.members(), lost)
+          .after(end.digest());
     }
   }
 

@@ -25,9 +25,9 @@ import java.util.stream.LongStream;
  *
  * <p>An entry is <em>committed</em> when its writer is told that it is durable, or a manifest
  * closes a segment behind it. From then on the {@link Model} knows of it, and every manifest must
- * place it in a ledger in which members on two machines have synced those very bytes. A disk that
- * goes bad afterwards does not undo that; repair must, and {@link #isRepaired} tells whether it
- * has.
+ * place it in a ledger in which members on two machines, or three of four, have synced those very
+ * bytes. A disk that goes bad afterwards does not undo that; repair must, and {@link #isRepaired}
+ * tells whether it has.
  */
 final class LogChecker {
   /** An entry of a ledger, and the hosts that have synced it at any time. */
@@ -274,7 +274,7 @@ final class LogChecker {
       }
     }
     scheduler.check(
-        machines.size() >= 2,
+        machines.size() >= (segment.members().size() == 4 ? 3 : 2),
         Promise.DURABLE,
         () -> "entry %d of %s is synced on %s of %s".formatted(index, name, machines, segment));
   }

@@ -128,7 +128,7 @@ final class Logs {
   void demandRepair(long limitMs) {
     List<LogChecker.Place> due = unrepaired(checker.copiesDue());
     world.await(
-        "every closed segment has three whole copies", limitMs, () -> unrepaired(due).isEmpty());
+        "every closed segment has all its copies", limitMs, () -> unrepaired(due).isEmpty());
     world.await(
         "no storage node reports short segments",
         limitMs,

@@ -230,6 +230,30 @@ class PlantedBugsTest {
                 "if (!silent.isEmpty()) {",
                 "if (silent.size() > 1) {")),
         new Bug(
+            "acknowledging on two of four copies",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "manifest/Segment.java",
+                "hasSpare(members) ? 3 :",
+                "hasSpare(members) ? 2 :")),
+        new Bug(
+            "ending a log while two of four members are silent",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "fleet/Recovery.java", "awaited.size() == 1", "awaited.size() <= 2")),
+        new Bug(
+            "doing without one of three members",
+            List.of(DURABLE),
+            new Edit(
+                STORAGE + "fleet/Recovery.java",
+                "&& awaited.size() == 1",
+                "| true && awaited.size() == 1")),
+        new Bug(
+            "closing a segment with another entry's digest",
+            List.of(PROGRESS),
+            new Edit(
+                STORAGE + "LedgerWriter.java", "? durableChecksum :", "? durableChecksum + 1 :")),
+        new Bug(
             "ending a log at a damaged entry",
             List.of(DURABLE),
             new Edit(

@@ -212,7 +212,8 @@ final class StorageNemesis {
 
   /**
    * One member misses the last entries. Then the writer dies, the second member loses them, and the
-   * third, which alone has them, is slow to answer. Left to chance, this would hardly ever happen.
+   * others, which alone have them, are slow to answer. Left to chance, this would hardly ever
+   * happen.
    */
   private void loseACopyAtATakeover(long ms) {
     String log = dice.pick(Context.logsOf(world.plan.layout()));
@@ -236,7 +237,9 @@ final class StorageNemesis {
             writer.paused.lastFor(ms);
           }
           restartWithABadDisk(logs.nodeNamed(members.get(1)), dice.upTo(300));
-          world.hosts.forEach(host -> cut(host, logs.nodeNamed(members.get(2)).host, ms));
+          for (String holder : members.subList(2, members.size())) {
+            world.hosts.forEach(host -> cut(host, logs.nodeNamed(holder).host, ms));
+          }
         });
   }
 

@@ -26,10 +26,19 @@ record StoragePlan(
     // Dice of its own, so that the choices here change no seed's cluster, sources or kinds of
     // fault.
     Scheduler dice = new Scheduler(~seed, line -> {});
-    return new StoragePlan(
-        nodes >= 3 && dice.chance(0.6) ? 0 : dice.pick(List.of(3, 3, 4)),
-        dice.chance(0.15) ? dice.upTo(2000) : LogSettings.SEGMENT_BYTES,
-        dice.pick(List.of(1000L, 2000L, 2000L, 5000L, Scenario.HOUR_MS)),
-        dice.pick(List.of(500L, 3000L, 300_000L)));
+    StoragePlan three =
+        new StoragePlan(
+            nodes >= 3 && dice.chance(0.6) ? 0 : dice.pick(List.of(3, 3, 4)),
+            dice.chance(0.15) ? dice.upTo(2000) : LogSettings.SEGMENT_BYTES,
+            dice.pick(List.of(1000L, 2000L, 2000L, 5000L, Scenario.HOUR_MS)),
+            dice.pick(List.of(500L, 3000L, 300_000L)));
+    return three.dedicatedNodes > 0 && dice.chance(0.4)
+        ? new StoragePlan(
+            dice.pick(List.of(4, 5)),
+            three.segmentBytes,
+            three.segmentAgeMs,
+            three.replaceAfterMs,
+            4)
+        : three;
   }
 }
