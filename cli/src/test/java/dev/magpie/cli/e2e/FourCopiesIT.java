@@ -13,7 +13,8 @@ final class FourCopiesIT {
     try (Rig rig = new Rig(5, 16)) {
       rig.cluster.start();
       rig.awaitWhole();
-      assertThat(Cli.ok("status", "--url", rig.node(1).url()).out()).contains("4 copies, receipts at 3");
+      assertThat(Cli.ok("status", "--url", rig.node(1).url()).out())
+          .contains("4 copies, receipts at 3");
       rig.save(rig.node(1), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
 
       rig.cluster.kill();

@@ -30,7 +30,8 @@ final class TortureIT {
 
   @Test
   void keepsEveryPromiseWithFourCopies() throws Exception {
-    ProcessBuilder command = commandFor("four-copies", "at-ack,crash-old-disk,old-disk-trap", LIGHT_LOAD);
+    ProcessBuilder command =
+        commandFor("four-copies", "at-ack,crash-old-disk,old-disk-trap", LIGHT_LOAD);
     command.command().add("--nodes=5");
     assertThat(summaryOf("four-copies", command).get("faults").asInt()).isGreaterThanOrEqualTo(3);
   }

@@ -141,7 +141,8 @@ class WaitingIT {
       Cli status = Cli.run("status", "--url", url);
       assertThat(status.exit()).isOne();
       assertThat(status.out()).contains("NOT READY", "waiting for", "n3");
-eventually(() -> assertThat(rig.node(2).api().status().waitingFor().toString()).contains("n3"));
+      eventually(
+          () -> assertThat(rig.node(2).api().status().waitingFor().toString()).contains("n3"));
 
       Cli.ok("give-up", "n3", "--yes", "--url", url);
       rig.save(rig.node(2), new BatchId("api", "s", 1), IngestIT.events(500, "eu"));
