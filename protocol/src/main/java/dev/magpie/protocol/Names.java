@@ -25,6 +25,16 @@ public final class Names {
     return name;
   }
 
+  /** What people put around the fields of CSV. A name that begins or ends with it is quoted. */
+  public static boolean isPadding(char c) {
+    return c == ' ' || c == '\t' || c == '\u00A0';
+  }
+
+  public static boolean isPadded(String name) {
+    return !name.isEmpty()
+        && (isPadding(name.charAt(0)) || isPadding(name.charAt(name.length() - 1)));
+  }
+
   static boolean isValid(byte[] bytes, int offset, int length) {
     if (length < 1 || length > MAX_BYTES) {
       return false;

@@ -171,7 +171,8 @@ public final class ShapesCommand implements Callable<Integer> {
   }
 
   private Sample read(Path csv) throws IOException {
-    try (EventCsv.Reader rows = new EventCsv.Reader(new Progress(ShapesCommand::note).open(csv))) {
+    try (EventCsv.Reader rows =
+        new EventCsv.Reader(new Progress(ShapesCommand::note).open(csv), ShapesCommand::note)) {
       Sample sample = Sample.read(rows, events == null ? FILE_EVENTS : events);
       if (rows.next() != null) {
         note("using only the first " + sample.size() + " events; --events sets the limit");

@@ -3,6 +3,7 @@ package dev.magpie.cli.read;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.cli.terminal.Terminal;
+import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.csv.EventCsv;
@@ -14,8 +15,10 @@ import dev.magpie.protocol.SavedBatch;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,6 +41,14 @@ public final class ReplayCommand implements Callable<Integer> {
   @Option(names = "--to", required = true, paramLabel = "W", description = "The last window.")
   private String to;
 
+  // Keeps a spreadsheet from running a name as a formula, or turning it into a number or a date.
+  // Off, since other programs would take the mark for a part of the name. Turn it on for any file
+  // that a spreadsheet will open. See journal/files-as-saved.md.
+  @Option(
+      names = "--spreadsheet",
+      description = "Puts ' before each name, so that a spreadsheet keeps it as text.")
+  private boolean spreadsheet;
+
   private long first;
   private long last;
 
@@ -51,8 +62,13 @@ public final class ReplayCommand implements Callable<Integer> {
     last = Objects.requireNonNull(windows.to());
     Layout layout = node.settings().layout();
     // System.out would hide a full disk or a closed pipe.
+    OutputStream out = new FileOutputStream(FileDescriptor.out);
+    UnaryOperator<String> names =
+        Terminal.OUT.isWatched() ? TextTable::printable : UnaryOperator.identity();
     EventCsv.Writer csv =
-        new EventCsv.Writer(new FileOutputStream(FileDescriptor.out), EventCsv.REPLAY_COLUMNS);
+        spreadsheet
+            ? EventCsv.Writer.forSpreadsheet(out, EventCsv.REPLAY_COLUMNS, names)
+            : new EventCsv.Writer(out, EventCsv.REPLAY_COLUMNS, names);
     // Rows on the screen are progress enough.
     try (Activity activity = Terminal.OUT.isWatched() ? null : new Activity("Replaying")) {
       for (int group = 0; group < layout.groups(); group++) {

@@ -51,7 +51,8 @@ class AnswersIT {
       String csv = Cli.ok("replay", "--url", url, "--from", from, "--to", to).out();
       assertThat(csv).startsWith("time_ms,source,merchant,region,latency_us,shard,window\n");
       Map<Row, Integer> surplus = new HashMap<>();
-      try (var rows = new EventCsv.Reader(new ByteArrayInputStream(csv.getBytes(UTF_8)))) {
+      try (var rows =
+          new EventCsv.Reader(new ByteArrayInputStream(csv.getBytes(UTF_8)), warning -> {})) {
         rows.forEach(row -> surplus.merge(row, 1, Integer::sum));
       }
       for (long window = from; window <= to; window++) {

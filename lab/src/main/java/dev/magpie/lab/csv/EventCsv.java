@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
@@ -18,26 +19,32 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.PushbackReader;
 import java.io.UncheckedIOException;
+import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and writes events as CSV (RFC 4180, UTF-8). The header is optional; where there is one, it
- * decides the order of the columns, and others than the five are ignored. Without one, a row may
- * end in the two columns that a replay adds.
+ * Reads events from CSV as people and spreadsheets save it, and writes them by RFC 4180.
+ * docs/commands.md lists the forms.
  */
 public final class EventCsv {
   public static final List<String> COLUMNS =
       List.of("time_ms", "source", "merchant", "region", "latency_us");
   public static final List<String> REPLAY_COLUMNS =
       Stream.concat(COLUMNS.stream(), Stream.of("shard", "window")).toList();
+
+  /** A spreadsheet takes a cell that begins with this for text, whatever follows. */
+  static final String TEXT_MARK = "'";
 
   /** An event and the source that sent it. */
   public record Row(String source, Event event) {}
@@ -56,31 +63,37 @@ public final class EventCsv {
   }
 
   /** Passes on every row of the file, as {@link Reader#next} reads them. */
-  public static void read(Path file, Consumer<Row> rows) throws IOException {
-    try (Reader reader = new Reader(open(file))) {
+  public static void read(Path file, Consumer<Row> rows, Consumer<String> warnings)
+      throws IOException {
+    try (Reader reader = new Reader(open(file), warnings)) {
       reader.forEach(rows);
     }
   }
 
   /** Reads one row at a time. */
   public static final class Reader implements Closeable {
+    private static final int HEAD_CHARS = 1 << 16;
+
+    private final Consumer<String> warnings;
+    private final TableStart start;
     private final CsvReader<CsvRecord> csv;
     private final Iterator<CsvRecord> records;
-    private int[] positions = {0, 1, 2, 3, 4};
-    private int headerWidth;
-    private long line;
+    private Columns columns = Columns.WITHOUT_HEADER;
+    private boolean warnedOfUnit;
 
-    public Reader(InputStream in) throws IOException {
-      // The decoder runs ahead of the parser, so an error of its own would blame the wrong line.
-      // It leaves a lone surrogate instead, which no field accepts.
+    public Reader(InputStream in, Consumer<String> warnings) throws IOException {
+      this.warnings = warnings;
       CharsetDecoder decoder =
-          UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\uDC00");
-      PushbackReader text = new PushbackReader(new InputStreamReader(in, decoder));
-      int first = text.read();
-      if (first >= 0 && first != '\uFEFF') {
-        text.unread(first);
-      }
-      csv = CsvReader.builder().allowExtraFields(true).allowMissingFields(true).ofCsvRecord(text);
+          UTF_8
+              .newDecoder()
+              .onMalformedInput(CodingErrorAction.REPLACE)
+              .replaceWith(Cells.UNDECODED);
+      PushbackReader text = new PushbackReader(new InputStreamReader(in, decoder), HEAD_CHARS);
+      CharBuffer head = CharBuffer.allocate(HEAD_CHARS);
+      while (head.hasRemaining() && text.read(head) >= 0) {}
+      start = TableStart.in(head.flip().toString().replaceFirst("^\uFEFF", ""));
+      text.unread(start.text().toCharArray());
+      csv = start.dialect().parse(text);
       records = csv.iterator();
     }
 
@@ -90,22 +103,18 @@ public final class EventCsv {
      * @throws IllegalArgumentException with the line number and the reason, for a bad row
      */
     public @Nullable Row next() {
-      CsvRecord record = nextRecord();
-      if (record == null) {
-        return null;
+      for (CsvRecord record = nextRecord(); record != null; record = nextRecord()) {
+        try {
+          Row row = take(record);
+          if (row != null) {
+            return row;
+          }
+        } catch (Refusal | IllegalArgumentException bad) {
+          throw new IllegalArgumentException(
+              at(record.getStartingLineNumber()) + bad.getMessage(), bad);
+        }
       }
-      boolean first = line == 0;
-      line = record.getStartingLineNumber();
-      if (first && record.getFields().containsAll(COLUMNS)) {
-        positions = COLUMNS.stream().mapToInt(record.getFields()::indexOf).toArray();
-        headerWidth = record.getFieldCount();
-        return next();
-      }
-      try {
-        return parse(record);
-      } catch (Refusal | IllegalArgumentException bad) {
-        throw new IllegalArgumentException("line " + line + ": " + bad.getMessage(), bad);
-      }
+      return null;
     }
 
     public void forEach(Consumer<Row> rows) {
@@ -123,53 +132,112 @@ public final class EventCsv {
       try {
         return records.hasNext() ? records.next() : null;
       } catch (CsvParseException bad) {
-        Throwable reason = bad.getCause() == null ? bad : bad.getCause();
-        throw new IllegalArgumentException(where(bad) + ": " + reason.getMessage(), bad);
-      }
-    }
-
-    /** The parser tells the line only in its message, in words for the first. */
-    private static String where(CsvParseException bad) {
-      String digits = String.valueOf(bad.getMessage()).replaceAll("\\D", "");
-      return "line " + (digits.isEmpty() ? "1" : digits);
-    }
-
-    private Row parse(CsvRecord record) {
-      int width = record.getFieldCount();
-      int expected = headerWidth > 0 ? headerWidth : COLUMNS.size();
-      if (width != expected && !(headerWidth == 0 && width == REPLAY_COLUMNS.size())) {
-        throw new IllegalArgumentException("expected " + expected + " fields, found " + width);
-      }
-      long timeMs = number(record, 0);
-      String source = Names.check("source", field(record, 1));
-      return new Row(
-          source, new Event(timeMs, field(record, 2), field(record, 3), number(record, 4)));
-    }
-
-    private String field(CsvRecord record, int column) {
-      return record.getField(positions[column]);
-    }
-
-    private long number(CsvRecord record, int column) {
-      String text = field(record, column);
-      try {
-        return Long.parseLong(text);
-      } catch (NumberFormatException bad) {
-        String shown = text.length() > 40 ? text.substring(0, 40) + "..." : text;
+        // The parser tells the line only in its message, in words for the first.
+        String digits = String.valueOf(bad.getMessage()).replaceAll("\\D", "");
+        String reason =
+            String.valueOf((bad.getCause() == null ? bad : bad.getCause()).getMessage());
         throw new IllegalArgumentException(
-            COLUMNS.get(column) + " must be a whole number within range, not '" + shown + "'", bad);
+            at(digits.isEmpty() ? 1 : Long.parseLong(digits)) + inPlainWords(reason), bad);
       }
+    }
+
+    private static String inPlainWords(String reason) {
+      if (reason.contains("closing quote")) {
+        return "text follows a closing quote. Close each quoted field, and double any quote within it";
+      }
+      return reason.contains("quot") ? "a quote is not closed" : reason;
+    }
+
+    /** Null for an empty row, and for a header, of which joined files have several. */
+    private @Nullable Row take(CsvRecord record) {
+      List<String> fields = record.getFields();
+      if (Columns.filledWidth(fields) == 0) {
+        return null;
+      }
+      Row row;
+      try {
+        row = columns.read(fields);
+      } catch (Refusal | IllegalArgumentException notAnEvent) {
+        if (!Columns.lackingIn(fields).isEmpty()) {
+          throw notAnEvent;
+        }
+        columns = Columns.of(fields);
+        return null;
+      }
+      if (fields.size() > COLUMNS.size() && columns.ignoredIn(fields).anyMatch(this::holdsRows)) {
+        throw new IllegalArgumentException(
+            "a quote is not closed until a later line, so this field would swallow events");
+      }
+      warnOfUnit(row.event().timeMs(), record);
+      return row;
+    }
+
+    private boolean holdsRows(String field) {
+      return field
+          .lines()
+          .skip(1)
+          .anyMatch(line -> columns.isEvent(start.dialect().firstFieldsOf(line)));
+    }
+
+    /** Between 2001 and 2286, a time has ten digits in seconds, and sixteen in microseconds. */
+    private void warnOfUnit(long timeMs, CsvRecord record) {
+      boolean seconds = timeMs >= 1_000_000_000L && timeMs < 10_000_000_000L;
+      if (!warnedOfUnit && (seconds || timeMs >= 1_000_000_000_000_000L)) {
+        warnedOfUnit = true;
+        warnings.accept(
+            at(record.getStartingLineNumber())
+                + "time_ms %d looks like %s. It is read as milliseconds, which gives %s"
+                    .formatted(
+                        timeMs,
+                        seconds ? "seconds" : "microseconds",
+                        Instant.ofEpochMilli(timeMs)));
+      }
+    }
+
+    private String at(long lineOfTable) {
+      return "line " + (start.linesBefore() + lineOfTable) + ": ";
     }
   }
 
   /** Writes a header, then rows. A failed write throws {@link UncheckedIOException}. */
   public static final class Writer implements Closeable, Flushable {
+    private static final QuoteStrategy QUOTE_PADDED =
+        new QuoteStrategy() {
+          @Override
+          public boolean quoteValue(int line, int index, String value) {
+            return Names.isPadded(value);
+          }
+        };
+
     private final CsvWriter csv;
+    private final UnaryOperator<String> names;
 
     /** The columns are {@link #COLUMNS} or {@link #REPLAY_COLUMNS}, to suit the rows. */
     public Writer(OutputStream out, List<String> columns) {
-      csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out, UTF_8);
-      csv.writeRecord(columns);
+      this(out, columns, UnaryOperator.identity());
+    }
+
+    /** {@code names} gives what is written for each name, and for the heading of its column. */
+    public Writer(OutputStream out, List<String> columns, UnaryOperator<String> names) {
+      this.names = names;
+      csv =
+          CsvWriter.builder()
+              .lineDelimiter(LineDelimiter.LF)
+              .quoteStrategy(QUOTE_PADDED)
+              .build(out, UTF_8);
+      List<String> header = new ArrayList<>(columns);
+      header.subList(1, 4).replaceAll(names);
+      csv.writeRecord(header);
+    }
+
+    /**
+     * Marks each name as text, or {@code =1+2} would be run and {@code 007} become 7. A spreadsheet
+     * needs the byte order mark to read UTF-8.
+     */
+    public static Writer forSpreadsheet(
+        OutputStream out, List<String> columns, UnaryOperator<String> names) throws IOException {
+      out.write("\uFEFF".getBytes(UTF_8));
+      return new Writer(out, columns, name -> TEXT_MARK + names.apply(name));
     }
 
     public void write(String source, Event event) {
@@ -196,9 +264,9 @@ public final class EventCsv {
     private CsvWriter.CsvWriterRecord start(String source, Event event) {
       return csv.writeRecord()
           .writeField(Long.toString(event.timeMs()))
-          .writeField(source)
-          .writeField(event.merchant())
-          .writeField(event.region())
+          .writeField(names.apply(source))
+          .writeField(names.apply(event.merchant()))
+          .writeField(names.apply(event.region()))
           .writeField(Long.toString(event.latencyUs()));
     }
   }

@@ -2,16 +2,19 @@ package dev.magpie.lab.load;
 
 import dev.magpie.lab.csv.EventCsv;
 import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.protocol.Durations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * they are out of order, so the second needs to hold only that stretch of time in memory.
  */
 final class EventFile implements Closeable {
+  private static final long SUSPICIOUS_SPAN_MS = Durations.parseMs("1d");
+
   private final EventCsv.Reader reader;
   private final Map<String, Double> shares = new LinkedHashMap<>();
   private final PriorityQueue<Row> held =
@@ -29,7 +34,7 @@ final class EventFile implements Closeable {
   private long disorderMs;
   private long readUpToMs = Long.MIN_VALUE;
 
-  private EventFile(Path file, Part part) throws IOException {
+  private EventFile(Path file, Part part, Consumer<String> warnings) throws IOException {
     Map<String, Long> counts = new LinkedHashMap<>();
     EventCsv.read(
         file,
@@ -39,10 +44,19 @@ final class EventFile implements Closeable {
           latestMs = Math.max(latestMs, timeMs);
           disorderMs = Math.max(disorderMs, latestMs - timeMs);
           counts.merge(row.source(), 1L, Long::sum);
-        });
+        },
+        warnings);
     if (counts.isEmpty()) {
       earliestMs = 0;
       latestMs = 0;
+    }
+    if (latestMs - earliestMs > SUSPICIOUS_SPAN_MS) {
+      warnings.accept(
+          "the file runs from %s to %s, so sending it at its own pace takes %s. Is a time_ms wrong?"
+              .formatted(
+                  Instant.ofEpochMilli(earliestMs),
+                  Instant.ofEpochMilli(latestMs),
+                  Durations.roughly(latestMs - earliestMs)));
     }
     int index = 0;
     for (Map.Entry<String, Long> source : counts.entrySet()) {
@@ -52,13 +66,13 @@ final class EventFile implements Closeable {
     }
     double total = shares.values().stream().mapToDouble(Double::doubleValue).sum();
     shares.replaceAll((source, count) -> count / total);
-    reader = new EventCsv.Reader(Files.newInputStream(file));
+    reader = new EventCsv.Reader(Files.newInputStream(file), alreadyGiven -> {});
   }
 
   /** Throws {@link IllegalArgumentException} for a bad row. */
-  static EventFile survey(Path file, Part part) throws IOException {
+  static EventFile survey(Path file, Part part, Consumer<String> warnings) throws IOException {
     if (Files.isRegularFile(file)) {
-      return new EventFile(file, part);
+      return new EventFile(file, part, warnings);
     }
     // A pipe can be read only once.
     Path copy = Files.createTempFile("magpie-load", ".csv");
@@ -67,7 +81,7 @@ final class EventFile implements Closeable {
         OutputStream out = Files.newOutputStream(copy)) {
       in.transferTo(out);
     }
-    return new EventFile(copy, part);
+    return new EventFile(copy, part, warnings);
   }
 
   /** This part's sources, each with its share of the part's events. */

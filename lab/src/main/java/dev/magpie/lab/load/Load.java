@@ -66,7 +66,7 @@ public final class Load {
   public static LoadReport send(
       Target target, Path csv, Part part, Duration batchInterval, Consumer<String> progress)
       throws IOException, InterruptedException {
-    try (EventFile file = EventFile.survey(csv, part)) {
+    try (EventFile file = EventFile.survey(csv, part, progress)) {
       Load load = new Load(target, file.shares().size(), batchInterval, progress);
       try (Fleet fleet = load.fleet) {
         Map<String, MagpieClient> clients = new HashMap<>();

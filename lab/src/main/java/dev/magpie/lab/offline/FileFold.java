@@ -61,7 +61,7 @@ public final class FileFold {
 
   private void run(InputStream csv) throws IOException {
     try (WindowSorter sorter = new WindowSorter(SORT_BYTES);
-        EventCsv.Reader rows = new EventCsv.Reader(csv)) {
+        EventCsv.Reader rows = new EventCsv.Reader(csv, notes)) {
       for (EventCsv.Row row = rows.next(); row != null; row = rows.next()) {
         readEvents++;
         Event event = row.event();

@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EventCsvTest {
+  private final List<String> warnings = new ArrayList<>();
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -25,19 +27,52 @@ class EventCsvTest {
         "time_ms,source,merchant,region,latency_us\r\n-5,s,m,r,7\r\n\r\n",
         "\uFEFF\"time_ms\",source,merchant,region,latency_us\n-5,s,\"m\",r,7\n",
         "-5,s,m,r,7,12,-1\n",
-        "note,region,merchant,source,latency_us,time_ms\nx,r,m,s,7,-5\n"
+        "note,region,merchant,source,latency_us,time_ms\nx,r,m,s,7,-5\n",
+        "-5;s;m;r;7,0\r",
+        "-5\ts\tm\tr\t7.0",
+        " -5 | s |\u00A0m\t| \"r\" | 7 ",
+        "-5,s,m,r,7,,,\n,,,,\n  \n",
+        "Time (ms); SOURCE ;Merchant;Region;Latency (µs);;\n-5;s;m;r;7\n",
+        "'time_ms','source','merchant','region','latency_us'\n-5,'s','m','r',7",
+        "\nsep=;\n\"Monday, \"the\" 4th;;\n;;\ntime_ms;source;merchant;region;latency_us\n-5;s;m;r;7",
+        "time_ms,source,merchant,region,latency_us\n\uFEFFsource,time_ms,merchant,region,latency_us\ns,-5,m,r,7",
+        "time_ms,source,merchant,region,latency_us,note\n-5,s,m,r,7,\"a, b\nc, d, e, f, g, h\"",
+        "1969-12-31T23:59:59.995Z,s,m,r,7",
+        "1970-01-01 00:59:59.995+01,s,m,r,7",
+        "1969-12-31 23:59:59.995 UTC,s,m,r,7"
       })
   void readsEveryFormOfTheSameRow(String text) throws IOException {
     assertThat(read(text.getBytes(UTF_8)))
         .containsExactly(new Row("s", new Event(-5, "m", "r", 7)));
   }
 
-  @Test
-  void awkwardNamesSurviveWritingAndReading() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void awkwardNamesSurviveWritingAndReading(boolean spreadsheet) throws IOException {
     List<Row> rows = new ArrayList<>();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (EventCsv.Writer out = new EventCsv.Writer(bytes, EventCsv.REPLAY_COLUMNS)) {
-      for (String name : List.of("a,b", "\"", "x\r\ny", "\r", " ", "#1", "\uFFFD", "é😀", "\0")) {
+    try (EventCsv.Writer out =
+        spreadsheet
+            ? EventCsv.Writer.forSpreadsheet(bytes, EventCsv.REPLAY_COLUMNS, name -> name)
+            : new EventCsv.Writer(bytes, EventCsv.REPLAY_COLUMNS)) {
+      for (String name :
+          List.of(
+              "a,b",
+              "\"",
+              "x\r\ny",
+              "\r",
+              " ",
+              "#1",
+              "\uFFFD",
+              "é😀",
+              "\0",
+              " a",
+              "a\u00A0",
+              "\t",
+              "'a'",
+              "=1+2",
+              "\uD83D\uDC00",
+              "x\n1,s,m,r,7,3,0\n")) {
         Event event = new Event(1, name, name, (1L << 40) - 1);
         rows.add(new Row(name, event));
         out.write(name, event, 3, 0);
@@ -52,9 +87,13 @@ class EventCsvTest {
       value = {
         "1,s,m,r | expected 5 fields, found 4",
         "1,s,m,r,7,8 | expected 5 fields, found 6",
-        "1,s,\"m,r,7 | expected 5 fields, found 3",
+        "1,s,\"m,r,7 | a quote is not closed",
         "1,s,\"m\"x,r,7 | closing quote",
         "1.5,s,m,r,7 | time_ms must be a whole number",
+        "1,s,m,r,8.000 | thousands separators",
+        "1.799E+12,s,m,r,7 | spreadsheet",
+        "2027-01-03 18:13:20,s,m,r,7 | time zone",
+        "03/01/2027 18:13,s,m,r,7 | 2027-01-08T09:30:00Z",
         "1,s,m,r,-1 | latency_us",
         "1,s,m,r,1099511627776 | latency_us",
         "1,,m,r,7 | source",
@@ -70,14 +109,62 @@ class EventCsvTest {
         .withMessageContaining(reason);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "HEADER,note/1,s,m,r,7,\"slow/2,s,m,r,7,ok/ | line 2: a quote is not closed",
+        "Title/HEADER,note/1,s,m,r,7,\"slow/2,s,m,r,7,ok/3,s,m,r,7,5\"/ | line 3: a quote is not closed",
+        "Title//time_ms;host;merchant;region;latency_ms/1;s;m;r;7 | line 3: the header lacks source and latency_us",
+        "HEADER,Region/1,s,m,r,7,q | line 1: the header has the column region twice",
+        "time_ms,source,region,latency_us,merchant,note/1,s,r,7,Acme, Inc, | line 2: expected 6 fields, found 7",
+        "1;s;m;r/2;s;m;r;7 | line 1: expected 5 fields, found 4",
+        "HEADER/1,s,m,r,7/Total,,,,7 | line 3: time_ms must be"
+      })
+  void refusesWhatCouldBeMisreadAndNamesTheCause(String lines, String cause) {
+    String text = lines.replace("HEADER", String.join(",", EventCsv.COLUMNS)).replace('/', '\n');
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(text.getBytes(UTF_8)))
+        .withMessageStartingWith(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16", "UTF-16LE", "UTF-32"})
+  void anotherEncodingIsNamedAsTheCause(String encoding) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> read((String.join(",", EventCsv.COLUMNS) + "\n1,s,m,r,7\n").getBytes(encoding)))
+        .withMessageContaining("save it again as UTF-8");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1799000000, seconds", "1799000000000000, microseconds"})
+  void timesInAnotherUnitGetOneWarning(String time, String unit) throws IOException {
+    assertThat(read(("1799000000000,s,m,r,7\n" + (time + ",s,m,r,7\n").repeat(2)).getBytes(UTF_8)))
+        .hasSize(3);
+    assertThat(warnings).singleElement().asString().startsWith("line 2: ").contains("like " + unit);
+  }
+
+  @Test
+  void aFileForSpreadsheetsMarksEveryNameAsText() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (var out = EventCsv.Writer.forSpreadsheet(bytes, EventCsv.COLUMNS, name -> name)) {
+      out.write("007", new Event(1, "=1+2", "MARCH1", 7));
+    }
+    assertThat(bytes.toString(UTF_8))
+        .isEqualTo("\uFEFFtime_ms,'source,'merchant,'region,latency_us\n1,'007,'=1+2,'MARCH1,7\n");
+  }
+
   @Test
   void anEmptyFileHasNoRows() throws IOException {
     assertThat(read(new byte[0])).isEmpty();
   }
 
-  private static List<Row> read(byte[] file) throws IOException {
+  private List<Row> read(byte[] file) throws IOException {
     List<Row> rows = new ArrayList<>();
-    try (EventCsv.Reader reader = new EventCsv.Reader(new ByteArrayInputStream(file))) {
+    try (EventCsv.Reader reader =
+        new EventCsv.Reader(new ByteArrayInputStream(file), warnings::add)) {
       reader.forEach(rows::add);
     }
     return rows;

@@ -28,7 +28,7 @@ class EventFileTest {
     Path csv = Files.write(dir.resolve("events.csv"), lines);
     List<Long> seen = new ArrayList<>();
     for (int number = 1; number <= 3; number++) {
-      try (EventFile file = EventFile.survey(csv, new Part(number, 3))) {
+      try (EventFile file = EventFile.survey(csv, new Part(number, 3), warning -> {})) {
         List<Row> rows = Stream.generate(file::next).takeWhile(Objects::nonNull).toList();
         assertThat(rows.stream().map(row -> row.event().timeMs()).toList()).isNotEmpty().isSorted();
         rows.forEach(row -> seen.add(row.event().latencyUs()));
@@ -42,7 +42,15 @@ class EventFileTest {
   void aBadLastRowIsFoundBeforeTheFirstIsGiven(@TempDir Path dir) throws IOException {
     Path csv = Files.write(dir.resolve("events.csv"), List.of("1,s,m,r,1", "2,s,m,r,-1"));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> EventFile.survey(csv, Part.WHOLE))
+        .isThrownBy(() -> EventFile.survey(csv, Part.WHOLE, warning -> {}))
         .withMessageContaining("line 2");
+  }
+
+  @Test
+  void aTimeThatWouldMakeItWaitForYearsGetsAWarning(@TempDir Path folder) throws IOException {
+    Path csv = Files.writeString(folder.resolve("e.csv"), "1799000000100,s,m,r,7\n0,s,m,r,7\n");
+    List<String> warnings = new ArrayList<>();
+    EventFile.survey(csv, Part.WHOLE, warnings::add).close();
+    assertThat(warnings).singleElement().asString().contains("from 1970-01-01", "to 2027-01-03");
   }
 }

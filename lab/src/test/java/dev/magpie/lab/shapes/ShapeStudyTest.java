@@ -84,7 +84,8 @@ class ShapeStudyTest {
   }
 
   private static Sample read(String csv) throws IOException {
-    return Sample.read(new EventCsv.Reader(new ByteArrayInputStream(csv.getBytes(UTF_8))), 10);
+    return Sample.read(
+        new EventCsv.Reader(new ByteArrayInputStream(csv.getBytes(UTF_8)), warning -> {}), 10);
   }
 
   private static Measurement row(String summary, String tree) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.api.http.StreamedBody;
@@ -113,7 +114,10 @@ interface ReplayFormat {
     }
 
     private static void name(ByteBuf out, byte[] name, int offset, int length) {
-      boolean plain = true;
+      // Only a name with an end that is not visible ASCII can be padded.
+      boolean plain =
+          (name[offset] > ' ' && name[offset + length - 1] > ' ')
+              || !Names.isPadded(new String(name, offset, length, UTF_8));
       for (int i = offset; i < offset + length; i++) {
         plain &= name[i] != ',' && name[i] != '"' && name[i] != '\n' && name[i] != '\r';
       }

@@ -1,0 +1,120 @@
+package dev.magpie.lab.csv;
+
+import static dev.magpie.lab.csv.EventCsv.COLUMNS;
+
+import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Refusal;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Where a file's rows have the five fields of an event. */
+final class Columns {
+  /** Without a header, a row may also end in the two columns that a replay adds. */
+  static final Columns WITHOUT_HEADER = new Columns(COLUMNS);
+
+  private final List<String> header;
+  private final int[] positions;
+
+  private Columns(List<String> header) {
+    List<String> keys = header.stream().map(Columns::keyOf).toList();
+    this.header = header;
+    positions = COLUMNS.stream().map(Columns::keyOf).mapToInt(keys::indexOf).toArray();
+  }
+
+  /** For a header that lacks none. */
+  static Columns of(List<String> header) {
+    List<String> keys = header.stream().map(Columns::keyOf).toList();
+    for (String column : COLUMNS) {
+      if (Collections.frequency(keys, keyOf(column)) > 1) {
+        throw new IllegalArgumentException("the header has the column " + column + " twice");
+      }
+    }
+    return new Columns(header);
+  }
+
+  /** The columns that these fields, taken as a header, do not name. */
+  static List<String> lackingIn(List<String> fields) {
+    List<String> keys = fields.stream().map(Columns::keyOf).toList();
+    return COLUMNS.stream().filter(name -> !keys.contains(keyOf(name))).toList();
+  }
+
+  /** Makes {@code Latency (µs)} the same as {@code latency_us}. */
+  private static String keyOf(String name) {
+    return name.toLowerCase(Locale.ROOT)
+        .replaceAll("[\u00B5\u03BC]", "u")
+        .replaceAll("[^\\p{L}\\p{N}\\x00]", "");
+  }
+
+  Row read(List<String> fields) {
+    if (!fits(fields)) {
+      throw new IllegalArgumentException(
+          "expected %d fields, found %d. %s"
+              .formatted(
+                  header.size(),
+                  fields.size(),
+                  fields.size() > header.size()
+                      ? "A name that holds the separator must be in double quotes"
+                      : "The row begins with " + Cells.shown(fields.get(0))));
+    }
+    long timeMs = Cells.timeMs(fields.get(positions[0]));
+    String source = Names.check("source", name(fields, 1));
+    long latencyUs = Cells.number("latency_us", fields.get(positions[4]));
+    return new Row(source, new Event(timeMs, name(fields, 2), name(fields, 3), latencyUs));
+  }
+
+  boolean isEvent(List<String> fields) {
+    if (fields.isEmpty()) {
+      return false;
+    }
+    try {
+      read(fields);
+      return true;
+    } catch (Refusal | IllegalArgumentException notOne) {
+      return false;
+    }
+  }
+
+  /** The fields that are no part of the event. */
+  Stream<String> ignoredIn(List<String> fields) {
+    return IntStream.range(0, fields.size()).filter(this::isIgnored).mapToObj(fields::get);
+  }
+
+  private boolean isIgnored(int position) {
+    return IntStream.of(positions).noneMatch(used -> used == position);
+  }
+
+  /**
+   * A spreadsheet may add empty fields at the end. After a column that may itself be empty, they
+   * could as well come from a separator within a name.
+   */
+  private boolean fits(List<String> fields) {
+    if (fields.size() == header.size()) {
+      return true;
+    }
+    int width = filledWidth(fields);
+    return (width == filledWidth(header) && !isIgnored(width - 1))
+        || (this == WITHOUT_HEADER && fields.size() == EventCsv.REPLAY_COLUMNS.size());
+  }
+
+  static int filledWidth(List<String> fields) {
+    int width = fields.size();
+    while (width > 0 && fields.get(width - 1).isBlank()) {
+      width--;
+    }
+    return width;
+  }
+
+  /** A file for spreadsheets has its mark before the column's heading too. */
+  private String name(List<String> fields, int column) {
+    String name = Cells.decoded(COLUMNS.get(column), fields.get(positions[column]));
+    return header.get(positions[column]).startsWith(EventCsv.TEXT_MARK)
+            && name.startsWith(EventCsv.TEXT_MARK)
+        ? name.substring(1)
+        : name;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.magpie.lab.csv;
+
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Where a file's table begins, and how it is written.
+ *
+ * @param linesBefore the titles and empty lines above it
+ * @param text the file's first part, from the table's first line on
+ */
+record TableStart(Dialect dialect, int linesBefore, String text) {
+  private static final int MAX_TITLE_LINES = 100;
+
+  /**
+   * Only a header shows that the lines above it are titles. Without one, or if an event comes
+   * first, the table begins at the top, so that no damaged row is passed over as a title.
+   */
+  static TableStart in(String head) {
+    List<String> lines = List.of(head.split("(?<=\n)|(?<=\r)(?!\n)", MAX_TITLE_LINES + 1));
+    String incomplete = null;
+    for (int i = 0; i < Math.min(lines.size(), MAX_TITLE_LINES); i++) {
+      String rest = String.join("", lines.subList(i, lines.size()));
+      for (Dialect dialect : Dialect.ALL) {
+        List<String> fields = dialect.firstFieldsOf(lines.get(i).isBlank() ? "" : rest);
+        List<String> lacking = Columns.lackingIn(fields);
+        if (lacking.isEmpty()) {
+          return new TableStart(dialect.quotingAs(fields), i, rest);
+        } else if (Columns.WITHOUT_HEADER.isEvent(fields) && incomplete == null) {
+          return new TableStart(dialect, 0, head);
+        } else if (lacking.size() < EventCsv.COLUMNS.size() - 1 && incomplete == null) {
+          incomplete =
+              "line %d: the header lacks %s. It must name %s, in any order"
+                  .formatted(
+                      i + 1, String.join(" and ", lacking), String.join(", ", EventCsv.COLUMNS));
+        }
+      }
+    }
+    if (incomplete != null) {
+      throw new IllegalArgumentException(incomplete);
+    }
+    // No row can be read. The likeliest dialect tells best what is wrong with the first.
+    Cells.decoded("the file", head.contains("\0") ? Cells.UNDECODED : head);
+    Comparator<Dialect> byFields = Comparator.comparing(each -> each.firstFieldsOf(head).size());
+    return new TableStart(Dialect.ALL.stream().max(byFields).orElseThrow(), 0, head);
+  }
+}
