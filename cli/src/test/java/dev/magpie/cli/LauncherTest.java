@@ -1,6 +1,9 @@
 package dev.magpie.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.lab.local.LocalNode;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local nodes, and so those of every test, run with the JVM flags of a production node. */
 class LauncherTest {
@@ -70,19 +74,69 @@ class LauncherTest {
     Files.setPosixFilePermissions(
         folder.resolve("parent"), PosixFilePermissions.fromString(parentMode));
     Files.createSymbolicLink(folder.resolve("link"), cache);
-    // This "JVM" only prints its options.
-    Files.createSymbolicLink(
-        Files.createDirectory(folder.resolve("bin")).resolve("java"), Path.of("/bin/echo"));
-    Path config = Files.createFile(folder.resolve("node.toml"));
+
+    String options = launch(folder, named, "");
+    assertThat(options).contains("dev.magpie.cli.Magpie");
+    assertThat(options.contains("DumpLoadedClassList")).isEqualTo(used);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-Xmx1g\r\n--add-opens a/b=c\r\n",
+        "\u00EF\u00BB\u00BF-Xmx1g\n--add-opens\na/b=c",
+        "# Z\u00FCrich\r-Xmx1g\u00C2\u00A0\r\t--add-opens a/b=c # why"
+      })
+  void jvmOptionsAsEditorsSaveThemGiveTheSameOptions(String bytes, @TempDir Path folder)
+      throws Exception {
+    Files.writeString(folder.resolve("jvm.options"), bytes, ISO_8859_1);
+    assertThat(launch(folder, "cache", "")).contains(" -Xmx1g --add-opens a/b=c -cp ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-Xmx1g, UTF-16", "\u2013Xmx1g, UTF-8", "-Xmx 1g, UTF-8"})
+  void aWordThatIsNoOptionIsBlamedOnItsFile(String text, String encoding, @TempDir Path folder)
+      throws Exception {
+    Files.write(folder.resolve("jvm.options"), text.getBytes(encoding));
+    assertThat(launch(folder, "cache", ""))
+        .contains("jvm.options: '", "is no JVM option")
+        .doesNotContain("-cp");
+  }
+
+  @Test
+  void aByteOrderMarkDoesNotHideThatANodeIsSmall(@TempDir Path folder) throws Exception {
+    Files.writeString(folder.resolve("node.toml"), "\uFEFFsmall = true\r\n");
+    assertThat(launch(folder, "cache", "")).contains("-XX:+UseSerialGC");
+  }
+
+  /** Nothing can be run from /proc, as from a folder that is mounted noexec. */
+  @Test
+  void theCacheStandsInForATemporaryFolderFromWhichNoLibraryLoads(@TempDir Path folder)
+      throws Exception {
+    String option = "-Djava.io.tmpdir=";
+    assertThat(launch(folder, "cache", option + "/proc"))
+        .contains(option + "/proc " + option + folder.toRealPath().resolve("cache/tmp"));
+    assertThat(launch(folder, "/proc/read-only", option + "/proc"))
+        .contains("/proc must be writable and allow execution", option + "FOLDER")
+        .doesNotContain("-cp");
+    assertThat(launch(folder, "cache", option + folder)).containsOnlyOnce(option);
+  }
+
+  /** Starts the folder's node with a "JVM" that only prints its options. Gives all output. */
+  private static String launch(Path folder, String cache, String javaOptions) throws Exception {
+    Path java = Files.createDirectories(folder.resolve("bin")).resolve("java");
+    if (!Files.exists(java)) {
+      Files.createSymbolicLink(java, Path.of("/bin/echo"));
+    }
+    Path config = Files.writeString(folder.resolve("node.toml"), "", CREATE, APPEND);
     ProcessBuilder launcher =
         new ProcessBuilder("src/release/magpie", "node", "--config", config.toString());
     launcher.environment().put("JAVA_HOME", folder.toString());
-    launcher.environment().put("CACHE_DIRECTORY", folder.resolve(named).toString());
-    launcher.environment().remove("MAGPIE_JAVA_OPTS");
-
-    String options = new String(launcher.start().getInputStream().readAllBytes(), UTF_8);
-    assertThat(options).contains("dev.magpie.cli.Magpie");
-    assertThat(options.contains("DumpLoadedClassList")).isEqualTo(used);
+    launcher.environment().put("CACHE_DIRECTORY", folder.resolve(cache).toString());
+    launcher.environment().put("MAGPIE_JAVA_OPTS", javaOptions);
+    launcher.environment().put("LC_ALL", "C.UTF-8");
+    return new String(
+        launcher.redirectErrorStream(true).start().getInputStream().readAllBytes(), UTF_8);
   }
 
   private static List<String> localFlagsOf(LocalNode node) throws Exception {

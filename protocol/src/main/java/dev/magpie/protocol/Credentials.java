@@ -1,7 +1,6 @@
 package dev.magpie.protocol;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,10 +48,10 @@ public record Credentials(@Nullable Path ca, @Nullable String token, @Nullable P
       return null;
     }
     try {
-      String read = checked(Files.readString(tokenFile), tokenFile.toString());
+      String read = checked(TextFiles.read(tokenFile), tokenFile.toString());
       LAST_READ.put(tokenFile, read);
       return read;
-    } catch (IOException unreadable) {
+    } catch (IOException | IllegalArgumentException unreadable) {
       String last = LAST_READ.get(tokenFile);
       if (last == null) {
         throw unreadable;

@@ -25,6 +25,7 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -280,10 +281,22 @@ public final class ClusterCommand {
       }
       try (FileChannel lock = lock(dir);
           Activity activity = new Activity("Stopping")) {
-        List<String> killed = LocalCluster.open(dir).stop();
+        LocalCluster cluster = LocalCluster.open(dir);
+        List<String> killed = cluster.stop();
         killed.forEach(
             id ->
                 spec.commandLine().getErr().println(id + " did not stop in time and was killed."));
+        List<String> left = new ArrayList<>();
+        for (LocalNode node : cluster.nodes()) {
+          if (node.isDataInUse()) {
+            left.add(node.id());
+          }
+        }
+        if (!left.isEmpty()) {
+          throw new IOException(
+              "still running: %s. Only nodes that 'cluster start' began can be stopped from here"
+                  .formatted(String.join(", ", left)));
+        }
       }
       return 0;
     }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.TextFiles;
 import dev.magpie.server.config.Inventory;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
@@ -67,7 +68,7 @@ public final class SetupCommand implements Callable<Integer> {
     Path voters = out.resolve("voters");
     Inventory inventory =
         Inventory.parse(
-            Files.readString(list), Files.exists(voters) ? Files.readAllLines(voters) : List.of());
+            TextFiles.read(list), Files.exists(voters) ? Files.readAllLines(voters) : List.of());
     Map<String, List<Inventory.Node>> hosts =
         inventory.nodes().stream()
             .collect(

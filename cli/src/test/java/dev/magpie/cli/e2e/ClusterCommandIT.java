@@ -2,15 +2,18 @@ package dev.magpie.cli.e2e;
 
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.local.PortRange;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -109,6 +112,51 @@ class ClusterCommandIT {
     Cli failed = Cli.run("cluster", "start", "--dir", dir);
     assertThat(failed.exit()).isEqualTo(1);
     assertThat(failed.err()).contains("n1 exited", "shards");
+  }
+
+  @Test
+  void stopFindsANodeWhoseFolderMovedAndFailsForOneStartedByHand() throws Exception {
+    start("--nodes", 1, "--base-port", ports.first());
+    ProcessHandle node = ProcessHandle.of(pids().get(0)).orElseThrow();
+    Path moved = Files.move(dir, dir.resolveSibling("moved"));
+    Process byHand = null;
+    try {
+      Cli.ok("cluster", "stop", "--dir", moved);
+      assertThat(node.info().arguments()).isEmpty();
+
+      byHand =
+          Cli.command(List.of(), "node", "--config", moved.resolve("n1/node.toml"))
+              .redirectErrorStream(true)
+              .redirectOutput(Redirect.DISCARD)
+              .start();
+      eventually(() -> new NodeApi(url).get("/-/healthy"));
+      assertThat(Cli.run("cluster", "stop", "--dir", moved))
+          .matches(run -> run.exit() == 1 && run.err().contains("still running: n1"));
+    } finally {
+      node.destroyForcibly();
+      if (byHand != null) {
+        byHand.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  @Test
+  void aNodeIsNotReadyWhileItsStorageCannotRun() throws Exception {
+    ClusterSettings settings =
+        new ClusterSettings(Layout.of(1000, 256, 16), "auto", "auto", 300, 8_000, 60_000);
+    LocalNode node = LocalCluster.create(dir, 1, ports.first(), settings).node("n1");
+    int storagePort = node.config().ports().storage();
+    node.start();
+    node.pause();
+    try (var taken = new ServerSocket(storagePort, 1, InetAddress.getLoopbackAddress())) {
+      node.resume();
+      eventually(
+          () ->
+              assertThat(node.api().status().waitingFor())
+                  .anyMatch(reason -> reason.contains("cannot run")));
+      assertThatThrownBy(() -> node.api().get("/-/ready")).hasMessageContaining("not ready");
+    }
+    eventually(() -> node.api().get("/-/ready"));
   }
 
   private Cli start(Object... options) throws Exception {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -51,6 +53,18 @@ class TerminalIT {
       }
       assertThat(onTerminal("magpie oops >/dev/null")).startsWith("\033[31mmagpie:");
       assertThat(onTerminal("magpie oops 2>&1 | cat")).doesNotContain(ESCAPE);
+
+      long sent = rig.now();
+      rig.save(
+          rig.node(1),
+          new BatchId("api", "s", 0),
+          List.of(new Event(System.currentTimeMillis(), "\033[31mred", "eu", 1)));
+      long last = rig.now() + 1;
+      rig.awaitPublished(last);
+      String replay = "replay --from " + sent + " --to " + last + url;
+      assertThat(onTerminal("magpie " + replay)).contains(",?[31mred,").doesNotContain(ESCAPE);
+      assertThat(Cli.ok((Object[]) (replay + " --spreadsheet").split(" ")).out())
+          .contains(",'\033[31mred,");
 
       Path hosts =
           Files.writeString(

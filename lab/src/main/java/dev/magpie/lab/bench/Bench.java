@@ -100,6 +100,7 @@ public final class Bench {
       if (lost != 0) {
         problems.add(lost + " events got no receipt: " + stats);
       }
+      Pacer.lagProblem(cost.generatorLagMs()).ifPresent(problems::add);
       if (tally.misplaced() > 0) {
         problems.add(tally.misplaced() + " events got a receipt for a window already published");
       }

@@ -2,6 +2,7 @@ package dev.magpie.lab.csv;
 
 import dev.magpie.protocol.TextFiles;
 import dev.magpie.protocol.Timestamps;
+import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -41,6 +42,9 @@ final class Cells {
       if (whole.matches()) {
         return number(column, whole.group(1));
       }
+      if (hasEveryDigit(text)) {
+        return number(column, new BigDecimal(text).toPlainString().replaceFirst("\\.0+$", ""));
+      }
       throw new IllegalArgumentException(
           column
               + " must be a whole number within range, not "
@@ -50,11 +54,17 @@ final class Cells {
     }
   }
 
+  /** As 8.265E+03 has, while 1.799E+12 stands for any time within days. */
+  private static boolean hasEveryDigit(String text) {
+    return text.matches("-?\\d+\\.\\d+[eE]\\+?\\d\\d?") && new BigDecimal(text).scale() >= 0;
+  }
+
   private static String remedy(String column, String text) {
     if (EXPONENT.matcher(text).matches()) {
       return ". A spreadsheet drops digits from such a number: format the column as a number without decimals, and save it again";
     } else if (GROUPED.matcher(text).matches()) {
-      return ". Write it without decimals or thousands separators";
+      return ". Write it in %s, without decimals or thousands separators"
+          .formatted(column.endsWith("ms") ? "milliseconds" : "microseconds");
     }
     return column.equals("time_ms") ? ". A time like " + Timestamps.EXAMPLE + " will do too" : "";
   }

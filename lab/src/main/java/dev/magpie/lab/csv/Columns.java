@@ -112,6 +112,9 @@ final class Columns {
   /** A file for spreadsheets has its mark before the column's heading too. */
   private String name(List<String> fields, int column) {
     String name = Cells.decoded(COLUMNS.get(column), fields.get(positions[column]));
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException(COLUMNS.get(column) + " is empty");
+    }
     return header.get(positions[column]).startsWith(EventCsv.TEXT_MARK)
             && name.startsWith(EventCsv.TEXT_MARK)
         ? name.substring(1)

@@ -127,6 +127,7 @@ public final class Load {
   private LoadReport finish(
       @Nullable Long seed, @Nullable Long shiftMs, long durationMs, long events, long lagMs) {
     ClientStats stats = fleet.finish(LAST_RECEIPTS);
+    Pacer.lagProblem(lagMs).ifPresent(progress);
     long tookMs = Math.max(durationMs, System.currentTimeMillis() - startMs);
     return new LoadReport(
         stats.saved() == events,

@@ -3,8 +3,10 @@ package dev.magpie.lab.load;
 import dev.magpie.client.MagpieClient;
 import dev.magpie.lab.load.Punctuality.SenderClock;
 import dev.magpie.lab.traffic.Traffic;
+import dev.magpie.protocol.Durations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongToDoubleFunction;
@@ -20,6 +22,9 @@ public final class Pacer implements AutoCloseable {
 
   /** The events of each stretch of this length are recorded at its end. */
   static final int TICK_MS = 10;
+
+  // More than a pause to collect garbage, and a fifth of the usual window.
+  private static final long MAX_LAG_MS = 2_000;
 
   private static final long RATE_PER_THREAD = 1_000_000;
 
@@ -130,6 +135,15 @@ public final class Pacer implements AutoCloseable {
 
   public long generated() {
     return generated.sum();
+  }
+
+  /** In words, if the events came so late that they were not the load that was asked for. */
+  public static Optional<String> lagProblem(long lagMs) {
+    return lagMs <= MAX_LAG_MS
+        ? Optional.empty()
+        : Optional.of(
+            "the generator fell %s behind, so the load was not the one asked for; give it more cores, or lower the rate"
+                .formatted(Durations.roughly(lagMs)));
   }
 
   /** The most by which a thread was behind the schedule since the last call. */

@@ -306,11 +306,17 @@ public final class LocalCluster {
 
   /** Shuts all nodes down and keeps their data. Returns the ids of those that had to be killed. */
   public List<String> stop() throws IOException, InterruptedException {
-    for (LocalNode node : nodes) {
+    List<LocalNode> all = new ArrayList<>(nodes);
+    for (Path folder : LocalNode.runningIn(dir)) {
+      if (nodes.stream().noneMatch(node -> folder.endsWith(node.id()))) {
+        all.add(new LocalNode(this, folder));
+      }
+    }
+    for (LocalNode node : all) {
       node.askToStop();
     }
     List<String> killed = new ArrayList<>();
-    for (LocalNode node : nodes) {
+    for (LocalNode node : all) {
       if (!node.awaitStop()) {
         killed.add(node.id());
       }

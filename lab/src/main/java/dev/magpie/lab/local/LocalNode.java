@@ -6,14 +6,18 @@ import dev.magpie.client.http.NodeApi;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
+import dev.magpie.server.node.Node;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalNode {
   static final String CONFIG = "node.toml";
+  private static final String MARKER = "-Dmagpie.local=";
   private static final String MAIN_CLASS = "dev.magpie.cli.Magpie";
   private static final long EXIT_MS = 30_000;
   private static final long PORT_RELEASE_MS = 3_000;
@@ -56,7 +61,22 @@ public final class LocalNode {
   LocalNode(LocalCluster cluster, Path folder) {
     this.cluster = cluster;
     this.folder = folder;
-    process = Processes.withArgument(marker()).orElse(null);
+    Map<String, ProcessHandle> running = Processes.byArgumentAfter(MARKER);
+    // A process still works in its folder after that was moved, though its argument has the old
+    // name.
+    process =
+        running.values().stream()
+            .filter(node -> Processes.worksIn(node, folder))
+            .findAny()
+            .orElse(running.get(folder.toString()));
+  }
+
+  /** The folders in this one whose nodes run, even if those folders have been deleted since. */
+  static List<Path> runningIn(Path dir) {
+    return Processes.byArgumentAfter(MARKER).keySet().stream()
+        .map(Path::of)
+        .filter(folder -> dir.equals(folder.getParent()))
+        .toList();
   }
 
   public String id() {
@@ -99,6 +119,16 @@ public final class LocalNode {
 
   public boolean isRunning() {
     return process().isPresent();
+  }
+
+  /** Also true for a process that was started by hand. */
+  public boolean isDataInUse() throws IOException {
+    try (FileChannel lock =
+        FileChannel.open(dataDir().resolve(Node.LOCK_FILE), StandardOpenOption.WRITE)) {
+      return lock.tryLock() == null;
+    } catch (NoSuchFileException neverStarted) {
+      return false;
+    }
   }
 
   public boolean isPaused() {
@@ -281,6 +311,6 @@ public final class LocalNode {
   }
 
   private String marker() {
-    return "-Dmagpie.local=" + folder;
+    return MARKER + folder;
   }
 }

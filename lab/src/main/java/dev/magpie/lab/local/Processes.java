@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -95,16 +97,18 @@ final class Processes {
     return heapMb < ROOMY_HEAP_MB ? Optional.of("-Xmx" + heapMb + "m") : Optional.empty();
   }
 
-  /** The running process that has exactly this argument. A zombie has no arguments. */
-  static Optional<ProcessHandle> withArgument(String argument) {
-    return ProcessHandle.allProcesses()
-        .filter(
-            process -> {
-              ProcessHandle.Info info = process.info();
-              return info.command().orElse("").matches(".*/(java|setsid)( \\(deleted\\))?")
-                  && Arrays.asList(info.arguments().orElse(new String[0])).contains(argument);
-            })
-        .findFirst();
+  /** The running JVMs by what follows this prefix in an argument. A zombie has no arguments. */
+  static Map<String, ProcessHandle> byArgumentAfter(String prefix) {
+    Map<String, ProcessHandle> found = new HashMap<>();
+    for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
+      ProcessHandle.Info info = process.info();
+      if (info.command().orElse("").matches(".*/(java|setsid)( \\(deleted\\))?")) {
+        Stream.of(info.arguments().orElse(new String[0]))
+            .filter(argument -> argument.startsWith(prefix))
+            .forEach(argument -> found.putIfAbsent(argument.substring(prefix.length()), process));
+      }
+    }
+    return found;
   }
 
   /**
@@ -115,6 +119,14 @@ final class Processes {
     String status = statusOf(process);
     boolean zombie = status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
     return !zombie && process.isAlive();
+  }
+
+  static boolean worksIn(ProcessHandle process, Path folder) {
+    try {
+      return Files.isSameFile(Path.of("/proc/" + process.pid() + "/cwd"), folder);
+    } catch (IOException gone) {
+      return false;
+    }
   }
 
   static boolean isPaused(ProcessHandle process) {

@@ -81,6 +81,8 @@ public final class FileFold {
     }
     if (open != null) {
       results.accept(resultOf(open));
+    } else {
+      notes.accept("the file has no events");
     }
   }
 

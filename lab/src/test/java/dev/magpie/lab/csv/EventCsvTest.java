@@ -29,6 +29,7 @@ class EventCsvTest {
         "-5,s,m,r,7,12,-1\n",
         "note,region,merchant,source,latency_us,time_ms\nx,r,m,s,7,-5\n",
         "-5;s;m;r;7,0\r",
+        "-5.000e+00,s,m,r,0.7E1",
         "-5\ts\tm\tr\t7.0",
         " -5 | s |\u00A0m\t| \"r\" | 7 ",
         "-5,s,m,r,7,,,\n,,,,\n  \n",

@@ -1,5 +1,6 @@
 package dev.magpie.server.config;
 
+import com.google.common.net.InetAddresses;
 import dev.magpie.server.cluster.Copies;
 import dev.magpie.server.cluster.Role;
 import java.nio.file.Path;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -52,6 +54,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     for (TomlTable group : file.tables("machines")) {
       places.addAll(placesOf(group.only("hosts roles zone nodes port small java_options"), file));
     }
+    requireOneSpelling(places);
     requireDistinct(places, Place::id, "two nodes would be called ");
     requireDistinct(
         places, place -> place.host() + ":" + place.port(), "two nodes would listen at ");
@@ -191,6 +194,21 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
         path.matches("(/[\\w.-]+)+"),
         key + " must be an absolute path of letters, digits, '.', '_' and '-'");
     return Path.of(path);
+  }
+
+  /** A host that is written in two ways would count as two machines, and hold two copies. */
+  private static void requireOneSpelling(List<Place> places) {
+    Map<String, String> spellings = new HashMap<>();
+    for (Place place : places) {
+      String host = place.host();
+      String meant =
+          InetAddresses.isInetAddress(host)
+              ? InetAddresses.toAddrString(InetAddresses.forString(host))
+              : host.toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
+      String first = spellings.computeIfAbsent(meant, unseen -> host);
+      NodeConfig.require(
+          first.equals(host), first + " and " + host + " are the same host; write it in one way");
+    }
   }
 
   private static void requireDistinct(

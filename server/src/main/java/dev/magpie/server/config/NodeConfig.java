@@ -1,6 +1,7 @@
 package dev.magpie.server.config;
 
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.TextFiles;
 import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.Copies;
 import dev.magpie.server.cluster.FailoverSettings;
@@ -11,7 +12,6 @@ import dev.magpie.server.otlp.SpanAttributes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -156,7 +156,7 @@ public record NodeConfig(
 
   /** A relative path starts at the file's folder. */
   public static NodeConfig read(Path file) throws IOException {
-    String toml = Files.readString(file);
+    String toml = TextFiles.read(file);
     try {
       return parse(toml, file.toAbsolutePath().resolveSibling(""));
     } catch (IllegalArgumentException bad) {

@@ -48,6 +48,9 @@ import org.slf4j.LoggerFactory;
 
 /** One running node: its threads, sockets and disks around a {@link Core}. */
 public final class Node implements AutoCloseable {
+  /** In the data directory. The node that uses it holds a lock on this file. */
+  public static final String LOCK_FILE = "lock";
+
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private static final int MAX_THREADS = 8;
@@ -267,7 +270,7 @@ public final class Node implements AutoCloseable {
     FileChannel file =
         own(
             FileChannel.open(
-                config.dataDir().resolve("lock"),
+                config.dataDir().resolve(LOCK_FILE),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.WRITE));
     if (file.tryLock() == null) {

@@ -234,7 +234,9 @@ final class NodeBackend implements Backend {
   /** A node that is being drained is not, so that load balancers send it nothing more. */
   @Override
   public boolean ready() {
-    return isWell() && !parts().metadata().directory().view().guidance().isDraining(config.id());
+    return isWell()
+        && parts().storage().isRunning()
+        && !parts().metadata().directory().view().guidance().isDraining(config.id());
   }
 
   private boolean isWell() {

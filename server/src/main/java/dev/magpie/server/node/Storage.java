@@ -84,6 +84,11 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
         Math.max(MIN_SEGMENT_AGE_MS, Math.min(MAX_SEGMENT_AGE_MS, retentionMs / 4)));
   }
 
+  /** Also true on a node that holds no copies. */
+  boolean isRunning() {
+    return copies == null || copies.isRunning();
+  }
+
   long storedBytes() {
     return copies == null ? 0 : copies.storedBytes();
   }

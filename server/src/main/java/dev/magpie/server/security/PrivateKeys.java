@@ -1,7 +1,8 @@
 package dev.magpie.server.security;
 
+import dev.magpie.protocol.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -16,7 +17,7 @@ final class PrivateKeys {
 
   /** Takes any PEM form that has no password. */
   static PrivateKey read(Path file) throws IOException {
-    try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+    try (PEMParser parser = new PEMParser(new StringReader(TextFiles.read(file)))) {
       for (Object item = parser.readObject(); item != null; item = parser.readObject()) {
         if ((item instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : item)
             instanceof PrivateKeyInfo key) {

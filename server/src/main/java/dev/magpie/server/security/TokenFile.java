@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.google.common.hash.Hashing;
+import dev.magpie.protocol.TextFiles;
 import dev.magpie.protocol.TokenLimits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,7 +67,7 @@ public final class TokenFile {
   private TokenFile() {}
 
   public static List<Entry> read(Path file) throws IOException {
-    return parse(file, Files.readString(file));
+    return parse(file, TextFiles.read(file));
   }
 
   /** Returns the new token, of which the file keeps only the hash. */

@@ -3,10 +3,10 @@ package dev.magpie.server.security;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.TextFiles;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.security.AuditLog.Outcome;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +47,7 @@ public final class Tokens implements AutoCloseable {
     this.audit = audit;
     audit.declare(RELOAD);
     this.file = file;
-    lastRead = Files.readString(file);
+    lastRead = TextFiles.read(file);
     lastUsed = lastRead;
     byHash = index(lastRead);
     thread.scheduleWithFixedDelay(this::poll, POLL_MS, POLL_MS, MILLISECONDS);
@@ -82,7 +82,7 @@ public final class Tokens implements AutoCloseable {
 
   private void poll() {
     try {
-      String text = Files.readString(file);
+      String text = TextFiles.read(file);
       // Only once it reads the same twice: a file that is half written would lock callers out.
       if (text.equals(lastRead) && !text.equals(lastUsed)) {
         byHash = index(text);

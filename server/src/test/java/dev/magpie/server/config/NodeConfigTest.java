@@ -129,4 +129,20 @@ class NodeConfigTest {
   private static NodeConfig parse(String lines) {
     return NodeConfig.parse("id = 'n1'\ndata_dir = 'data'\n" + lines.replace(';', '\n'), FOLDER);
   }
+
+  @Test
+  void aFileFromWindowsIsReadOrItsEncodingIsBlamed(@TempDir Path folder) throws IOException {
+    String toml = "# Zürich\nid = 'dev'\ndata_dir = 'data'\nstorage.copies = 1\n";
+    Path file = folder.resolve("node.toml");
+    NodeConfig clean = NodeConfig.read(Files.writeString(file, toml));
+
+    assertThat(NodeConfig.read(Files.writeString(file, "\uFEFF" + toml.replace("\n", "\r\n"))))
+        .isEqualTo(clean);
+    for (String encoding : List.of("windows-1252", "UTF-16", "UTF-16LE")) {
+      Files.write(file, toml.getBytes(encoding));
+      assertThatThrownBy(() -> NodeConfig.read(file))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContainingAll(file.toString(), "save it again as UTF-8");
+    }
+  }
 }

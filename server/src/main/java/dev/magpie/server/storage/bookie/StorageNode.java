@@ -100,6 +100,11 @@ public final class StorageNode implements AutoCloseable {
     return running == null ? 0 : running.uncheckedMs();
   }
 
+  /** Whether it has started, and takes and gives copies. */
+  public boolean isRunning() {
+    return repair != null;
+  }
+
   /** What holds this node's storage up, in plain words. Empty when all is well. */
   public List<String> waitingFor() {
     Repair running = repair;
