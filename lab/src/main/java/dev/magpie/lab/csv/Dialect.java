@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import dev.magpie.protocol.Names;
 import java.io.Reader;
@@ -45,8 +46,8 @@ record Dialect(char separator, char quote) {
         .quoteCharacter(quote)
         .trimWhitespacesAroundQuotes(true)
         .allowUnclosedQuote(false)
-        .allowExtraFields(true)
-        .allowMissingFields(true)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .build(CsvRecordHandler.of(handler -> handler.fieldModifier(UNPAD)), text);
   }
 
