@@ -58,6 +58,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Fixed
 
+- [`drain` and `give-up` let a node go that was still needed](bug-node-let-go-too-early.md)
 - [A copy of the cluster took over the real logs in an external BookKeeper](bug-copy-writes-to-external-bookkeeper.md)
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [A node that starts beside a paused voter can set the cluster's time back](bug-paused-voter-sets-time-back.md)

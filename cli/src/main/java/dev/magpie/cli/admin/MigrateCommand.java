@@ -24,6 +24,7 @@ import picocli.CommandLine.Spec;
       "  magpie migrate --config node.toml --zookeeper zk1:2181,zk2:2181/magpie",
       "  magpie migrate --config node.toml --bookkeeper zk://zk1:2181/ledgers"
     })
+@SuppressWarnings("NullAway.Init")
 public final class MigrateCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 

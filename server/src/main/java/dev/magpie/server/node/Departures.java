@@ -10,17 +10,14 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.config.NodeConfig;
-import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.placement.Drains;
 import dev.magpie.server.storage.LedgerLogStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Drains and removes nodes. It keeps nothing, so each call may go to another node. */
-record Departures(Context context, LedgerLogStore logs, SeatKeeper seatKeeper, NodeConfig config)
+record Departures(Context context, LedgerLogStore logs, Handovers handovers, NodeConfig config)
     implements Nodes {
-  private static final long HANDOVER_MS = 5000;
-
   @Override
   public CompletableFuture<DrainStatus> drain(String node) {
     return Drains.begin(directory(), node, config.copies()).thenCompose(now -> statusOf(node, now));
@@ -51,17 +48,7 @@ record Departures(Context context, LedgerLogStore logs, SeatKeeper seatKeeper, N
 
   @Override
   public CompletableFuture<List<String>> replaceVoter(String leaver, String heir) {
-    String address = Drains.memberOf(directory().view(), heir).peerAddress();
-    return context
-        .peers()
-        .ask(address, new SeatKeeper.TakeSeat(leaver, heir), HANDOVER_MS)
-        .thenApply(
-            now -> {
-              if (!now.caughtUp()) {
-                throw Refusal.unavailable(heir + " has the seat, and is catching up");
-              }
-              return now.voters();
-            });
+    return handovers.replace(leaver, heir);
   }
 
   private void checkRemovable(DrainStatus status) {
@@ -76,14 +63,16 @@ record Departures(Context context, LedgerLogStore logs, SeatKeeper seatKeeper, N
 
   private CompletableFuture<DrainStatus> statusOf(String node, Guidance guidance) {
     ClusterView view = directory().view();
-    boolean voter = seatKeeper.isVoter(Drains.memberOf(view, node).id(), guidance);
+    CompletableFuture<Boolean> needed =
+        handovers.isNeeded(Drains.memberOf(view, node).id(), guidance);
     int owned =
         (int) view.owners().values().stream().filter(log -> log.owner().equals(node)).count();
     boolean draining = guidance.isDraining(node);
     List<String> names = Context.allLogsOf(context.layout());
     return logs.release(node, guidance.drains().getOrDefault(node, 0L), names)
-        .thenApply(
-            segments ->
+        .thenCombine(
+            needed,
+            (segments, voter) ->
                 new DrainStatus(
                     node,
                     draining,

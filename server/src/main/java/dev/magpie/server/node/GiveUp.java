@@ -3,38 +3,49 @@ package dev.magpie.server.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.metadata.voter.Voter;
 import dev.magpie.server.node.NodeBackend.Joined;
 import dev.magpie.server.placement.Drains;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Peers;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * An operator's overrule: the cluster stops waiting for a node. It must work before this node has
  * joined, since that may be just what the other holds up.
  */
-record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
-  /** Asks whether the node at an address is this one, and healthy. */
+record GiveUp(
+    Peers peers,
+    Seating seating,
+    CompletableFuture<Joined> joined,
+    Supplier<CompletableFuture<ClusterStatus>> status) {
+  /** Asks whether a node is healthy. Another node at its address refuses the question. */
   @Peers.Named("node.checkup")
   record Checkup(String node) implements Peers.Request<Finding> {}
 
   record Finding(boolean sound) {}
 
   private static final long CHECKUP_MS = 1000;
+  private static final int SURVEYS = 4;
+  private static final long SURVEY_PAUSE_MS = 500;
   private static final long GIVE_UP_TIMEOUT_S = 20;
 
   static void serveCheckups(Peers peers, String self, BooleanSupplier sound) {
     peers.serve(
         Checkup.class,
         checkup ->
-            CompletableFuture.completedFuture(
-                new Finding(checkup.node().equals(self) && sound.getAsBoolean())));
+            checkup.node().equals(self)
+                ? completedFuture(new Finding(sound.getAsBoolean()))
+                : failedFuture(Refusal.unavailable("this is " + self)));
   }
 
   /** Nothing is done until the name has been checked, since neither step can be undone. */
@@ -120,20 +131,68 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
     return Drains.memberOf(parts.metadata().directory().view(), node).peerAddress();
   }
 
-  /** A node that is up with all its data is not what the cluster waits for: the name is a slip. */
+  /**
+   * A node that answers is given up only for what it cannot supply: copies that it no longer
+   * serves, or entries that it has lost. Anything else is a slip, or passes as it checks and
+   * repairs its disk.
+   */
   private CompletableFuture<Void> refuseIfSound(String node, String address) {
     return peers
         .ask(address, new Checkup(node), CHECKUP_MS)
-        .handle((its, silence) -> its != null && its.sound())
-        .thenCompose(sound -> sound ? servesAllItsCopies(node) : completedFuture(false))
+        .handle((its, silence) -> Optional.ofNullable(its))
+        .thenCompose(
+            answer ->
+                answer.isEmpty()
+                    ? completedFuture(null)
+                    : servesAllItsCopies(node)
+                        .thenCompose(
+                            all ->
+                                all ? refuseRunning(node, answer.get()) : completedFuture(null)));
+  }
+
+  private CompletableFuture<Void> refuseRunning(String node, Finding its) {
+    if (its.sound()) {
+      throw Refusal.conflict(
+          node + " is up and healthy, so there is nothing to give up; to take it out, drain it");
+    }
+    // Without a quorum it may be the voter that the others wait for, which they judge themselves.
+    if (voterNamed(node).isPresent() && !hasQuorum()) {
+      return completedFuture(null);
+    }
+    return isNamedForALoss(node, SURVEYS)
         .thenAccept(
-            sound -> {
-              if (sound) {
+            named -> {
+              if (!named) {
                 throw Refusal.conflict(
                     node
-                        + " is up and healthy, so there is nothing to give up; to take it out, drain it");
+                        + " is running, and `magpie status` names no entry that it has lost. Let it"
+                        + " finish its repair, or stop it first if its disk is gone for good");
               }
             });
+  }
+
+  /** A busy node may miss one survey. */
+  private CompletableFuture<Boolean> isNamedForALoss(String node, int surveys) {
+    return status
+        .get()
+        .thenCompose(
+            now -> {
+              boolean named = now.waitingFor().stream().anyMatch(why -> namesForALoss(why, node));
+              return named || surveys == 1
+                  ? completedFuture(named)
+                  : Futures.after(SURVEY_PAUSE_MS)
+                      .thenCompose(later -> isNamedForALoss(node, surveys - 1));
+            });
+  }
+
+  /** What comes before the first colon only says who reports it, or for which logs. */
+  static boolean namesForALoss(String reason, String node) {
+    List<String> words = List.of(reason.substring(reason.indexOf(':') + 1).split("[\\s,;:()]+"));
+    return words.contains(node) && (words.contains("lost") || words.contains("damaged"));
+  }
+
+  private boolean hasQuorum() {
+    return joined.isDone() && joined.join().metadata().connected();
   }
 
   /** A node that has dropped the role storage does not know that logs still count on it. */
@@ -153,7 +212,7 @@ record GiveUp(Peers peers, Seating seating, CompletableFuture<Joined> joined) {
                 return Voter.goOnWithout(voter.id(), seating.holders(), peers)
                     .thenAccept(reached -> {});
               }
-              if (!joined.isDone() || !joined.join().metadata().connected()) {
+              if (!hasQuorum()) {
                 throw Refusal.conflict(
                     "the voter "
                         + voter.id()

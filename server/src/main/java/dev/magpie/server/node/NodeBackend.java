@@ -50,6 +50,9 @@ final class NodeBackend implements Backend {
     this.peers = peers;
     this.seatKeeper = seatKeeper;
     this.metrics = new NodeMetrics(config, seatKeeper);
+    Handovers.serveQueries(peers, config.id(), seatKeeper);
+    GiveUp.serveCheckups(
+        peers, config.id(), () -> isWell() && parts().storage().shortSegments() == 0);
   }
 
   void waitFor(String what) {
@@ -58,8 +61,6 @@ final class NodeBackend implements Backend {
 
   void begin(Joined parts) {
     joined.complete(parts);
-    GiveUp.serveCheckups(
-        peers, config.id(), () -> isWell() && parts.storage().shortSegments() == 0);
     StatusSurvey.serve(parts.core().context(), () -> report(parts));
   }
 
@@ -207,12 +208,15 @@ final class NodeBackend implements Backend {
 
   @Override
   public Nodes nodes() {
-    return new Departures(parts().core().context(), parts().storage().logs(), seatKeeper, config);
+    Metadata metadata = parts().metadata();
+    Handovers handovers =
+        new Handovers(metadata.directory(), metadata.documents(), peers, seatKeeper);
+    return new Departures(parts().core().context(), parts().storage().logs(), handovers, config);
   }
 
   @Override
   public CompletableFuture<Void> giveUpOn(String node) {
-    return new GiveUp(peers, seatKeeper.seating(), joined).on(node);
+    return new GiveUp(peers, seatKeeper.seating(), joined, this::status).on(node);
   }
 
   @Override

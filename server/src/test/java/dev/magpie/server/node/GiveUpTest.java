@@ -68,7 +68,9 @@ class GiveUpTest {
     Endpoint self = new Endpoint("x", "127.0.0.9", REAL.get(0).ports());
     Seating seating = new Seating(NodeConfig.local(self, dir, DRILL, 3, SETTINGS));
 
-    assertThat(new GiveUp(new RealVoter(), seating, new CompletableFuture<>()).on("v2"))
+    assertThat(
+            new GiveUp(new RealVoter(), seating, new CompletableFuture<>(), CompletableFuture::new)
+                .on("v2"))
         .isNotDone();
     assertThat(vouchedAt).isEmpty();
   }
@@ -78,9 +80,21 @@ class GiveUpTest {
     StoredNotes.setSeats(dir, REAL.stream().map(voter -> voter.inSeat(0, 1)).toList());
     Seating seating = new Seating(NodeConfig.local(REAL.get(0), dir, REAL, 3, SETTINGS));
 
-    assertThat(new GiveUp(new RealVoter(), seating, new CompletableFuture<>()).on("v2"))
+    assertThat(
+            new GiveUp(new RealVoter(), seating, new CompletableFuture<>(), CompletableFuture::new)
+                .on("v2"))
         .isCompletedExceptionally();
     assertThat(vouchedAt).isEmpty();
+  }
+
+  @Test
+  void onlyALossOnItsOwnDiskCountsAgainstARunningNode() {
+    String damage =
+        "n2: log results: entry 7 may have been acknowledged, but is damaged on n1, n31";
+    assertThat(GiveUp.namesForALoss(damage, "n1")).isTrue();
+    assertThat(GiveUp.namesForALoss(damage, "n2")).isFalse();
+    assertThat(GiveUp.namesForALoss(damage, "n3")).isFalse();
+    assertThat(GiveUp.namesForALoss("results: waiting for storage node n1", "n1")).isFalse();
   }
 
   /** Unless it is refused, the result waits for the drill's node to join. */
@@ -89,7 +103,8 @@ class GiveUpTest {
         dir,
         List.of(REAL.get(0).inSeat(0, 0), REAL.get(1).inSeat(0, 0), REAL.get(2).inSeat(0, moves)));
     Seating seating = new Seating(NodeConfig.local(DRILL.get(0), dir, DRILL, 3, SETTINGS));
-    return new GiveUp(new RealVoter(), seating, new CompletableFuture<>()).on("v2");
+    return new GiveUp(new RealVoter(), seating, new CompletableFuture<>(), CompletableFuture::new)
+        .on("v2");
   }
 
   private static List<Endpoint> votersIn(String network) {

@@ -386,7 +386,8 @@ public final class SeatKeeper implements AutoCloseable {
     }
   }
 
-  private boolean serves() {
+  /** Whether this node has a seat, and its voter has caught up. */
+  public boolean serves() {
     Voter now = voter;
     return now != null && now.isSeated() && now.waitingFor().isEmpty();
   }
