@@ -3,6 +3,8 @@ package dev.magpie.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.magpie.client.http.ClusterPin;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Json;
 import java.io.UncheckedIOException;
@@ -47,6 +49,9 @@ record Mark(
   /** A session that is further ahead was numbered by a wrong clock, and could not go on. */
   private static final long MAX_AHEAD_MS = 12 * 3_600_000;
 
+  /** What lies beside a mark's own fields. */
+  record Sighting(ClusterPin.@Nullable Seen seen) {}
+
   Mark {
     // Earlier builds did not write these.
     spent = requireNonNullElse(spent, "");
@@ -63,13 +68,9 @@ record Mark(
     if (text.isEmpty()) {
       return startingAt(committed.offset());
     }
-    try {
-      if (text.startsWith(PREFIX)) {
-        Mark mark = Json.read(text.substring(PREFIX.length()).getBytes(UTF_8), Mark.class);
-        return mark.offset == committed.offset() ? mark : startingAt(committed.offset());
-      }
-    } catch (UncheckedIOException damaged) {
-      throw new IllegalStateException("the group's offsets hold a damaged mark: " + text, damaged);
+    if (text.startsWith(PREFIX)) {
+      Mark mark = read(text, Mark.class);
+      return mark.offset == committed.offset() ? mark : startingAt(committed.offset());
     }
     throw new IllegalArgumentException(
         "the group's offsets were committed by another program; give the bridge its own --group");
@@ -86,8 +87,26 @@ record Mark(
         : Optional.of(requireNonNullElse(of(committed).beginning, Beginning.UNKNOWN));
   }
 
-  OffsetAndMetadata toCommit() {
-    return new OffsetAndMetadata(offset, PREFIX + new String(Json.toBytes(this), UTF_8));
+  /** What the bridge that committed this had seen of the cluster's voters. */
+  static Optional<ClusterPin.Seen> seenIn(OffsetAndMetadata committed) {
+    String text = committed.metadata();
+    return text.startsWith(PREFIX)
+        ? Optional.ofNullable(read(text, Sighting.class).seen())
+        : Optional.empty();
+  }
+
+  private static <T> T read(String text, Class<T> type) {
+    try {
+      return Json.read(text.substring(PREFIX.length()).getBytes(UTF_8), type);
+    } catch (UncheckedIOException damaged) {
+      throw new IllegalStateException("the group's offsets hold a damaged mark: " + text, damaged);
+    }
+  }
+
+  /** {@code seen} lets the next bridge refuse former voters that were restored from backups. */
+  OffsetAndMetadata toCommit(ClusterPin.@Nullable Seen seen) {
+    ObjectNode json = Json.MAPPER.valueToTree(this);
+    return new OffsetAndMetadata(offset, PREFIX + json.set("seen", Json.MAPPER.valueToTree(seen)));
   }
 
   /** Notes where the group began, unless that is known. */

@@ -173,6 +173,7 @@ final class Membership implements AutoCloseable {
     String id = topicId.lookUp();
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(Set.copyOf(unopened));
     Beginning beginning = beginning();
+    recallVoters();
     for (TopicPartition partition : unopened) {
       OffsetAndMetadata stored = committed.get(partition);
       Mark mark =
@@ -190,6 +191,17 @@ final class Membership implements AutoCloseable {
     }
     LOG.info("Feeding {}", unopened.stream().map(TopicPartition::toString).sorted().toList());
     unopened.clear();
+  }
+
+  /** From all partitions, since an idle one may not have been committed since a handover. */
+  private void recallVoters() {
+    consumer
+        .committed(partitionsOf(consumer, settings.topic(), PATIENCE), PATIENCE)
+        .values()
+        .stream()
+        .filter(Objects::nonNull)
+        .flatMap(committed -> Mark.seenIn(committed).stream())
+        .forEach(delivery.cluster().pin()::recall);
   }
 
   /** "Now" is another time for each bridge, so the earliest that the group knows of holds. */
@@ -295,7 +307,7 @@ final class Membership implements AutoCloseable {
     for (Lane lane : candidates) {
       Mark mark = lane.nextCommit(delivery.clock().nowMs(), mayPlan);
       if (mark != null) {
-        marks.put(lane.partition(), mark.toCommit());
+        marks.put(lane.partition(), mark.toCommit(delivery.cluster().pin().seen()));
         waiting.add(lane);
       }
     }

@@ -144,7 +144,7 @@ class BeginningTest {
 
   @Test
   void aPartitionThatWasAddedToTheGroupOfAnEarlierBuildBeginsAtItsStart() throws Exception {
-    offsets.put(FIRST, Mark.startingAt(7).toCommit());
+    offsets.put(FIRST, Mark.startingAt(7).toCommit(null));
     assertThat(beginningOf(SECOND, 500L)).isZero();
   }
 
@@ -184,7 +184,7 @@ class BeginningTest {
   @Test
   void oneBesideTheMarkOfAnEarlierBuildIsNotBegunBehindDeletedRecords() throws Exception {
     oldestKept = 60;
-    offsets.put(FIRST, Mark.startingAt(70).toCommit());
+    offsets.put(FIRST, Mark.startingAt(70).toCommit(null));
     assertThat(beginningOf(SECOND, null)).isZero();
   }
 
@@ -262,7 +262,7 @@ class BeginningTest {
 
   @Test
   void aMarkThatNamesNoTopicIsTakenForThisOnes() throws Exception {
-    String text = Mark.startingAt(7).toCommit().metadata();
+    String text = Mark.startingAt(7).toCommit(null).metadata();
     assertThat(text).contains(",\"topic_id\":\"\"");
     offsets.put(FIRST, new OffsetAndMetadata(7, text.replace(",\"topic_id\":\"\"", "")));
     assertThat(beginningOf(FIRST, null)).isEqualTo(7);

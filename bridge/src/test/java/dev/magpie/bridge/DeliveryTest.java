@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.magpie.bridge.BridgeSettings.InDoubt;
 import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.ClusterPin;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Json;
@@ -21,11 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -56,6 +59,8 @@ class DeliveryTest {
   private final AtomicInteger unansweredQuestions = new AtomicInteger();
   // The statuses with which a proxy answers the next batches, without passing them on.
   private final Queue<Integer> intercepts = new ConcurrentLinkedQueue<>();
+  private final Set<String> demandedGenerations = ConcurrentHashMap.newKeySet();
+  private volatile long generation;
   private volatile long clusterAheadMs;
   // Whether it cannot tell of an old batch, as a cluster cannot that has seen many sessions.
   private volatile boolean forgets;
@@ -104,6 +109,35 @@ class DeliveryTest {
     clusterAheadMs = 100 * HOUR_MS;
     forgets = true;
     unansweredQuestions.set(3);
+    OffsetAndMetadata left = runBridge(Map.of(), mark -> Mark.of(mark).offset() == 2);
+    assertThat(Mark.of(left).counts()).isEqualTo(new Counts(2, 0, 0));
+  }
+
+  @Test
+  @Timeout(120)
+  void aRestartedBridgeDemandsTheGenerationOfVotersThatItsGroupHasSeen() throws Exception {
+    generation = 3;
+    OffsetAndMetadata left = runBridge(Map.of(), mark -> Mark.of(mark).offset() == 2);
+    assertThat(Mark.seenIn(left)).contains(new ClusterPin.Seen("ours", 3));
+
+    // These founders do not even refuse, as if they ran 0.3.0.
+    generation = 0;
+    OffsetAndMetadata rewound = Mark.startingAt(0).toCommit(Mark.seenIn(left).orElseThrow());
+    savedRegions.clear();
+    OffsetAndMetadata kept =
+        runBridge(
+            Map.of(PARTITION, rewound),
+            mark -> savedRegions.size() > 2 || Mark.of(mark).offset() == 2);
+
+    assertThat(demandedGenerations).containsExactly("3");
+    assertThat(Mark.of(kept).counts()).isEqualTo(Counts.NONE);
+    assertThat(Mark.seenIn(kept)).contains(new ClusterPin.Seen("ours", 3));
+  }
+
+  /** Offers a new bridge two records, and returns the first commit that passes the test. */
+  private OffsetAndMetadata runBridge(
+      Map<TopicPartition, OffsetAndMetadata> stored, Predicate<OffsetAndMetadata> done)
+      throws Exception {
     MockConsumer<byte[], byte[]> kafka = new MockConsumer<>("earliest");
     kafka.updatePartitions("t", List.of(new PartitionInfo("t", 0, null, null, null)));
     kafka.updateBeginningOffsets(Map.of(PARTITION, 0L));
@@ -111,15 +145,16 @@ class DeliveryTest {
     Delivery delivery = newDelivery();
     try (Membership member = new Membership(kafka, () -> "id", settings, delivery, senders)) {
       kafka.rebalance(List.of(PARTITION));
+      kafka.commitSync(stored);
       member.step(true);
       recordsOf("eu", "us").forEach(kafka::addRecord);
-      Mark mark = Mark.startingAt(0);
-      while (mark.offset() < 2) {
+      while (true) {
         member.step(true);
         OffsetAndMetadata committed = kafka.committed(Set.of(PARTITION)).get(PARTITION);
-        mark = committed == null ? mark : Mark.of(committed);
+        if (committed != null && done.test(committed)) {
+          return committed;
+        }
       }
-      assertThat(mark.counts()).isEqualTo(new Counts(2, 0, 0));
     } finally {
       senders.shutdownNow();
     }
@@ -159,6 +194,11 @@ class DeliveryTest {
   private void answer(HttpExchange request) throws IOException {
     long nowMs = System.currentTimeMillis() + clusterAheadMs;
     String path = request.getRequestURI().getPath();
+    request.getResponseHeaders().set(Headers.CLUSTER, "ours");
+    request.getResponseHeaders().set(Headers.GENERATION, Long.toString(generation));
+    if (path.equals("/v1/events")) {
+      demandedGenerations.add("" + request.getRequestHeaders().getFirst(Headers.GENERATION));
+    }
     if (path.equals("/v1/status")) {
       send(request, 200, "{\"saved\": 2}");
       return;

@@ -34,7 +34,7 @@ class LaneTest {
     Map<Long, List<Long>> saved = new HashMap<>();
     Mark stored = Mark.startingAt(0);
     while (stored.offset() < END) {
-      Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit()), InDoubt.STOP);
+      Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit(null)), InDoubt.STOP);
       long position = stored.offset();
       while (random.nextInt(8) > 0) {
         long next = Math.min(END, position + random.nextInt(1 << random.nextInt(15)));
@@ -76,7 +76,7 @@ class LaneTest {
     Map<Long, Outcome> answers = new HashMap<>();
     Mark stored = Mark.startingAt(0);
     while (stored.offset() < 40_000) {
-      Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit()), InDoubt.STOP);
+      Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit(null)), InDoubt.STOP);
       lane.read(records(stored.offset(), 40_000), 40_000);
       for (Mark next; random.nextInt(6) > 0 && (next = lane.nextCommit(0, true)) != null; ) {
         Mark mark = next;
@@ -133,7 +133,7 @@ class LaneTest {
     Map<Long, String> names = new HashMap<>();
     Set<String> withdrawn = new HashSet<>();
     for (Mark mark; (mark = lane.nextCommit(0, true)) != null; ) {
-      assertThat(mark.toCommit().metadata()).hasSizeLessThan(4096);
+      assertThat(mark.toCommit(null).metadata()).hasSizeLessThan(4096);
       List<ConsumerRecord<byte[], byte[]>> batch = lane.committed();
       if (batch == null) {
         continue;
@@ -166,7 +166,7 @@ class LaneTest {
   void anOffsetThatWasResetBeginsANewSession() {
     Mark mark = Mark.startingAt(7).planning(9, 0);
 
-    for (String metadata : List.of("", mark.toCommit().metadata())) {
+    for (String metadata : List.of("", mark.toCommit(null).metadata())) {
       Mark reset = Mark.of(new OffsetAndMetadata(3, metadata));
       assertThat(reset.session()).isNotEqualTo(mark.session());
       assertThat(List.of(reset.offset(), reset.end())).containsOnly(3L);

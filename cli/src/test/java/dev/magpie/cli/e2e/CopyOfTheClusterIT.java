@@ -75,7 +75,7 @@ class CopyOfTheClusterIT {
     }
   }
 
-  private static void copyFolder(Path from, Path to) throws IOException {
+  static void copyFolder(Path from, Path to) throws IOException {
     try (Stream<Path> files = Files.walk(from)) {
       for (Path file : files.toList()) {
         Files.copy(file, to.resolve(from.relativize(file)));

@@ -1,6 +1,7 @@
 package dev.magpie.client.http;
 
 import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Refusal;
 import java.io.IOException;
 import java.net.URI;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ public final class ClusterApi {
   private static final int SILENCE_MS = 10_000;
   private static final int PAUSE_MS = 200;
   private static final long PATIENCE_MS = 30_000;
+  // A node hears of a handover within moments, unless it is cut off from the voters.
+  private static final int ROUNDS_FOR_A_LAGGARD = 10;
 
   // The node that failed last is at the end.
   private final List<NodeApi> nodes;
@@ -88,6 +92,11 @@ public final class ClusterApi {
     return pin.clusterId();
   }
 
+  /** Which cluster and generation this caller keeps to. */
+  public ClusterPin pin() {
+    return pin;
+  }
+
   public List<URI> urls() {
     return inOrder().stream().map(NodeApi::url).toList();
   }
@@ -107,21 +116,31 @@ public final class ClusterApi {
     }
   }
 
-  /** Tries each node once. */
+  /**
+   * Tries each node once. Only if one knew an older generation of voters, which it may be about to
+   * leave behind, are they tried again for two seconds.
+   */
   public <T> T readOnce(Read<T> read) throws IOException {
     Set<String> reasons = new LinkedHashSet<>();
-    for (NodeApi node : inOrder()) {
-      try {
-        return read.from(node);
-      } catch (IOException | Refusal e) {
-        if (e instanceof Refusal refusal && !refusal.retryable()) {
-          throw refusal;
+    for (int round = 1; ; round++) {
+      boolean lagging = false;
+      for (NodeApi node : inOrder()) {
+        try {
+          return read.from(node);
+        } catch (IOException | Refusal e) {
+          if (e instanceof Refusal refusal && !refusal.retryable()) {
+            throw refusal;
+          }
+          lagging |= e instanceof Refusal refusal && Headers.GENERATION.equals(refusal.field());
+          reasons.add(String.valueOf(e.getMessage()));
+          demote(node);
         }
-        reasons.add(String.valueOf(e.getMessage()));
-        demote(node);
       }
+      if (!lagging || round > ROUNDS_FOR_A_LAGGARD) {
+        throw new IOException(String.join("; ", reasons));
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MS));
     }
-    throw new IOException(String.join("; ", reasons));
   }
 
   synchronized List<NodeApi> inOrder() {

@@ -25,6 +25,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,48 @@ class ClusterApiTest {
         .isInstanceOf(IOException.class)
         .hasMessageContaining("another cluster");
     assertThat(named).containsExactly("ours");
+  }
+
+  @Test
+  void aNodeThatLagsBehindAHandoverForAMomentFailsNoCommand() throws IOException {
+    AtomicInteger asked = new AtomicInteger();
+    byte[] behind = "{\"field\":\"Magpie-Generation\"}".getBytes(UTF_8);
+    URI balancer =
+        serve(
+            exchange -> {
+              exchange.getResponseHeaders().add(Headers.CLUSTER, "ours");
+              exchange.getResponseHeaders().add(Headers.GENERATION, "1");
+              exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
+              exchange.sendResponseHeaders(asked.incrementAndGet() == 2 ? 503 : 200, 0);
+              exchange.getResponseBody().write(behind);
+              exchange.close();
+            });
+    ClusterApi cluster = new ClusterApi(List.of(balancer));
+
+    cluster.readOnce(node -> node.get("/"));
+    cluster.readOnce(node -> node.get("/"));
+
+    assertThat(asked).hasValue(3);
+  }
+
+  @Test
+  void aRecalledGenerationCountsOnlyInItsOwnCluster() throws IOException {
+    URI withoutGenerations =
+        serve(
+            exchange -> {
+              exchange.getResponseHeaders().add(Headers.CLUSTER, "ours");
+              exchange.sendResponseHeaders(200, -1);
+              exchange.close();
+            });
+    ClusterApi cluster = new ClusterApi(List.of(withoutGenerations));
+    cluster.pin().recall(new ClusterPin.Seen("theirs", 5));
+    cluster.readOnce(node -> node.get("/"));
+    cluster.readOnce(node -> node.get("/"));
+
+    cluster.pin().recall(new ClusterPin.Seen("ours", 2));
+
+    assertThatThrownBy(() -> cluster.readOnce(node -> node.get("/")))
+        .hasMessageContaining("older generation of the voters than 2");
   }
 
   @Test

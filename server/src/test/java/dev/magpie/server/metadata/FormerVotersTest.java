@@ -421,15 +421,18 @@ class FormerVotersTest {
     }
   }
 
+  /**
+   * They cannot tell that from a power cut. {@code RestoredFoundersIT} has the callers' refusal.
+   */
   @Test
-  @ExpectedToFail(
-      value = "Machines that all go back whole, and hear from nobody, look like a restart",
-      withExceptions = AssertionError.class)
-  void restoredMachinesThatTheClusterDoesNotReachDoNotReviveThePast() throws Exception {
+  void restoredMachinesThatTheClusterDoesNotReachShowAnOlderGeneration() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       startRetiredFoundersAlone(cluster, true);
+      assertThat(cluster.node("v0").join().directory().view().guidance().generation()).isZero();
 
-      cluster.awaitWaiting("v0", "waits for an operator");
+      cluster.start(HEIRS);
+      assertThat(cluster.node(HEIRS[0]).join().directory().view().guidance().generation())
+          .isEqualTo(3);
     }
   }
 

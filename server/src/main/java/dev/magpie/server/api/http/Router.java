@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -35,13 +36,16 @@ public final class Router {
   private final QueryParameters parameters;
   private final Predicate<String> isNode;
   private final Supplier<@Nullable String> clusterId;
+  private final LongSupplier generation;
 
   /** {@code isNode} tells whether a URL is that of one of the cluster's nodes. */
   public Router(
       AuditLog audit,
       Predicate<String> isNode,
       Supplier<@Nullable String> clusterId,
+      LongSupplier generation,
       QueryParameters parameters) {
+    this.generation = generation;
     this.parameters = parameters;
     this.clusterId = clusterId;
     this.isNode = isNode;
@@ -93,13 +97,24 @@ public final class Router {
   }
 
   /**
-   * Throws if the request is meant for another cluster. Call it before the token is looked at, or
-   * the caller would take this cluster's refusal of it for its own cluster's.
+   * Throws if the request is meant for another cluster, or a later generation of its voters. Call
+   * it before the token is looked at, or the caller would take this cluster's refusal of it for its
+   * own cluster's.
    */
   public void checkCluster(Request request) {
     String meant = request.headers().get(Headers.CLUSTER);
     if (meant != null && !meant.equals(clusterId.get())) {
       throw Refusal.unavailable("this node has not joined the cluster that the request names");
+    }
+    String seen = request.headers().get(Headers.GENERATION);
+    long known = generation.getAsLong();
+    if (seen != null && Request.number(Headers.GENERATION, seen) > known) {
+      throw new Refusal(
+          Refusal.UNAVAILABLE,
+          Headers.GENERATION,
+          ("this node knows only generation %d of the voters, and the caller has seen %s. It has"
+                  + " yet to catch up, or its voters were restored from before a handover")
+              .formatted(known, seen));
     }
   }
 
@@ -111,7 +126,11 @@ public final class Router {
     // What anyone may ask tells nothing of the cluster that the caller did not know.
     return ours == null || (!named && scopeFor(request) == null)
         ? answer
-        : answer.thenApply(response -> response.with(Headers.CLUSTER, ours));
+        : answer.thenApply(
+            response ->
+                response
+                    .with(Headers.CLUSTER, ours)
+                    .with(Headers.GENERATION, Long.toString(generation.getAsLong())));
   }
 
   private CompletableFuture<Response> route(Request request) {

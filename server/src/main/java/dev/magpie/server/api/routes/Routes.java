@@ -47,7 +47,12 @@ public final class Routes {
 
   private Routes(Backend backend, Executor workers, AuditLog audit) {
     this.router =
-        new Router(audit, backend::isNodeUrl, backend::clusterId, new QueryParameters(description));
+        new Router(
+            audit,
+            backend::isNodeUrl,
+            backend::clusterId,
+            backend::generation,
+            new QueryParameters(description));
     this.backend = backend;
     this.workers = workers;
   }
