@@ -106,7 +106,8 @@ Read these first:
 | [reserved-windows](reserved-windows.md) | What keeps a window from being published twice if the results log is lost? | The publisher reserves a minute of windows in the metadata. Results no longer go on for ever without voters. |
 | [vmclock](vmclock.md) | Can a machine learn that it was resumed from a snapshot? | Where the hypervisor counts resumes. The node then halts. Not tried on a real hypervisor. |
 | [retention](retention.md) | What does the retention count? | Time served since a window was sealed and published, as stamped in the log. |
-| [upgrading](upgrading.md) | What can an upgrade promise? | One format number, checked in three places. No upgrade in place from 0.1. |
+| [upgrading](upgrading.md) † | What can an upgrade promise? | One format number, checked in three places. † Data is [now kept](keeping-data-across-upgrades.md), and the tripwires for 0.1 are gone. |
+| [keeping-data-across-upgrades](keeping-data-across-upgrades.md) | How does stored data survive an upgrade? | One stop from 0.3.0. After that, the charter names the format in force, and an operator raises it. |
 | [monitoring](monitoring.md) | Which node shows the answer to Prometheus? | All do, and the scrape chooses. |
 | [dashboard](dashboard.md) | What is the dashboard made of? | uPlot and plain modules; it marks whatever is partial or stale. |
 

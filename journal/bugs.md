@@ -41,7 +41,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
 - [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
 - [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
-- [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
 - [On busy processors, an outage held windows for minutes after its end](bug-old-outage-holds-later-windows.md)
 - [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
@@ -59,6 +58,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 ## Fixed
 
 - [`drain` and `give-up` let a node go that was still needed](bug-node-let-go-too-early.md)
+- [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
+- [Running nodes of an earlier release write into a new cluster's metadata](bug-old-nodes-write-into-new-cluster.md)
 - [A copy of the cluster took over the real logs in an external BookKeeper](bug-copy-writes-to-external-bookkeeper.md)
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [A node that starts beside a paused voter can set the cluster's time back](bug-paused-voter-sets-time-back.md)

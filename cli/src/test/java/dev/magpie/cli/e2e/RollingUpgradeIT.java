@@ -1,0 +1,103 @@
+package dev.magpie.cli.e2e;
+
+import static dev.magpie.cli.e2e.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.cli.Magpie;
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.protocol.Version;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The next release is this one with another {@link Version}, which knows one more format. */
+@EndToEnd(lengthy = true)
+class RollingUpgradeIT {
+  private static final int FORMAT = Version.RELEASE.newestFormat();
+  private static final String OURS = System.getProperty("java.class.path");
+
+  @Test
+  void releasesRunSideBySideUnderLoadAndOnlyFinalizingEndsTheWayBack(@TempDir Path dir)
+      throws Exception {
+    String next = buildNextRelease(dir);
+    try (Rig rig = new Rig(3, 16)) {
+      rig.cluster.start();
+      URI url = rig.node(1).url();
+      try (Senders senders = new Senders(rig, 500)) {
+        restart(rig, 1, next);
+        restart(rig, 2, next);
+        senders.awaitProgress();
+        assertThat(Cli.ok("status", "--url", url).out())
+            .contains("format " + FORMAT)
+            .containsPattern("n1 +up.* next ")
+            .containsPattern("n3 +up.* " + Version.NUMBER + " ");
+        assertThat(Cli.run("upgrade", "--finalize", "--url", url).err())
+            .contains("upgrade them first: n3");
+
+        restart(rig, 3, next);
+        assertThat(Cli.ok("upgrade", "--url", url).out())
+            .contains("in format " + FORMAT, "--finalize");
+        restart(rig, 3, OURS);
+        senders.awaitProgress();
+
+        rig.node(3).stop();
+        assertThat(Cli.run("upgrade", "--finalize", "--url", url).err())
+            .contains("start or remove them first: n3");
+        restart(rig, 3, next);
+        Cli.ok("upgrade", "--finalize", "--url", url);
+        for (LocalNode node : rig.cluster.nodes()) {
+          eventually(() -> assertThat(node.api().status().format()).isEqualTo(FORMAT + 1));
+        }
+        senders.finishAndAudit();
+      }
+
+      assertRefused(rig.cluster.addNode(), "the cluster has format " + (FORMAT + 1));
+      rig.node(3).kill();
+      assertRefused(rig.node(3), "data has format " + (FORMAT + 1));
+    }
+  }
+
+  /** Returns its class path. */
+  private static String buildNextRelease(Path dir) throws IOException {
+    Path source =
+        Files.writeString(
+            dir.resolve("Version.java"),
+            """
+            package dev.magpie.protocol;
+
+            public final class Version {
+              public static final Release RELEASE = new Release("next", %d, %d);
+            }
+            """
+                .formatted(FORMAT, FORMAT + 1));
+    String[] arguments = {"-proc:none", "-cp", OURS, "-d", dir.toString(), source.toString()};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+    return dir + File.pathSeparator + OURS;
+  }
+
+  private static void restart(Rig rig, int number, String release) throws Exception {
+    rig.node(number).stop();
+    choose(rig.node(number), release);
+    rig.cluster.start();
+    rig.awaitVoters();
+    eventually(
+        () -> assertThat(rig.status().nodes()).allMatch(n -> n.up() && n.shortSegments() == 0));
+  }
+
+  private static void assertRefused(LocalNode node, String reason) throws Exception {
+    choose(node, OURS);
+    node.start();
+    eventually(() -> assertThat(node.isRunning()).isFalse());
+    assertThat(node.logTail(5)).contains(reason);
+  }
+
+  private static void choose(LocalNode node, String release) {
+    node.launchWith(List.of(), List.of("-cp", release, Magpie.class.getName(), "node", "--config"));
+  }
+}

@@ -1,0 +1,201 @@
+package dev.magpie.cli.e2e;
+
+import static dev.magpie.cli.e2e.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.lab.torture.nemesis.ClockedNode;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Pem;
+import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Version;
+import dev.magpie.server.metadata.Identity;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Starts on the data folders that a cluster of Magpie 0.3.0 left behind. {@code WriteFixture.java},
+ * beside them in the resources, tells how they were made. Never make them again to pass this test:
+ * users have such folders.
+ */
+@EndToEnd
+class UpgradeIT {
+  private static final int FIXTURES_FIRST_PORT = 7401;
+  private static final Pattern FIXTURES_PORT = Pattern.compile("\\b74[01]\\d\\b");
+
+  record Saved(byte[] batch, Receipt receipt) {}
+
+  /**
+   * What that cluster and its client said.
+   *
+   * @param answered the client's last batch with a receipt, whose window was left open
+   * @param unanswered its next, which no node read
+   */
+  record Facts(
+      List<Saved> saved,
+      SortedMap<Long, String> results,
+      JsonNode rollup,
+      JsonNode regions,
+      String trace,
+      byte[] opening,
+      byte[] answered,
+      byte[] unanswered,
+      long stoppedMs) {}
+
+  @Test
+  void everyEventResultSummarySessionAndTokenOfVersion030IsKept() throws Exception {
+    long forever = Durations.FOREVER_MS;
+    Layout layout = Layout.of(1000, 8, 2);
+    try (Rig rig = new Rig(3, new ClusterSettings(layout, "auto", "auto", 300, forever, forever))) {
+      Facts facts = unpackInto(rig);
+      for (Saved saved : facts.saved()) {
+        Batch batch = Batch.parse(saved.batch());
+        rig.receipts.add(batch.id(), batch.events(), saved.receipt());
+      }
+      for (LocalNode node : rig.cluster.nodes()) {
+        assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(8);
+        ClockedNode.setClock(node, facts.stoppedMs() + 1000 - System.currentTimeMillis());
+        node.launchWith(List.of(), List.of(ClockedNode.class.getName()));
+      }
+
+      rig.cluster.start();
+
+      NodeApi api = rig.node(1).api();
+      for (LocalNode node : rig.cluster.nodes()) {
+        assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(9);
+        assertThat(node.api().status().format()).isEqualTo(9);
+      }
+      assertThat(api.status().nodes()).allMatch(node -> Version.RELEASE.equals(node.release()));
+      sendAsTheOldClient(rig, facts);
+      eventually(() -> api.send("POST", "/v1/traces", facts.trace().getBytes(UTF_8)));
+      long last = Math.max(rig.receipts.lastWindow(), layout.windowOf(api.timeMs()) + 1);
+      rig.awaitPublished(last);
+
+      for (Map.Entry<Long, String> result : facts.results().entrySet()) {
+        assertThat(new String(api.get("/v1/windows/" + result.getKey()), UTF_8))
+            .isEqualTo(result.getValue());
+      }
+      for (long window = facts.results().firstKey(); window <= last; window++) {
+        rig.auditReplay(window);
+        rig.auditResult(window);
+      }
+      String range = "?from=" + facts.results().firstKey() + "&to=" + facts.results().lastKey();
+      byte[] rollup = rig.readers().read(node -> node.get("/v1/rollup" + range));
+      assertHasAllOf("rollup", Json.MAPPER.readTree(rollup), facts.rollup());
+      assertHasAllOf("regions", Json.MAPPER.readTree(api.get("/v1/regions")), facts.regions());
+    }
+  }
+
+  /** The nodes keep their configurations, but for the ports, and get certificates of today. */
+  private static Facts unpackInto(Rig rig) throws IOException {
+    rig.cluster.secure();
+    int shift = rig.node(1).url().getPort() - FIXTURES_FIRST_PORT;
+    Path dir = rig.cluster.dir();
+    try (ZipInputStream zip =
+        new ZipInputStream(
+            requireNonNull(UpgradeIT.class.getResourceAsStream("/magpie-0.3.0/cluster.zip")))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        if (entry.isDirectory()) {
+          Files.createDirectories(dir.resolve(entry.getName()));
+        } else {
+          Files.write(dir.resolve(entry.getName()), zip.readAllBytes());
+        }
+      }
+    }
+    for (LocalNode node : rig.cluster.nodes()) {
+      Files.writeString(
+          node.configFile(),
+          FIXTURES_PORT
+              .matcher(Files.readString(node.configFile()))
+              .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + shift)));
+    }
+    return Json.read(Files.readAllBytes(dir.resolve("facts.json")), Facts.class);
+  }
+
+  /** Sends that client's own bytes, and reads the replies field by field, as it does. */
+  private static void sendAsTheOldClient(Rig rig, Facts facts) throws Exception {
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, Pem.trust(rig.cluster.secrets().ca()).getTrustManagers(), null);
+    URI url = rig.node(2).url();
+    String clusterId = Identity.of(rig.node(2).dataDir()).orElseThrow().clusterId();
+    for (byte[] bytes : List.of(facts.answered(), facts.unanswered())) {
+      Batch batch = Batch.parse(bytes);
+      assertThat(batch.size()).isOne();
+      eventually(
+          () -> {
+            try (Socket socket =
+                tls.getSocketFactory().createSocket(url.getHost(), url.getPort())) {
+              socket.setSoTimeout((int) Eventually.LIMIT_MS);
+              DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+              out.write(facts.opening());
+              ByteSource greeting = read(socket);
+              assertThat(List.of(greeting.unsigned(), greeting.unsigned(), greeting.unsigned()))
+                  .containsExactly(0L, rig.layout.windowMs(), 0L);
+              assertThat(greeting.signed()).isGreaterThan(facts.stoppedMs());
+              assertThat(greeting.text()).isEqualTo(clusterId);
+              out.writeInt(bytes.length);
+              out.write(bytes);
+              rig.receipts.add(batch.id(), batch.events(), receiptIn(read(socket), batch));
+            }
+          });
+    }
+  }
+
+  private static Receipt receiptIn(ByteSource reply, Batch batch) {
+    assertThat(reply.unsigned()).as("a receipt").isOne();
+    assertThat(reply.signed()).isEqualTo(batch.id().sequence());
+    assertThat(reply.text()).isEmpty();
+    int saved = (int) reply.unsigned();
+    List<Receipt.Redated> redated = new ArrayList<>();
+    if (reply.count() > 0) {
+      redated.add(new Receipt.Redated((int) reply.unsigned(), reply.signed()));
+    }
+    return new Receipt(saved, redated);
+  }
+
+  private static ByteSource read(Socket socket) throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    return new ByteSource(in.readNBytes(in.readInt()));
+  }
+
+  /** Later releases may add fields, and change none. */
+  private static void assertHasAllOf(String path, JsonNode now, JsonNode old) {
+    if (old.isObject()) {
+      old.properties()
+          .forEach(
+              field ->
+                  assertHasAllOf(
+                      path + "." + field.getKey(), now.path(field.getKey()), field.getValue()));
+    } else if (old.isArray()) {
+      assertThat(now.size()).as(path).isEqualTo(old.size());
+      for (int i = 0; i < old.size(); i++) {
+        assertHasAllOf(path + "[" + i + "]", now.path(i), old.get(i));
+      }
+    } else {
+      assertThat(now.toString()).as(path).isEqualTo(old.toString());
+    }
+  }
+}

@@ -1,0 +1,183 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.magpie.client.BatchListener;
+import dev.magpie.client.MagpieClient;
+import dev.magpie.client.Outcome;
+import dev.magpie.client.SentBatch;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.lab.local.LocalCluster;
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.lab.torture.nemesis.ClockedNode;
+import dev.magpie.protocol.*;
+import dev.magpie.server.security.Scope;
+import java.nio.file.*;
+import java.time.*;
+import java.util.*;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import java.util.zip.*;
+
+/**
+ * Wrote cluster.zip, which UpgradeIT starts from. It needs a build of Magpie 0.3.0 (3c945623):
+ *
+ * <pre>java -cp "$OLD/cli/target/lib/*" WriteFixture.java EMPTY_FOLDER cluster.zip</pre>
+ *
+ * Three nodes with TLS and tokens take events for over a minute, and a node restarts meanwhile.
+ * Then two crash and one is stopped, with a window open. Their clocks show 2020, so that the data is
+ * old from the start. The storage's ballast, 32 MB of noise, is left out.
+ * The tokens are those of this cluster alone.
+ */
+public class WriteFixture {
+  record Saved(byte[] batch, Receipt receipt) {}
+
+  static final long OFFSET_MS =
+      Instant.parse("2020-01-01T00:00:00Z").toEpochMilli() - System.currentTimeMillis();
+  static final Layout LAYOUT = Layout.of(1000, 8, 2);
+  static final Queue<Saved> SAVED = new ConcurrentLinkedQueue<>();
+  static volatile byte[] lastSent;
+
+  static long now() {
+    return System.currentTimeMillis() + OFFSET_MS;
+  }
+
+  public static void main(String[] args) throws Exception {
+    long forever = Durations.FOREVER_MS;
+    ClusterSettings settings = new ClusterSettings(LAYOUT, "auto", "auto", 300, forever, forever);
+    LocalCluster cluster = LocalCluster.create(Path.of(args[0]), 3, 7401, settings);
+    try {
+      cluster.secure();
+      for (LocalNode node : cluster.nodes()) {
+        ClockedNode.setClock(node, OFFSET_MS);
+        node.launchWith(List.of(), List.of(ClockedNode.class.getName()));
+      }
+      cluster.start();
+      Map<String, Object> facts = run(cluster);
+      try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(Path.of(args[1])));
+          Stream<Path> files = Files.walk(cluster.dir())) {
+        zip.setLevel(Deflater.BEST_COMPRESSION);
+        for (Path file : files.sorted().toList()) {
+          String name = cluster.dir().relativize(file).toString();
+          if (name.matches("n\\d/(data.*|node.toml)|secrets/.*token.*") && !name.endsWith("/ballast")) {
+            zip.putNextEntry(new ZipEntry(Files.isDirectory(file) ? name + "/" : name));
+            zip.write(Files.isDirectory(file) ? new byte[0] : Files.readAllBytes(file));
+          }
+        }
+        zip.putNextEntry(new ZipEntry("facts.json"));
+        zip.write(Json.toBytes(facts));
+      }
+    } finally {
+      cluster.kill();
+    }
+    System.exit(0);
+  }
+
+  static Map<String, Object> run(LocalCluster cluster) throws Exception {
+    NodeApi api = cluster.node("n1").api();
+    Path token = cluster.secrets().token(Scope.INGEST);
+    List<MagpieClient> clients = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      clients.add(
+          MagpieClient.builder("api-" + i, cluster.urls().stream().map(Object::toString).toList())
+              .credentials(new Credentials(cluster.secrets().ca(), null, token))
+              .clock(() -> Instant.ofEpochMilli(now()))
+              .listener(new Recorder())
+              .build());
+    }
+    Random random = new Random(1);
+    long first = LAYOUT.windowOf(now());
+    for (int tick = 0; tick < 700; tick++) {
+      long lateMs = tick % 50 == 49 ? 3000 : 0;
+      clients
+          .get(tick % 3)
+          .record(
+              now() - lateMs,
+              "acct_" + random.nextInt(1 + random.nextInt(20)),
+              random.nextBoolean() ? "eu" : "us",
+              random.nextInt(100_000));
+      if (tick == 200) {
+        cluster.node("n3").kill();
+        cluster.start();
+      }
+      Thread.sleep(100);
+    }
+    for (MagpieClient client : clients) {
+      client.flush().get();
+    }
+    long endNanos = now() * 1_000_000;
+    String trace =
+        """
+        {"resourceSpans": [{"resource": {"attributes": [
+          {"key": "service.instance.id", "value": {"stringValue": "traced"}},
+          {"key": "cloud.region", "value": {"stringValue": "eu"}}]},
+          "scopeSpans": [{"spans": [{"kind": 2, "name": "pay",
+            "traceId": "5b8efff798038103d269b633813fc60c", "spanId": "eee19b7ec3c1b174",
+            "startTimeUnixNano": "%d", "endTimeUnixNano": "%d",
+            "attributes": [{"key": "merchant.id", "value": {"stringValue": "acct_1"}}]}]}]}]}
+        """
+            .formatted(endNanos - 5_000_000, endNanos);
+    api.send("POST", "/v1/traces", trace.getBytes(UTF_8));
+    Thread.sleep(5000);
+
+    long last = api.latest().orElseThrow().window();
+    Map<String, Object> facts = new TreeMap<>();
+    Map<Long, String> results = new TreeMap<>();
+    for (long window = first; window <= last; window++) {
+      results.put(window, new String(api.get("/v1/windows/" + window), UTF_8));
+    }
+    for (int group = 0; group < LAYOUT.groups(); group++) {
+      api.replay(
+          group,
+          first,
+          last,
+          saved -> {
+            if (saved.batch().id().source().equals("traced") && saved.batch().size() == 1) {
+              long own = LAYOUT.windowOf(saved.batch().earliestMs());
+              long place = saved.open().place(own);
+              Receipt.Redated moved = new Receipt.Redated(0, place);
+              Receipt receipt = new Receipt(1, place == own ? List.of() : List.of(moved));
+              SAVED.add(new Saved(saved.batch().bytes(), receipt));
+            }
+          });
+    }
+    facts.put("results", results);
+    facts.put("rollup", Json.MAPPER.readTree(api.get("/v1/rollup?from=" + first + "&to=" + last)));
+    facts.put("regions", Json.MAPPER.readTree(api.get("/v1/regions")));
+    facts.put("trace", trace);
+    facts.put("opening", Frames.opening(Files.readString(token).strip()));
+
+    // One batch is saved in a window that stays open, and the next is sent to no avail.
+    Thread.sleep(1050 - Math.floorMod(now(), 1000));
+    clients.get(0).record(now(), "acct_last", "eu", 1);
+    clients.get(0).flush().get();
+    facts.put("answered", lastSent);
+    for (LocalNode node : cluster.nodes()) {
+      node.pauseAndWait();
+    }
+    clients.get(0).record(now(), "acct_unanswered", "us", 2);
+    clients.get(0).flush();
+    Thread.sleep(200);
+    facts.put("unanswered", lastSent);
+    facts.put("saved", List.copyOf(SAVED));
+    facts.put("stopped_ms", now());
+    clients.forEach(client -> client.closeAsync(Duration.ZERO).join());
+    cluster.node("n1").kill();
+    cluster.node("n2").kill();
+    cluster.node("n3").resume();
+    cluster.node("n3").stop();
+    return facts;
+  }
+
+  static class Recorder implements BatchListener {
+    @Override
+    public void sending(SentBatch batch) {
+      lastSent = batch.bytes();
+    }
+
+    @Override
+    public void settled(SentBatch batch, Outcome outcome) {
+      if (outcome instanceof Outcome.Saved saved) {
+        SAVED.add(new Saved(batch.bytes(), saved.receipt()));
+      }
+    }
+  }
+}
