@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.server.runtime.ResumeGuard;
 import dev.magpie.server.storage.bookie.LedgerFiles.DamagedException;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.Bookies;
@@ -210,6 +211,14 @@ final class GuardedBookie implements Bookie, LocalStore {
 
   @Override
   public ByteBuf readEntry(long idOrAlias, long entryId) throws IOException, BookieException {
+    try {
+      return answerRead(idOrAlias, entryId);
+    } finally {
+      ResumeGuard.haltIfResumed();
+    }
+  }
+
+  private ByteBuf answerRead(long idOrAlias, long entryId) throws IOException, BookieException {
     long ledger = self.ledgerOf(idOrAlias);
     store.checkRunning();
     if (ledger == OwnFleet.REPORT_LEDGER) {
@@ -492,9 +501,11 @@ final class GuardedBookie implements Bookie, LocalStore {
   private static Consumer<Boolean> answerTo(ByteBuf entry, WriteCallback callback, Object context) {
     long ledger = LedgerEntry.ledgerOf(entry);
     long id = LedgerEntry.idOf(entry);
-    return synced ->
-        callback.writeComplete(
-            synced ? BookieProtocol.EOK : BookieProtocol.EIO, ledger, id, null, context);
+    return synced -> {
+      ResumeGuard.haltIfResumed();
+      callback.writeComplete(
+          synced ? BookieProtocol.EOK : BookieProtocol.EIO, ledger, id, null, context);
+    };
   }
 
   /** Null says that the disk does not have it, which a passing failure must not be taken for. */

@@ -9,6 +9,7 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.runtime.Futures;
+import dev.magpie.server.runtime.ResumeGuard;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.manifest.LedgerIds;
@@ -300,6 +301,7 @@ public final class BookieConnections implements Bookies {
 
   private CompletableFuture<Added> add(
       BookieClient through, Target target, LedgerEntry entry, short flags) {
+    ResumeGuard.haltIfResumed();
     int length = Integer.BYTES + target.key().length + entry.size();
     ByteBuf frame = PooledByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES + length);
     CompletableFuture<Added> added = new CompletableFuture<>();
