@@ -62,6 +62,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [Running nodes of an earlier release write into a new cluster's metadata](bug-old-nodes-write-into-new-cluster.md)
 - [A copy of the cluster took over the real logs in an external BookKeeper](bug-copy-writes-to-external-bookkeeper.md)
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
+- [The bridge read a history, missed a partition, stalled, or left TLS off](bug-bridge-first-minutes.md)
+- [A broker with stale metadata made the bridge skip records](bug-bridge-stale-topic-id.md)
 - [A node that starts beside a paused voter can set the cluster's time back](bug-paused-voter-sets-time-back.md)
 - [After a give-up, a window that had not ended was called lost](bug-open-window-called-lost.md)
 - [Results that were given up are published again if the time has gone back](bug-lost-results-and-time-set-back.md)

@@ -1,5 +1,7 @@
 package dev.magpie.bridge;
 
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
 /**
  * Where a consumer group began to read its topic.
  *
@@ -7,17 +9,27 @@ package dev.magpie.bridge;
  *     With 0, they begin with the first that they still have
  * @param partitions how many those were. A later one holds no history, and begins at offset 0: the
  *     times of its records are their producers', and may be older than the partition itself
+ * @param historyEnd in the mark of a partition that began by that time, its end offset back then.
+ *     One record that is dated ahead makes a partition begin early, before many older ones
  */
-record Beginning(long timeMs, int partitions) {
+record Beginning(long timeMs, int partitions, long historyEnd) {
   /** Of a group that has offsets but no note of it. Any other partition may have been added. */
-  static final Beginning UNKNOWN = new Beginning(0, 0);
+  static final Beginning UNKNOWN = new Beginning(0, 0, 0);
 
   /** Passes over only what both pass over. */
   Beginning earliest(Beginning other) {
-    return new Beginning(Math.min(timeMs, other.timeMs), Math.min(partitions, other.partitions));
+    return new Beginning(Math.min(timeMs, other.timeMs), Math.min(partitions, other.partitions), 0);
+  }
+
+  Beginning withHistoryEnd(long offset) {
+    return new Beginning(timeMs, partitions, offset);
   }
 
   boolean precedes(int partition) {
     return partition >= partitions;
+  }
+
+  boolean passesOver(ConsumerRecord<?, ?> record) {
+    return record.offset() < historyEnd && record.timestamp() < timeMs;
   }
 }

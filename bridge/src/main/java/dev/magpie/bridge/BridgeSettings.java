@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What a bridge is told. docs/kafka.md describes each value.
  *
  * @param sinceMs where a partition begins that the group has never read; null for its start
+ * @param sinceNow whether that time is the start of this bridge
  * @param inDoubt for the partitions that have no decision of their own
  * @param properties for Kafka's clients
  */
@@ -16,6 +17,7 @@ public record BridgeSettings(
     String topic,
     String group,
     @Nullable Long sinceMs,
+    boolean sinceNow,
     @Nullable String deadLetterTopic,
     InDoubt inDoubt,
     Map<Integer, InDoubt> inDoubtByPartition,
@@ -37,18 +39,23 @@ public record BridgeSettings(
           "group.protocol", "classic",
           "partition.assignment.strategy", RangeAssignor.class.getName());
 
-  /** Events are late within a second, so a dead bridge and a fetch get less time than usual. */
+  /**
+   * Events are late within a second, so a dead bridge, a fetch and the news of an added partition
+   * get less time than usual.
+   */
   private static final Map<String, String> DEFAULTS =
       Map.of(
           "allow.auto.create.topics", "false",
           "session.timeout.ms", "10000",
           "heartbeat.interval.ms", "1000",
+          "metadata.max.age.ms", "1000",
           "fetch.max.wait.ms", "50",
           "max.poll.records", Integer.toString(Lane.BATCH_RECORDS));
 
   public BridgeSettings {
     properties = Map.copyOf(properties);
     inDoubtByPartition = Map.copyOf(inDoubtByPartition);
+    properties.keySet().forEach(PropertyNames::check);
     for (Map.Entry<String, String> fixed : FIXED.entrySet()) {
       if (!properties.getOrDefault(fixed.getKey(), fixed.getValue()).equals(fixed.getValue())) {
         throw new IllegalArgumentException("the bridge needs the property " + fixed);

@@ -3,6 +3,7 @@ package dev.magpie.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -52,9 +53,16 @@ final class DeadLetters implements AutoCloseable {
     if (producer == null) {
       return;
     }
-    List<Future<RecordMetadata>> copies =
-        letters.stream().map(letter -> producer.send(copyOf(letter, true))).toList();
+    List<Future<RecordMetadata>> copies = new ArrayList<>();
     try {
+      for (Letter letter : letters) {
+        Future<RecordMetadata> copy = producer.send(copyOf(letter, true));
+        copies.add(copy);
+        // Each send would wait a minute for a topic that is gone, so the first failure ends it.
+        if (copy.isDone()) {
+          isTooLarge(copy);
+        }
+      }
       for (int i = 0; i < copies.size(); i++) {
         if (isTooLarge(copies.get(i))) {
           // One huge record must not stop the feed. Its origin is enough to find it.
@@ -66,6 +74,7 @@ final class DeadLetters implements AutoCloseable {
     }
   }
 
+  /** Throws for any other failure. */
   private static boolean isTooLarge(Future<RecordMetadata> copy)
       throws ExecutionException, InterruptedException {
     try {

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** Reads a record's value as one event. Like the API, it converts nothing. Thread-safe. */
 public final class EventFormat {
   private static final List<String> FIELDS = List.of("time_ms", "merchant", "region", "latency_us");
+
+  /** A schema registry's serializers write a zero and the schema's id before the JSON. */
+  private static final int REGISTRY_PREFIX_BYTES = 5;
+
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final ObjectReader READER =
       Json.MAPPER.reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   private static final ObjectReader READER_OF_UNIQUE_KEYS =
@@ -55,12 +60,20 @@ public final class EventFormat {
     if (value == null) {
       throw Refusal.invalid("the value", "is null");
     }
+    // No JSON begins with a zero.
+    int from = value.length > REGISTRY_PREFIX_BYTES && value[0] == 0 ? REGISTRY_PREFIX_BYTES : 0;
     JsonNode json;
     try {
       // Jackson's own decoder lets overlong forms through.
-      json = parse(UTF_8.newDecoder().decode(ByteBuffer.wrap(value)).toString());
+      String text =
+          UTF_8.newDecoder().decode(ByteBuffer.wrap(value, from, value.length - from)).toString();
+      json = parse(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
     } catch (IOException e) {
-      throw Refusal.invalid("the value", "is not valid JSON in UTF-8");
+      throw Refusal.invalid(
+          "the value",
+          from == 0
+              ? "is not valid JSON in UTF-8"
+              : "is not valid JSON in UTF-8 after a schema registry's prefix; Avro and Protobuf are not read");
     }
     return new Event(
         number(json, time), text(json, merchant), text(json, region), number(json, latency));

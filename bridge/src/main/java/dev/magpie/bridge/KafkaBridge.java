@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.magpie.client.http.ClusterApi;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -12,6 +13,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class KafkaBridge {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaBridge.class);
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration ENDS_PATIENCE = Duration.ofSeconds(2);
   private static final long REPORT_NANOS = SECONDS.toNanos(10);
   private static final long DRAIN_NANOS = SECONDS.toNanos(10);
   private static final long REJOIN_PAUSE_MS = 500;
@@ -65,20 +68,54 @@ public final class KafkaBridge {
 
   /** Returns after {@link #stop}, and throws if the bridge needs an operator. */
   public void run(ClusterApi cluster, Reporter reporter) throws InterruptedException {
-    reporter.report(counts());
-    keepJoining(cluster, reporter);
+    Counts counts = counts();
+    TopicMemory memory;
+    try (TopicLookup topics = startClient(() -> new TopicLookup(settings))) {
+      memory = settings.sinceNow() ? withEndOffsets(topics) : new TopicMemory();
+      requireDeadLetterTopic(topics);
+    }
+    reporter.report(counts);
+    keepJoining(cluster, memory, reporter);
+  }
+
+  private TopicMemory withEndOffsets(TopicLookup topics) throws InterruptedException {
+    try (Consumer<byte[], byte[]> consumer = newConsumer()) {
+      // First, so that no offset of a deleted topic gets the id of its successor.
+      String id = topics.idOf(settings.topic());
+      Set<TopicPartition> all = Membership.partitionsOf(consumer, settings.topic(), ENDS_PATIENCE);
+      return new TopicMemory(id, consumer.endOffsets(all, ENDS_PATIENCE));
+    } catch (RetriableException passing) {
+      LOG.warn("A new group begins by the records' times: {}", passing.getMessage());
+      return new TopicMemory();
+    }
+  }
+
+  private void requireDeadLetterTopic(TopicLookup topics) throws InterruptedException {
+    String name = settings.deadLetterTopic();
+    try {
+      if (name != null) {
+        topics.idOf(name);
+      }
+    } catch (UnknownTopicOrPartitionException missing) {
+      throw new IllegalArgumentException(
+          "Kafka has no topic named " + name + ". Create it, or leave --dead-letter-topic out",
+          missing);
+    } catch (KafkaException e) {
+      throw new IllegalStateException(
+          "cannot use the dead-letter topic " + name + ": " + e.getMessage(), e);
+    }
   }
 
   /** The options have proved right by now, so whatever is missing may come back. */
-  void keepJoining(ClusterApi cluster, Reporter reporter) throws InterruptedException {
+  void keepJoining(ClusterApi cluster, TopicMemory memory, Reporter reporter)
+      throws InterruptedException {
     ExecutorService senders = Executors.newCachedThreadPool();
     try (DeadLetters deadLetters = new DeadLetters(settings)) {
       ClusterClock clock = new ClusterClock(cluster);
       Delivery delivery = new Delivery(cluster, clock, settings.format(), deadLetters);
       while (!stopping) {
         try (TopicLookup topic = startClient(() -> new TopicLookup(settings));
-            Membership member =
-                new Membership(newConsumer(), topic::currentId, settings, delivery, senders)) {
+            Membership member = join(topic, memory, delivery, senders)) {
           serve(member, reporter);
         } catch (RetriableException passing) {
           LOG.warn("Joining the group afresh: {}", passing.getMessage());
@@ -95,6 +132,13 @@ public final class KafkaBridge {
     } finally {
       senders.shutdownNow();
     }
+  }
+
+  private Membership join(
+      TopicLookup topic, TopicMemory memory, Delivery delivery, ExecutorService senders) {
+    KafkaConsumer<byte[], byte[]> consumer = newConsumer();
+    return new Membership(
+        consumer, () -> topic.idReadBy(consumer), memory, settings, delivery, senders);
   }
 
   /** Makes {@link #run} settle what is under way, and return. Thread-safe. */
@@ -120,7 +164,7 @@ public final class KafkaBridge {
     reporter.report(member.counts());
   }
 
-  private Consumer<byte[], byte[]> newConsumer() {
+  private KafkaConsumer<byte[], byte[]> newConsumer() {
     return startClient(
         () ->
             new KafkaConsumer<>(

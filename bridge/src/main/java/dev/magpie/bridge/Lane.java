@@ -36,7 +36,7 @@ final class Lane {
 
   private final TopicPartition partition;
   private final InDoubt inDoubt;
-  // Invariant: the batch and then the buffer hold every record in [mark.offset, position).
+  // Invariant: the batch and then the buffer hold every wanted record in [mark.offset, position).
   private final List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
   private final Deque<ConsumerRecord<byte[], byte[]>> buffer = new ArrayDeque<>();
   private long bufferBytes;
@@ -63,8 +63,13 @@ final class Lane {
 
   /** Takes all records up to the next offset that the consumer will read. */
   void read(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
-    buffer.addAll(records);
-    bufferBytes += records.stream().mapToLong(Lane::bytesOf).sum();
+    Beginning beginning = mark.beginning();
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (beginning == null || !beginning.passesOver(record)) {
+        buffer.add(record);
+        bufferBytes += bytesOf(record);
+      }
+    }
     position = nextOffset;
   }
 

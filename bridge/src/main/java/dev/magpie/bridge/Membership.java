@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -52,7 +53,7 @@ final class Membership implements AutoCloseable {
   private static final Duration IDLE_POLL = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  /** See {@link TopicLookup#currentId}. */
+  /** See {@link TopicLookup#idReadBy}. */
   interface TopicId {
     String lookUp() throws InterruptedException;
   }
@@ -61,6 +62,7 @@ final class Membership implements AutoCloseable {
 
   private final Consumer<byte[], byte[]> consumer;
   private final TopicId topicId;
+  private final TopicMemory memory;
   private final BridgeSettings settings;
   private final Delivery delivery;
   private final ExecutorService senders;
@@ -72,11 +74,13 @@ final class Membership implements AutoCloseable {
   Membership(
       Consumer<byte[], byte[]> consumer,
       TopicId topicId,
+      TopicMemory memory,
       BridgeSettings settings,
       Delivery delivery,
       ExecutorService senders) {
     this.consumer = consumer;
     this.topicId = topicId;
+    this.memory = memory;
     this.settings = settings;
     this.delivery = delivery;
     this.senders = senders;
@@ -152,7 +156,7 @@ final class Membership implements AutoCloseable {
         .reduce(Counts.NONE, Counts::plus);
   }
 
-  private static Set<TopicPartition> partitionsOf(
+  static Set<TopicPartition> partitionsOf(
       Consumer<?, ?> consumer, String topic, Duration patience) {
     Set<TopicPartition> partitions =
         consumer.partitionsFor(topic, patience).stream()
@@ -171,19 +175,32 @@ final class Membership implements AutoCloseable {
     }
     // First, so that no offset of a deleted topic gets the id of its successor.
     String id = topicId.lookUp();
-    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(Set.copyOf(unopened));
+    Set<TopicPartition> known = memory.committedIn(id);
+    Map<TopicPartition, OffsetAndMetadata> committed =
+        consumer.committed(Stream.concat(unopened.stream(), known.stream()).collect(toSet()));
+    if (known.stream()
+        .map(committed::get)
+        .anyMatch(now -> now == null || Mark.of(now).isOfOtherTopicThan(id))) {
+      // To begin anew would save the deleted topic's records twice.
+      throw new UnknownTopicIdException(
+          ("the group's offsets are gone, so %s was deleted, but a broker still shows it. If instead"
+                  + " Kafka has lost the offsets, start this bridge again")
+              .formatted(settings.topic()));
+    }
     Beginning beginning = beginning();
     recallVoters();
     for (TopicPartition partition : unopened) {
       OffsetAndMetadata stored = committed.get(partition);
-      Mark mark =
-          stored == null ? Mark.startingAt(firstOffsetOf(partition, beginning)) : Mark.of(stored);
+      Mark mark = stored == null ? firstMarkOf(partition, beginning, id) : Mark.of(stored);
       if (mark.isOfOtherTopicThan(id)) {
         throw new IllegalStateException(
             ("the offset of %s is that of another topic with this name, which was deleted or lies"
                     + " in another Kafka cluster. Stop all bridges, and reset the offsets of the"
                     + " group %s to where they should go on")
                 .formatted(partition, settings.group()));
+      }
+      if (stored != null) {
+        memory.noteCommitted(partition, id);
       }
       mark = mark.withBeginning(beginning).withTopicId(id);
       consumer.seek(partition, mark.offset());
@@ -223,7 +240,7 @@ final class Membership implements AutoCloseable {
     if (noted.isEmpty() && !unset.isEmpty() && unset.size() < partitions.size()) {
       return beginningAfterReset(unset);
     }
-    Beginning told = new Beginning(toldMs == null ? 0 : toldMs, partitions.size());
+    Beginning told = new Beginning(toldMs == null ? 0 : toldMs, partitions.size(), 0);
     return noted.stream().reduce(told, Beginning::earliest);
   }
 
@@ -242,19 +259,25 @@ final class Membership implements AutoCloseable {
     return Beginning.UNKNOWN;
   }
 
-  private long firstOffsetOf(TopicPartition partition, Beginning beginning) {
+  private Mark firstMarkOf(TopicPartition partition, Beginning beginning, String id) {
     if (beginning.precedes(partition.partition())) {
       // If Kafka has deleted its first records, the fetch fails and the bridge says so.
-      return 0;
+      return Mark.startingAt(0);
     }
     if (beginning.timeMs() == 0) {
-      return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+      return Mark.startingAt(
+          requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition)));
+    }
+    Long endAtStart = memory.endAtStart(partition, id);
+    if (endAtStart != null && Objects.equals(settings.sinceMs(), beginning.timeMs())) {
+      return Mark.startingAt(endAtStart);
     }
     // In this order, so that a record that comes in between is not passed over.
     long end = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
     OffsetAndTimestamp first =
         consumer.offsetsForTimes(Map.of(partition, beginning.timeMs())).get(partition);
-    return first == null ? end : first.offset();
+    return Mark.startingAt(first == null ? end : first.offset())
+        .withBeginning(beginning.withHistoryEnd(end));
   }
 
   private void sendCommitted() {
@@ -262,6 +285,7 @@ final class Membership implements AutoCloseable {
       Exception failure = commit.failure;
       List<Lane> current = commit.lanes.stream().filter(this::isCurrent).toList();
       if (failure == null) {
+        commit.lanes.forEach(lane -> memory.noteCommitted(lane.partition(), lane.mark().topicId()));
         current.forEach(this::send);
       } else if (!(failure instanceof CommitFailedException
           || failure instanceof RebalanceInProgressException)) {

@@ -2,13 +2,18 @@ package dev.magpie.bridge;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks Kafka for the topic's id. A topic that is deleted and made anew has another, and a consumer
@@ -25,17 +30,48 @@ final class TopicLookup implements AutoCloseable {
     topic = settings.topic();
   }
 
+  /**
+   * The id of the topic that this consumer reads. Any broker may be behind, so the consumer and a
+   * broker that is asked now must agree, or this throws a retriable exception.
+   */
+  String idReadBy(KafkaConsumer<?, ?> consumer) throws InterruptedException {
+    String id = idOf(topic);
+    if (!id.equals(textOf(metadataOf(consumer).topicIds().get(topic)))) {
+      throw new UnknownTopicIdException(
+          topic + " was made anew, or Kafka's brokers disagree on which topic has that name");
+    }
+    return id;
+  }
+
   /** Never from a cache. Empty if the brokers are older than Kafka 2.8, which brought the ids. */
-  String currentId() throws InterruptedException {
+  String idOf(String name) throws InterruptedException {
     DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(PATIENCE_MS);
     try {
-      Uuid id =
+      return textOf(
           requireNonNull(
-                  admin.describeTopics(List.of(topic), options).allTopicNames().get().get(topic))
-              .topicId();
-      return id == null || id.equals(Uuid.ZERO_UUID) ? "" : id.toString();
+                  admin.describeTopics(List.of(name), options).allTopicNames().get().get(name))
+              .topicId());
     } catch (ExecutionException e) {
       throw e.getCause() instanceof KafkaException known ? known : new KafkaException(e);
+    }
+  }
+
+  private static String textOf(@Nullable Uuid id) {
+    return id == null || id.equals(Uuid.ZERO_UUID) ? "" : id.toString();
+  }
+
+  /** The consumer fetches by the ids in there, and has no method that shows them. */
+  static Metadata metadataOf(KafkaConsumer<?, ?> consumer) {
+    return (Metadata) fieldOf(fieldOf(consumer, "delegate"), "metadata");
+  }
+
+  private static Object fieldOf(Object owner, String name) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return requireNonNull(field.get(owner));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Kafka's client keeps its metadata elsewhere", e);
     }
   }
 

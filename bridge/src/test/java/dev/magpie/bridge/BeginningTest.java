@@ -42,6 +42,7 @@ class BeginningTest {
   private final Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
   private int partitions = 2;
   private long oldestKept;
+  private TopicMemory memory = new TopicMemory();
   private Membership.TopicId topicId = () -> "first";
 
   private interface Sequel {
@@ -88,6 +89,22 @@ class BeginningTest {
   void aBridgeThatNeverReachedTheClusterLeavesItsBeginningToTheNext() throws Exception {
     assertThat(beginningOf(FIRST, 100L)).isEqualTo(100);
     assertThat(beginningOf(FIRST, 500L)).isEqualTo(100);
+  }
+
+  @Test
+  void nowIsWhereAPartitionEndedWhateverItsRecordsTimesAre() throws Exception {
+    memory = new TopicMemory("first", Map.of(FIRST, 900L, SECOND, 900L));
+    assertThat(beginningOf(FIRST, 100L)).isEqualTo(900);
+    // A later bridge's ends would skip what has come since the group began.
+    assertThat(beginningOf(SECOND, 500L)).isEqualTo(100);
+    assertThat(Mark.of(requireNonNull(offsets.get(SECOND))).beginning())
+        .isEqualTo(new Beginning(100, 2, 1000));
+  }
+
+  @Test
+  void theEndsOfADeletedTopicSkipNothingInItsSuccessor() throws Exception {
+    memory = new TopicMemory("deleted", Map.of(FIRST, 900L));
+    assertThat(beginningOf(FIRST, 100L)).isEqualTo(100);
   }
 
   @Test
@@ -261,6 +278,19 @@ class BeginningTest {
   }
 
   @Test
+  void aDeletedTopicThatAStaleBrokerStillShowsIsNotReadAgain() throws Exception {
+    beginningOf(FIRST, null, (kafka, member) -> member.step(true));
+    offsets.clear();
+
+    assertThatThrownBy(() -> beginningOf(SECOND, null)).isInstanceOf(RetriableException.class);
+    assertThat(offsets).isEmpty();
+    topicId = () -> "second";
+    assertThat(beginningOf(FIRST, null)).isZero();
+    topicId = () -> "first";
+    assertThatThrownBy(() -> beginningOf(FIRST, null)).isInstanceOf(RetriableException.class);
+  }
+
+  @Test
   void aMarkThatNamesNoTopicIsTakenForThisOnes() throws Exception {
     String text = Mark.startingAt(7).toCommit(null).metadata();
     assertThat(text).contains(",\"topic_id\":\"\"");
@@ -281,6 +311,7 @@ class BeginningTest {
             "t",
             "g",
             sinceMs,
+            false,
             null,
             InDoubt.STOP,
             Map.of(),
@@ -292,7 +323,7 @@ class BeginningTest {
             cluster, new ClusterClock(cluster), settings.format(), new DeadLetters(settings));
     ExecutorService senders = Executors.newCachedThreadPool();
     Kafka kafka = new Kafka();
-    try (Membership member = new Membership(kafka, topicId, settings, delivery, senders)) {
+    try (Membership member = new Membership(kafka, topicId, memory, settings, delivery, senders)) {
       kafka.rebalance(List.of(partition));
       member.step(true);
       sequel.run(kafka, member);

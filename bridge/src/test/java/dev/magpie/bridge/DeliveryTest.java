@@ -51,6 +51,7 @@ class DeliveryTest {
           "t",
           "g",
           null,
+          false,
           null,
           InDoubt.SKIP,
           Map.of(),
@@ -143,7 +144,8 @@ class DeliveryTest {
     kafka.updateBeginningOffsets(Map.of(PARTITION, 0L));
     ExecutorService senders = Executors.newCachedThreadPool();
     Delivery delivery = newDelivery();
-    try (Membership member = new Membership(kafka, () -> "id", settings, delivery, senders)) {
+    try (Membership member =
+        new Membership(kafka, () -> "id", new TopicMemory(), settings, delivery, senders)) {
       kafka.rebalance(List.of(PARTITION));
       kafka.commitSync(stored);
       member.step(true);

@@ -54,6 +54,19 @@ class EventFormatTest {
         .isEqualTo(new Event(5, "acct", "eu", 77));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\0\0\0\0\7", "\0\0\1\u00FF{", "\u00EF\u00BB\u00BF"})
+  void theJsonMayFollowASchemaRegistrysPrefixOrAByteOrderMark(String prefix) {
+    assertThat(format.read((prefix + RECORD).getBytes(ISO_8859_1)))
+        .isEqualTo(new Event(5, "acct", "eu", 77));
+  }
+
+  @Test
+  void avroIsSetAsideWithItsCause() {
+    assertThatThrownBy(() -> format.read(new byte[] {0, 0, 0, 0, 7, 10, 8, 'a', 'c', 'c', 't'}))
+        .hasMessageContaining("schema registry");
+  }
+
   @Test
   void aPathThroughAnArrayIsUniqueOnlyInItsOwnElement() {
     EventFormat second = new EventFormat(Map.of("merchant", "/x/1/id"));

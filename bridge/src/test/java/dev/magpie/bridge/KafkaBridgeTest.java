@@ -1,5 +1,6 @@
 package dev.magpie.bridge;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +9,11 @@ import dev.magpie.client.http.ClusterApi;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a bridge does when Kafka's clients cannot even be made. */
 class KafkaBridgeTest {
@@ -23,7 +28,7 @@ class KafkaBridgeTest {
     // The interrupt ends the pause before the second try, so it shows that the bridge got there.
     Thread.currentThread().interrupt();
     try {
-      assertThatThrownBy(() -> bridge.keepJoining(cluster, counts -> {}))
+      assertThatThrownBy(() -> bridge.keepJoining(cluster, new TopicMemory(), counts -> {}))
           .isInstanceOf(InterruptedException.class);
     } finally {
       Thread.interrupted();
@@ -42,13 +47,48 @@ class KafkaBridgeTest {
   void anyOtherBadPropertyStopsTheBridge() {
     KafkaBridge bridge = bridgeWith(Map.of("bootstrap.servers", "127.0.0.1:1", "retries", "many"));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> bridge.keepJoining(cluster, counts -> {}))
+        .isThrownBy(() -> bridge.keepJoining(cluster, new TopicMemory(), counts -> {}))
         .withMessageContaining("retries");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\uFEFFsecurity.protocol",
+        "security.protocol\u00A0",
+        "s\0e\0c\0",
+        "\"security.protocol\"",
+        "SECURITY_PROTOCOL",
+        "KAFKA_SECURITY_PROTOCOL",
+        "consumer.security.protocol"
+      })
+  void aNameThatWouldLeaveTlsOffIsRefused(String name) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> bridgeWith(Map.of("bootstrap.servers", "127.0.0.1:1", name, "SSL")))
+        .withMessageContaining("property");
+  }
+
+  /** It is found by reflection, which another version of Kafka's client can break. */
+  @Test
+  void theIdsThatAConsumerFetchesByCanBeSeen() {
+    Map<String, Object> settings = Map.of("bootstrap.servers", "127.0.0.1:1");
+    try (KafkaConsumer<byte[], byte[]> consumer =
+        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      assertThat(TopicLookup.metadataOf(consumer).topicIds()).isEmpty();
+    }
   }
 
   private static KafkaBridge bridgeWith(Map<String, String> properties) {
     return new KafkaBridge(
         new BridgeSettings(
-            "t", "g", null, null, InDoubt.STOP, Map.of(), new EventFormat(Map.of()), properties));
+            "t",
+            "g",
+            null,
+            false,
+            null,
+            InDoubt.STOP,
+            Map.of(),
+            new EventFormat(Map.of()),
+            properties));
   }
 }

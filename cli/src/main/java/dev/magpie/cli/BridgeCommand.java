@@ -9,9 +9,9 @@ import dev.magpie.cli.options.UrlOption;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.TextFiles;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -137,6 +137,7 @@ final class BridgeCommand {
                   topic,
                   group == null ? "magpie-" + topic : group,
                   since == null ? null : parseTimeMs(since),
+                  "now".equals(since),
                   deadLetterTopic,
                   otherwise,
                   byPartition,
@@ -183,9 +184,7 @@ final class BridgeCommand {
       Map<String, String> all = new HashMap<>();
       if (propertiesFile != null) {
         Properties file = new Properties();
-        try (Reader in = Files.newBufferedReader(propertiesFile)) {
-          file.load(in);
-        }
+        file.load(new StringReader(TextFiles.read(propertiesFile)));
         file.forEach((key, value) -> all.put(key.toString(), value.toString()));
       }
       all.putAll(properties);

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -287,6 +289,42 @@ class KafkaBridgeIT {
 
     awaitCounts(new Counts(25, 0, 10));
     assertSavedOnce();
+  }
+
+  /** In one test, since each would start a broker and a cluster. */
+  @Test
+  void aNewGroupSkipsItsHistoryAndReadsAnAddedPartitionAtOnce() throws Exception {
+    broker.createTopic(TOPIC, 1, Map.of());
+    long now = System.currentTimeMillis();
+    try (Producer<String, String> producer = broker.producer(Map.of())) {
+      for (int i = 0; i < 100; i++) {
+        long timeMs = i == 1 ? now + 1_800_000 : now - 86_400_000;
+        producer.send(new ProducerRecord<>(TOPIC, 0, timeMs, null, jsonOf(nextEvent())));
+      }
+    }
+    Path properties =
+        Files.writeString(folder.resolve("marked.properties"), "\uFEFFgroup.id=other");
+    assertThat(Cli.run(arguments("--counts", "--properties", properties)).err())
+        .contains("not with group.id");
+    Cli refused = Cli.run(arguments("--dead-letter-topic", "missing"));
+    assertThat(refused.exit()).as(refused.err()).isEqualTo(2);
+    assertThat(refused.err()).contains("no topic named missing");
+
+    Process bridge = bridge("--since", "now");
+    eventually(() -> assertThat(mark().path("offset").asLong()).isEqualTo(100));
+    broker.admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(2))).all().get();
+    eventually(() -> assertThat(marks()).hasSize(2));
+    produce("a", 20);
+    awaitCounts(new Counts(20, 0, 0));
+    bridge.destroy();
+    bridge.waitFor();
+    assertSavedOnce();
+
+    // By a time, the record that is dated ahead counts too, but not the history behind it.
+    awaitMembers(0);
+    broker.admin.deleteConsumerGroups(List.of(GROUP)).all().get();
+    bridge("--since", Instant.ofEpochMilli(now));
+    awaitCounts(new Counts(21, 0, 0));
   }
 
   @Test
