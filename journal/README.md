@@ -38,6 +38,7 @@ Read these first:
 | [retries](retries.md) | How is a retry known at any age, and told from other events? | Forgetting leaves a bound behind, and each batch has a digest. |
 | [otlp-retries](otlp-retries.md) | How is a retried trace export known? | By 80 bits of its hash, for six minutes. Overturned: [each span is known by itself](bug-spans-in-other-company.md). |
 | [spans-that-do-not-count](spans-that-do-not-count.md) | Which spans count, and how is a loss seen? | The outermost server span of a process. A fault stays in its span, and is counted by its reason. |
+| [event-flags](event-flags.md) | How does an event say that it was sampled? | By a byte for each event, which a batch or an entry has only if one is set. |
 | [kafka-bridge](kafka-bridge.md) | How is Kafka fed in exactly once? | Commit a batch's name and offsets first; withdraw it before setting records aside. |
 
 ## Storage and metadata

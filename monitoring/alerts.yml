@@ -225,6 +225,13 @@ groups:
           summary: "Spans are not taken for requests, for {{ $labels.reason }}."
           runbook: docs/operations.md#magpiespansignored
 
+      - alert: MagpieSampledSpans
+        expr: max by (cluster) (increase(magpie_published_sampled_events_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Results hold sampled spans, so their counts are too low."
+          runbook: docs/operations.md#magpiesampledspans
+
       - alert: MagpieManyConnections
         expr: magpie_connections / magpie_connections_limit > 0.8
         for: 5m

@@ -350,7 +350,14 @@ tests:
       - {series: 'magpie_rejected_spans_total{cluster="main",instance="n1",reason="no_region"}', values: 0x5 3x35}
       - {series: 'magpie_ignored_spans_total{cluster="main",instance="n1",reason="nested"}', values: 0x5 1x35}
       - {series: 'magpie_ignored_spans_total{cluster="main",instance="n1",reason="not_server"}', values: 0+500x40}
+      - {series: 'magpie_published_sampled_events_total{cluster="main",instance="n1"}', values: 0x5 2x35}
     alert_rule_test:
+      - {alertname: MagpieSampledSpans, eval_time: 5m}
+      - alertname: MagpieSampledSpans
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "Results hold sampled spans, so their counts are too low.", runbook: "docs/operations.md#magpiesampledspans"}
       - {alertname: MagpieSpansRejected, eval_time: 5m}
       - alertname: MagpieSpansRejected
         eval_time: 7m

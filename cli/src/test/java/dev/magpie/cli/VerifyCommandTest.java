@@ -220,6 +220,7 @@ class VerifyCommandTest {
             List.of(),
             0,
             0,
+            0,
             List.of(),
             0,
             List.of()));

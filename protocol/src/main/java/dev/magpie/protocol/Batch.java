@@ -15,14 +15,15 @@ import org.jspecify.annotations.Nullable;
  * batch = 1 source session sequence settledBelow                 events
  *       | 2 source session sequence settledBelow stamp           events
  *       | 3 source session sequence settledBelow stamp watermark events
- * events = regionCount region* eventCount event*
+ * events = regionCount region* eventCount event* [eventCount flags*]
  * event = merchant regionIndex timeStep latency
  * </pre>
  *
  * Numbers and names are written by {@link ByteSink}. A time step is signed, and counts from the
  * event before, or from zero. A stamp, signed too, is the sender's idea of the cluster's time when
  * it made the batch. With it a group can refuse a retry from a {@link BatchId#STAMPED} session that
- * it has forgotten. The watermark is signed as well; {@link BatchLabel} says what it means.
+ * it has forgotten. The watermark is signed as well; {@link BatchLabel} says what it means. The
+ * {@link EventFlags} are there only if some event has one.
  */
 public final class Batch implements BatchHead {
   public static final int MAX_BYTES = 2 << 20;
@@ -58,6 +59,7 @@ public final class Batch implements BatchHead {
   private final List<String> regions;
   private final int size;
   private final int eventsOffset;
+  private final boolean flagged;
   private final long earliestMs;
   private final long latestMs;
   private final BatchLabel label;
@@ -65,7 +67,7 @@ public final class Batch implements BatchHead {
   private final SpanIds spans;
 
   /** What one pass over the events finds. */
-  private record Survey(long earliestMs, long latestMs, int digest) {}
+  private record Survey(long earliestMs, long latestMs, int digest, boolean flagged) {}
 
   /** Works the label out, unless it is given. */
   private Batch(byte[] bytes, @Nullable BatchLabel given, TokenLimits limits) {
@@ -102,6 +104,7 @@ public final class Batch implements BatchHead {
       throw tooLarge();
     }
     Survey survey = checkEvents(regionHashes);
+    flagged = survey.flagged;
     earliestMs = survey.earliestMs;
     latestMs = survey.latestMs;
     label = given != null ? given : labelOf(id, stampMs, watermarkMs, survey);
@@ -114,6 +117,7 @@ public final class Batch implements BatchHead {
     this.regions = same.regions;
     this.size = same.size;
     this.eventsOffset = same.eventsOffset;
+    this.flagged = same.flagged;
     this.earliestMs = same.earliestMs;
     this.latestMs = same.latestMs;
     this.label = label;
@@ -128,6 +132,7 @@ public final class Batch implements BatchHead {
       List<String> regions,
       int size,
       int eventsOffset,
+      boolean flagged,
       long earliestMs,
       long latestMs,
       SpanIds spans) {
@@ -137,6 +142,7 @@ public final class Batch implements BatchHead {
     this.regions = regions;
     this.size = size;
     this.eventsOffset = eventsOffset;
+    this.flagged = flagged;
     this.earliestMs = earliestMs;
     this.latestMs = latestMs;
     this.label = whole.label;
@@ -274,10 +280,28 @@ public final class Batch implements BatchHead {
       long numbers = mix(mix(mix(0, timeMs), event.latencyUs), regionHashes[event.regionIndex]);
       digest = mix(digest, checkMerchant(event.merchantOffset, event.merchantLength, numbers));
     }
-    if (event.position < bytes.length) {
+    boolean hasFlags = event.position < bytes.length;
+    if (hasFlags) {
+      digest = checkFlags(event.position, digest);
+    }
+    return new Survey(earliest, latest, (int) mix(digest, size), hasFlags);
+  }
+
+  /** Returns the digest with the flags mixed in. */
+  private long checkFlags(int position, long digest) {
+    ByteSource in = new ByteSource(bytes, position);
+    int any = 0;
+    long hash = digest;
+    if (in.unsigned() == size && bytes.length - in.position() == size) {
+      for (int at = in.position(); at < bytes.length; at++) {
+        any |= bytes[at];
+        hash = mix(hash, bytes[at]);
+      }
+    }
+    if (any == 0 || (any & ~EventFlags.ALL) != 0) {
       throw ByteSource.malformed("bytes follow the last event");
     }
-    return new Survey(earliest, latest, (int) mix(digest, size));
+    return hash;
   }
 
   /** Returns the digest with the name mixed in, from the same reading of its bytes. */
@@ -375,6 +399,16 @@ public final class Batch implements BatchHead {
   @Override
   public long latestMs() {
     return latestMs;
+  }
+
+  /** Whether any event has {@link EventFlags}. */
+  public boolean hasFlags() {
+    return flagged;
+  }
+
+  /** The {@link EventFlags} of the event with this index. */
+  public int flagsOf(int index) {
+    return flagged ? bytes[bytes.length - size + index] : 0;
   }
 
   public Cursor cursor() {

@@ -3,6 +3,7 @@ package dev.magpie.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,13 @@ public final class BatchBuilder {
   // A batch has few regions, and scanning them touches less memory than a hash table does.
   private static final int SCANNED_REGIONS = 16;
 
+  private static final byte[] NO_FLAGS = {};
+
   private final ByteSink events = new ByteSink(256);
   private final List<String> regions = new ArrayList<>();
   private final Map<String, Integer> furtherRegions = new HashMap<>();
+  // By event, up to at least the last that has any.
+  private byte[] flags = NO_FLAGS;
   private int size;
   private long previousTimeMs;
 
@@ -42,6 +47,14 @@ public final class BatchBuilder {
     }
     previousTimeMs = timeMs;
     size++;
+  }
+
+  /** Sets the {@link EventFlags} of the event that was added last. */
+  public void flagLast(int eventFlags) {
+    if (eventFlags != 0) {
+      flags = flags.length < size ? Arrays.copyOf(flags, 2 * size) : flags;
+      flags[size - 1] = (byte) eventFlags;
+    }
   }
 
   /** For a new region, the index that it will get. */
@@ -86,6 +99,7 @@ public final class BatchBuilder {
     events.clear();
     regions.clear();
     furtherRegions.clear();
+    flags = NO_FLAGS;
     size = 0;
     previousTimeMs = 0;
   }
@@ -118,6 +132,7 @@ public final class BatchBuilder {
     }
     out.unsigned(regions.size());
     regions.forEach(out::text);
-    return out.unsigned(size).raw(events).toBytes();
+    out.unsigned(size).raw(events);
+    return (flags.length == 0 ? out : out.sized(Arrays.copyOf(flags, size))).toBytes();
   }
 }

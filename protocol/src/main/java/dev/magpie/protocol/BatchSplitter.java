@@ -104,15 +104,31 @@ public final class BatchSplitter {
     for (int place = 0; place < regionCount; place++) {
       placeOf[listed[place]] = 0;
     }
+    boolean flagged = batch.hasFlags() && writeFlags(piece, size);
     return new Batch(
         batch,
         out.toBytes(),
         List.of(names),
         size,
         eventsOffset,
+        flagged,
         earliestMs,
         latestMs,
         spansOf(piece, size));
+  }
+
+  /** Returns whether the piece has any. */
+  private boolean writeFlags(int piece, int size) {
+    byte[] flags = new byte[size];
+    int any = 0;
+    for (int i = firstOf[piece], place = 0; i != NONE; i = nextOf[i], place++) {
+      flags[place] = (byte) batch.flagsOf(i);
+      any |= flags[place];
+    }
+    if (any != 0) {
+      out.sized(flags);
+    }
+    return any != 0;
   }
 
   private SpanIds spansOf(int piece, int size) {

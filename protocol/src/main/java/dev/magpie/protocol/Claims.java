@@ -16,6 +16,9 @@ public interface Claims {
 
   long redatedEvents();
 
+  /** The spans that state a sampling probability below 1. With any, no merchant is certain. */
+  long sampledEvents();
+
   List<WindowResult.Merchant> topMerchants();
 
   long unlistedUpper();

@@ -32,6 +32,7 @@ public record MerchantHistory(
       String status,
       boolean cutShort,
       long events,
+      long sampledEvents,
       long count,
       long lower,
       long upper) {}

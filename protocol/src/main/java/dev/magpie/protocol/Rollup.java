@@ -21,6 +21,7 @@ public record Rollup(
     List<Windows> cutShort,
     long events,
     long redatedEvents,
+    long sampledEvents,
     List<WindowResult.Merchant> topMerchants,
     long unlistedUpper,
     List<WindowResult.Region> regions)

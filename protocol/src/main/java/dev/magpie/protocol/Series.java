@@ -32,5 +32,6 @@ public record Series(
       boolean cutShort,
       long events,
       long redatedEvents,
+      long sampledEvents,
       List<WindowResult.Region> regions) {}
 }

@@ -23,6 +23,7 @@ public record WindowResult(
     boolean cutShort,
     long events,
     long redatedEvents,
+    long sampledEvents,
     @Nullable Sources sources,
     List<Merchant> topMerchants,
     long unlistedUpper,

@@ -34,6 +34,35 @@ class BatchTest {
   }
 
   @Test
+  void flagsFollowTheEventsAndStayWithThemInEachPiece() {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(EVENTS.get(0));
+    builder.flagLast(EventFlags.SAMPLED);
+    builder.add(EVENTS.get(1));
+    Batch flagged = Batch.parse(builder.toBytes(ID, 0));
+    Batch plain = Batch.of(ID, EVENTS);
+
+    assertThat(HexFormat.of().formatHex(flagged.bytes()))
+        .isEqualTo(HexFormat.of().formatHex(plain.bytes()) + "020100");
+    assertThat(flagged.events()).isEqualTo(EVENTS);
+    assertThat(flagged.label().digest()).isNotEqualTo(plain.label().digest());
+    BatchSplitter splitter = new BatchSplitter(flagged, 2, Batch.Cursor::index);
+    assertThat(splitter.piece(0).flagsOf(0)).isEqualTo(EventFlags.SAMPLED);
+    assertThat(Batch.parse(splitter.piece(0).bytes()).flagsOf(0)).isEqualTo(EventFlags.SAMPLED);
+    assertThat(Batch.parse(splitter.piece(1).bytes()).hasFlags()).isFalse();
+  }
+
+  @Test
+  void flagsThatAreUnknownOrNotOneForEachEventAreRefused() {
+    String plain = HexFormat.of().formatHex(Batch.of(ID, EVENTS).bytes());
+    for (String flags : List.of("020000", "020140", "020180", "0101", "0201", "02010000")) {
+      assertThatThrownBy(() -> Batch.parse(HexFormat.of().parseHex(plain + flags)))
+          .as(flags)
+          .isInstanceOf(Refusal.class);
+    }
+  }
+
+  @Test
   void eventsComeBackAsTheyWentIn() {
     Random random = new Random(5);
     long farMs = Event.TIME_LIMIT_MS - 1;

@@ -40,7 +40,7 @@ public final class RangeSummary {
   private static final int LACKS_SHARDS = 1;
   private static final int LOST = 2;
 
-  // Version 1, that of 0.3, does not say which windows were cut short.
+  // Version 1, that of 0.3, does not say which windows were cut short, or what was sampled.
   private static final Envelope ENVELOPE = new Envelope('R', 2, 1);
   private static final Envelope LATENCIES = new Envelope('r', 1);
 
@@ -70,6 +70,7 @@ public final class RangeSummary {
   private final List<Run> cutShort;
   private final long events;
   private final long redated;
+  private final long sampled;
   // The most folds between a window and this range.
   private final int folds;
   private final byte[] counters;
@@ -82,6 +83,7 @@ public final class RangeSummary {
       List<Run> cutShort,
       long events,
       long redated,
+      long sampled,
       int folds,
       byte[] counters,
       byte[] latencies) {
@@ -91,6 +93,7 @@ public final class RangeSummary {
     this.cutShort = cutShort;
     this.events = events;
     this.redated = redated;
+    this.sampled = sampled;
     this.folds = folds;
     this.counters = counters;
     this.latencies = latencies;
@@ -103,7 +106,8 @@ public final class RangeSummary {
         root.shards().missing(root.settings().shards()).stream().mapToInt(s -> s).toArray();
     List<Gap> gaps =
         missing.length == 0 ? List.of() : List.of(new Gap(window, window, ShardSet.of(missing)));
-    return encode(window, window, gaps, List.of(), redated, 0, root.counters(), root.latencies());
+    return encode(
+        window, window, gaps, List.of(), redated, 0, 0, root.counters(), root.latencies());
   }
 
   /** A window that was published without any of its shards. */
@@ -143,6 +147,7 @@ public final class RangeSummary {
         gaps,
         List.copyOf(cutShort),
         parts.stream().mapToLong(part -> part.redated).sum(),
+        parts.stream().mapToLong(part -> part.sampled).sum(),
         below + 1,
         execute(
             settings.counterShape().plan(weights),
@@ -181,7 +186,22 @@ public final class RangeSummary {
   /** The same, with all its windows marked as closed before their events had come. */
   public RangeSummary asCutShort() {
     return new RangeSummary(
-        from, to, gaps, List.of(new Run(from, to)), events, redated, folds, counters, latencies);
+        from,
+        to,
+        gaps,
+        List.of(new Run(from, to)),
+        events,
+        redated,
+        sampled,
+        folds,
+        counters,
+        latencies);
+  }
+
+  /** The same, with so many of its events noted as sampled spans. */
+  public RangeSummary withSampled(long spans) {
+    return new RangeSummary(
+        from, to, gaps, cutShort, events, redated, spans, folds, counters, latencies);
   }
 
   public long from() {
@@ -210,6 +230,11 @@ public final class RangeSummary {
 
   public long redated() {
     return redated;
+  }
+
+  /** How many events each stand for an unknown number of requests. */
+  public long sampled() {
+    return sampled;
   }
 
   /** The ε of the rank guarantee, for the regions that have kept their GK summaries. */
@@ -244,6 +269,7 @@ public final class RangeSummary {
         cutShort,
         events,
         redated,
+        sampled,
         folds,
         counters,
         LATENCIES.wrap(latencies().withoutRanks()::writeTo));
@@ -315,7 +341,7 @@ public final class RangeSummary {
   private static RangeSummary empty(FoldSettings settings, Gap gap) {
     Contribution none = new ShardRecorder(settings, 0).seal(gap.from);
     return encode(
-        gap.from, gap.to, List.of(gap), List.of(), 0, 0, none.counters(), none.latencies());
+        gap.from, gap.to, List.of(gap), List.of(), 0, 0, 0, none.counters(), none.latencies());
   }
 
   private static RangeSummary encode(
@@ -324,6 +350,7 @@ public final class RangeSummary {
       List<Gap> gaps,
       List<Run> cutShort,
       long redated,
+      long sampled,
       int folds,
       CounterSummary counters,
       RegionLatencies latencies) {
@@ -337,6 +364,7 @@ public final class RangeSummary {
         cutShort,
         counters.total(),
         redated,
+        sampled,
         folds,
         counters.toBytes(),
         LATENCIES.wrap(latencies::writeTo));
@@ -384,6 +412,7 @@ public final class RangeSummary {
     }
     out.writeVarint(events);
     out.writeVarint(redated);
+    out.writeVarint(sampled);
     out.writeVarint(folds);
     for (byte[] summary : List.of(counters, latencies)) {
       out.writeVarint(summary.length);
@@ -428,6 +457,7 @@ public final class RangeSummary {
         cutShort,
         events,
         in.readLong("the number of redated events", 0, events),
+        version > 1 ? in.readLong("the number of sampled events", 0, events) : 0,
         in.readInt("the number of folds", 0, MAX_FOLDS),
         in.readBytes(in.readCount("the counts' length", 1)),
         in.readBytes(in.readCount("the latencies' length", 1)));

@@ -75,8 +75,18 @@ public final class ResultView {
 
   static String tables(Claims claims, Collection<String> registered, int rows) {
     List<Region> regions = claims.regionsWith(registered);
-    return (claims.events() == 0 ? "" : "\n" + merchants(claims, rows))
+    return sampled(claims.sampledEvents())
+        + (claims.events() == 0 ? "" : "\n" + merchants(claims, rows))
         + (regions.isEmpty() ? "" : "\n" + regions(regions, rows));
+  }
+
+  /** A line of warning, if any event is a sampled span. */
+  static String sampled(long spans) {
+    return spans == 0
+        ? ""
+        : "SAMPLED: "
+            + number(spans)
+            + " of the events are sampled spans, so there were more requests than is said here.\n";
   }
 
   /** Rising numbers, as {@code 0-15,32}. */

@@ -56,6 +56,8 @@ final class RollupView {
             history.startMs(),
             history.endMs(),
             new Lacks(history.missing(), history.cutShort()))
+        + ResultView.sampled(
+            history.points().stream().mapToLong(MerchantHistory.Point::sampledEvents).sum())
         + TextTable.printable(history.merchant())
         + " has "
         + number(history.lower())

@@ -14,8 +14,13 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.TraceFlags;
+import io.opentelemetry.api.trace.TraceState;
 import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.context.Context;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporterBuilder;
 import io.opentelemetry.sdk.resources.Resource;
@@ -85,6 +90,60 @@ class OpenTelemetryIT {
           .map(Row::event)
           .containsExactlyInAnyOrderElementsOf(events);
     }
+  }
+
+  /** One request is traced twice, and one of another merchant comes from a caller that samples. */
+  @Test
+  void aNestedSpanIsNoRequestAndASampledOneLeavesNoMerchantCertain() throws Exception {
+    try (Rig rig = new Rig(1, 4)) {
+      start(rig);
+      long first = rig.now();
+      OtlpHttpSpanExporter exporter =
+          OtlpHttpSpanExporter.builder()
+              .setEndpoint(rig.node(1).url() + "/v1/traces")
+              .setTimeout(PATIENCE)
+              .build();
+      try (SdkTracerProvider provider =
+          SdkTracerProvider.builder()
+              .setResource(Resource.builder().put("cloud.region", "eu").build())
+              .addSpanProcessor(
+                  BatchSpanProcessor.builder(exporter)
+                      .setScheduleDelay(PATIENCE)
+                      .setExporterTimeout(PATIENCE)
+                      .build())
+              .build()) {
+        Tracer tracer = provider.get("checkout");
+        Span outer = tracer.spanBuilder("server").setSpanKind(SpanKind.SERVER).startSpan();
+        serve(tracer, outer, "nested");
+        outer.end();
+        TraceState oneIn16 = TraceState.builder().put("ot", "th:f").build();
+        SpanContext caller =
+            SpanContext.createFromRemoteParent(
+                "f".repeat(32), "1".repeat(16), TraceFlags.getSampled(), oneIn16);
+        serve(tracer, Span.wrap(caller), "sampled");
+        assertThat(provider.forceFlush().join(PATIENCE.toMillis(), MILLISECONDS).isSuccess())
+            .isTrue();
+      }
+
+      long last = rig.now();
+      assertThat(rig.replaySince(first))
+          .map(row -> row.event().merchant())
+          .containsExactlyInAnyOrder("nested", "sampled");
+      Object url = rig.node(1).url();
+      Cli.ok("verify", "--url", url, "--from", first, "--to", last);
+      assertThat(Cli.ok("rollup", "--url", url, "--from", first, "--to", last).out())
+          .contains("SAMPLED: 1 of the events", "0 of the 2 listed are certain");
+    }
+  }
+
+  private static void serve(Tracer tracer, Span parent, String merchant) {
+    tracer
+        .spanBuilder("handler")
+        .setParent(Context.root().with(parent))
+        .setSpanKind(SpanKind.SERVER)
+        .setAttribute("payment.account", merchant)
+        .startSpan()
+        .end();
   }
 
   /** As a Collector may do it. Between the tries one node is killed, and then all are. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFlags;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ public final class ExactTally {
   private @Nullable Batch lastBatch;
   private long events;
   private long redatedEvents;
+  private long sampledEvents;
 
   /** Counts one event. {@code redated} says that this window is not the one of its own time. */
   public void add(
@@ -51,6 +53,7 @@ public final class ExactTally {
         event.region(),
         event.latencyUs(),
         redated);
+    sampledEvents += (batch.flagsOf(event.index()) & EventFlags.SAMPLED) == 0 ? 0 : 1;
   }
 
   public void add(Event event, boolean redated) {
@@ -70,11 +73,16 @@ public final class ExactTally {
     sources.addAll(other.sources);
     events += other.events;
     redatedEvents += other.redatedEvents;
+    sampledEvents += other.sampledEvents;
     return this;
   }
 
   public long events() {
     return events;
+  }
+
+  public long sampledEvents() {
+    return sampledEvents;
   }
 
   public long redatedEvents() {

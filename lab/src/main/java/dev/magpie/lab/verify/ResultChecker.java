@@ -50,6 +50,7 @@ public final class ResultChecker {
     checker.expect("end_ms", result.endMs(), layout.endOf(to));
     checker.expect("events", result.events(), truth.events());
     checker.expect("redated_events", result.redatedEvents(), truth.redatedEvents());
+    checker.expect("sampled_events", result.sampledEvents(), truth.sampledEvents());
     checker.checkMerchants();
     checker.checkRegions();
     return new Verdict(
@@ -127,6 +128,9 @@ public final class ResultChecker {
     if (merchant.certain()
         && largest.stream().filter(other -> other.count() > count).count() >= WindowResult.TOP) {
       violations.add(name + " is certain, but " + WindowResult.TOP + " others are larger");
+    }
+    if (merchant.certain() && truth.sampledEvents() > 0) {
+      violations.add(name + " is certain, but some events are sampled");
     }
     widestCount = Math.max(widestCount, width(merchant.lower(), merchant.upper(), count));
   }

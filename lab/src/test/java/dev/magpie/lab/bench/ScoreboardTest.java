@@ -31,6 +31,7 @@ class ScoreboardTest {
             false,
             1000,
             1,
+            0,
             null,
             List.of(),
             0,

@@ -68,7 +68,20 @@ class GroupReplayTest {
         LAYOUT,
         0,
         new WindowResult(
-            7, 7000, 8000, "", List.of(missing), false, 0, 0, null, List.of(), 0, List.of(), fold));
+            7,
+            7000,
+            8000,
+            "",
+            List.of(missing),
+            false,
+            0,
+            0,
+            0,
+            null,
+            List.of(),
+            0,
+            List.of(),
+            fold));
   }
 
   private static SavedBatch saved(long sequence, OpenWindows open, Event... events) {

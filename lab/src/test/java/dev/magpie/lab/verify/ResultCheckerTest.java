@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
@@ -53,6 +57,7 @@ class ResultCheckerTest {
                 false,
                 7260,
                 3,
+                0,
                 null,
                 top.subList(0, 100),
                 20,
@@ -69,7 +74,20 @@ class ResultCheckerTest {
   void anEmptyWindowHolds() {
     WindowResult empty =
         new WindowResult(
-            7, 7000, 8000, "complete", List.of(), false, 0, 0, null, List.of(), 0, List.of(), FOLD);
+            7,
+            7000,
+            8000,
+            "complete",
+            List.of(),
+            false,
+            0,
+            0,
+            0,
+            null,
+            List.of(),
+            0,
+            List.of(),
+            FOLD);
     assertThat(ResultChecker.check(LAYOUT, empty, new ExactTally()).violations()).isEmpty();
   }
 
@@ -81,6 +99,21 @@ class ResultCheckerTest {
     assertThat(check().violations()).isEmpty();
     edit("", "{'sources':{'reporting':3,'behind':0}}");
     assertThat(check().violations()).containsExactly("sources.reporting is 3, not 2");
+  }
+
+  @Test
+  void noMerchantMayBeCertainBesideASampledSpan() {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(new Event(7000, "m1", "eu", 1));
+    builder.flagLast(EventFlags.SAMPLED);
+    Batch batch = Batch.parse(builder.toBytes(new BatchId("a", "s", 0), 0));
+    Batch.Cursor span = batch.cursor();
+    span.next();
+    truth.add(batch, span, false);
+
+    assertThat(check().violations())
+        .anyMatch(violation -> violation.contains("sampled_events is 0"))
+        .anyMatch(violation -> violation.contains("is certain, but some events are sampled"));
   }
 
   @Test
@@ -99,6 +132,7 @@ class ResultCheckerTest {
           """
           ""| {'events':7261} | events is 7261
           ""| {'redated_events':0} | redated_events is 0
+          ""| {'sampled_events':1} | sampled_events is 1
           ""| {'start_ms':6000} | start_ms
           ""| {'end_ms':7999} | end_ms
           ""| {'status':'partial'} | status is partial

@@ -46,6 +46,10 @@ public final class LatestAnswer {
         "window_redated_events",
         "Events in the result that were dated outside the open windows.",
         result.redatedEvents());
+    page.gauge(
+        "window_sampled_events",
+        "Spans in the result that were sampled, and so stand for more requests.",
+        result.sampledEvents());
     long unlistedUpper = result.unlistedUpper();
     for (int rank = 0; rank < result.topMerchants().size(); rank++) {
       WindowResult.Merchant merchant = result.topMerchants().get(rank);

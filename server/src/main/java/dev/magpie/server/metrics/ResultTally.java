@@ -43,6 +43,7 @@ public final class ResultTally {
   private long partial;
   private long events;
   private long redatedEvents;
+  private long sampledEvents;
 
   public ResultTally(Source source) {
     this.source = source;
@@ -109,6 +110,7 @@ public final class ResultTally {
         cutShort += result.cutShort() ? 1 : 0;
         events += result.events();
         redatedEvents += result.redatedEvents();
+        sampledEvents += result.sampledEvents();
       }
     }
   }
@@ -128,5 +130,6 @@ public final class ResultTally {
         cutShortEndMs / 1e3);
     page.counter("published_events", "Events in the results.", events);
     page.counter("published_redated_events", "Redated events among them.", redatedEvents);
+    page.counter("published_sampled_events", "Sampled spans among them.", sampledEvents);
   }
 }

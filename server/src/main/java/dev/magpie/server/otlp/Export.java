@@ -184,7 +184,7 @@ public final class Export {
     String source = resource.source(keys.source());
     if (span.hasId()) {
       byte[] digest = digestOf(describe(span, event, new ByteSink(128).text(source)));
-      draftFor(Sender.of(source, resource.hash(), digest), event.region()).add(event, digest);
+      draftFor(Sender.of(source, resource.hash(), digest), event.region()).add(span, event, digest);
     } else {
       withoutIds.computeIfAbsent(source, DraftWithoutIds::new).add(span, event);
     }
@@ -291,8 +291,9 @@ public final class Export {
       this.sender = sender;
     }
 
-    void add(Event event, byte[] digest) {
+    void add(Span span, Event event, byte[] digest) {
       events.add(event);
+      events.flagLast(span.eventFlags());
       SpanIds.write(ids, event.timeMs(), digest);
       if (events.size() == EVENTS_PER_BATCH) {
         finish();
@@ -323,6 +324,7 @@ public final class Export {
 
     void add(Span span, Event event) {
       events.add(event);
+      events.flagLast(span.eventFlags());
       describe(span, event, content);
       if (events.size() == EVENTS_PER_BATCH) {
         finish();

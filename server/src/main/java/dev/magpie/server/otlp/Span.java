@@ -1,5 +1,6 @@
 package dev.magpie.server.otlp;
 
+import dev.magpie.protocol.EventFlags;
 import org.jspecify.annotations.Nullable;
 
 /** What Magpie reads of a span. Nothing in it is checked yet. */
@@ -39,6 +40,10 @@ final class Span {
   long kind;
   long startNanos;
   long endNanos;
+
+  int eventFlags() {
+    return sampled ? EventFlags.SAMPLED : 0;
+  }
 
   boolean hasId() {
     return isId(spanId);

@@ -380,14 +380,13 @@ public final class Publisher {
           RangeSummary.withoutShards(settings, window));
     }
     WindowPart root = WindowPart.root(parts, settings, FoldLimits.of(context).largePartBytes());
-    long redated = root.counts().redated();
     long bytes = parts.stream().mapToLong(WindowPart::sentBytes).sum();
     WindowResult first = Results.of(layout, root.summaries(), root.counts(), false, bytes);
     List<WindowResult.Merchant> top = first.topMerchants();
     if (!context.settings().secondRound()
         || !first.complete()
-        || top.stream().allMatch(WindowResult.Merchant::certain)) {
-      return store(first, SummaryWriter.summaryOf(root.summaries(), redated));
+        || Results.isRanked(first, root.summaries())) {
+      return store(first, SummaryWriter.summaryOf(root.summaries(), root.counts()));
     }
     return SecondRound.run(context, loop, root.summaries(), top.get(top.size() - 1).lower())
         .thenComposeAsync(
@@ -396,7 +395,7 @@ public final class Publisher {
               long allBytes = bytes + second.map(Narrowed::bytes).orElse(0L);
               return store(
                   Results.of(layout, best, root.counts(), second.isPresent(), allBytes),
-                  SummaryWriter.summaryOf(best, redated));
+                  SummaryWriter.summaryOf(best, root.counts()));
             },
             context.compute());
   }

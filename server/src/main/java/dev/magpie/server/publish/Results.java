@@ -41,13 +41,25 @@ public final class Results {
     return of(layout, root.window(), root.shards(), answer, counts, fold);
   }
 
-  public static List<WindowResult.Merchant> merchantsOf(List<KeyCount> top) {
+  /** A sampled span may stand for any number of requests, so with one no rank is proven. */
+  public static List<WindowResult.Merchant> merchantsOf(List<KeyCount> top, long sampled) {
     return top.stream()
         .map(
             key ->
                 new WindowResult.Merchant(
-                    key.name(), key.count(), key.lower(), key.upper(), key.certain()))
+                    key.name(),
+                    key.count(),
+                    key.lower(),
+                    key.upper(),
+                    key.certain() && sampled == 0))
         .toList();
+  }
+
+  /** Whether the top is proven for the events that are counted, be they sampled or not. */
+  static boolean isRanked(WindowResult result, Contribution root) {
+    return result.sampledEvents() == 0
+        ? result.topMerchants().stream().allMatch(WindowResult.Merchant::certain)
+        : root.answer(WindowResult.TOP).top().stream().allMatch(KeyCount::certain);
   }
 
   public static List<WindowResult.Region> regionsOf(RangeSummary range) {
@@ -83,8 +95,9 @@ public final class Results {
         counts.behind().cutsShort(answer.events()),
         answer.events(),
         counts.redated(),
+        counts.sampled(),
         counts.sources(),
-        merchantsOf(answer.top()),
+        merchantsOf(answer.top(), counts.sampled()),
         answer.unlistedUpper(),
         answer.regions().stream().map(Results::regionOf).toList(),
         fold);

@@ -2,6 +2,7 @@ package dev.magpie.server.publish;
 
 import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
+import dev.magpie.server.shard.WindowCounts;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.RangeSummary;
@@ -36,13 +37,14 @@ public final class SummaryWriter {
   }
 
   /** A tuple takes about two bytes, so it is often plain that {@link #fit} would drop them. */
-  public static RangeSummary summaryOf(Contribution root, long redated) {
+  public static RangeSummary summaryOf(Contribution root, WindowCounts counts) {
     if (root.heapBytes() > MAX_BYTES && root.histogramBytes() > MAX_BYTES) {
       // It could not be stored, and to make it would take several copies of the root.
       return RangeSummary.unknown(root.settings(), root.window());
     }
     return RangeSummary.of(
-        2 * root.tuples() > MAX_BYTES_WITH_RANKS ? root.withoutRanks() : root, redated);
+            2 * root.tuples() > MAX_BYTES_WITH_RANKS ? root.withoutRanks() : root, counts.redated())
+        .withSampled(counts.sampled());
   }
 
   /** The form in which a summary is stored. It depends on nothing but the summary. */

@@ -64,6 +64,7 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
         Rollup.statusOf(part.gaps()),
         !part.cutShort().isEmpty(),
         part.events(),
+        part.sampled(),
         count.count(),
         count.lower(),
         count.upper());
@@ -78,6 +79,7 @@ record MerchantQuestion(Span span, String merchant, long leastStep)
         earlier.status().equals(WindowResult.COMPLETE) ? later.status() : earlier.status(),
         earlier.cutShort() || later.cutShort(),
         earlier.events() + later.events(),
+        earlier.sampledEvents() + later.sampledEvents(),
         earlier.count() + later.count(),
         earlier.lower() + later.lower(),
         earlier.upper() + later.upper());

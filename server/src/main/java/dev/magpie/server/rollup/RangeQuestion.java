@@ -60,7 +60,8 @@ record RangeQuestion(Span span) implements Question<Rollup> {
         Span.windowsOf(root.cutShort()),
         root.events(),
         root.redated(),
-        Results.merchantsOf(top.entries()),
+        root.sampled(),
+        Results.merchantsOf(top.entries(), root.sampled()),
         top.unlistedUpper(),
         regions);
   }

@@ -109,6 +109,7 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
         !range.cutShort().isEmpty(),
         range.events(),
         range.redated(),
+        range.sampled(),
         Results.regionsOf(range));
   }
 }

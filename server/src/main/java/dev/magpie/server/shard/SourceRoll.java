@@ -34,8 +34,11 @@ final class SourceRoll {
     return own.size() + shared.size();
   }
 
-  WindowCounts counts(long redated) {
+  WindowCounts counts(long redated, long sampled) {
     return new WindowCounts(
-        redated, new WindowCounts.Sources(own.size(), shared.stream().sorted().toList()), behind);
+        redated,
+        sampled,
+        new WindowCounts.Sources(own.size(), shared.stream().sorted().toList()),
+        behind);
   }
 }

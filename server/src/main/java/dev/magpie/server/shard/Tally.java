@@ -1,5 +1,6 @@
 package dev.magpie.server.shard;
 
+import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.shard.WindowRecorder.Handles;
 import dev.magpie.server.shard.entry.Columns;
@@ -38,6 +39,8 @@ final class Tally {
   private final int[] laneOf;
   private final int[] laneSizes;
 
+  private int sampled;
+
   Tally(Columns columns, Layout layout, CountQueue[] counts) {
     this.counts = counts;
     shards = counts.length;
@@ -73,6 +76,12 @@ final class Tally {
       laneSizes[lane]++;
     }
     merchantCount = listed;
+    sampled += events.countWith(EventFlags.SAMPLED, from, to);
+  }
+
+  /** How many of the events that it took are sampled spans. */
+  int sampled() {
+    return sampled;
   }
 
   /** The function takes the entry's number for a region. */

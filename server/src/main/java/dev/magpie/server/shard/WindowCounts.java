@@ -11,12 +11,13 @@ import java.util.List;
  * The exact counts that travel with a part's summaries.
  *
  * @param redated the events that belong to another window by their time
+ * @param sampled the spans that state a sampling probability below 1
  * @param reporting the sources that have events in the window
  * @param behind what was still awaited at the seal. Only the first group of a source's row counts
  *     it
  */
-public record WindowCounts(long redated, Sources reporting, Shortfall behind) {
-  public static final WindowCounts NONE = new WindowCounts(0, Sources.NONE, Shortfall.NONE);
+public record WindowCounts(long redated, long sampled, Sources reporting, Shortfall behind) {
+  public static final WindowCounts NONE = new WindowCounts(0, 0, Sources.NONE, Shortfall.NONE);
 
   /**
    * A set of sources. Those that only one group can know are just counted, which in the default
@@ -49,13 +50,14 @@ public record WindowCounts(long redated, Sources reporting, Shortfall behind) {
   }
 
   public static WindowCounts ofSources(long reporting) {
-    return new WindowCounts(0, new Sources(reporting, List.of()), Shortfall.NONE);
+    return new WindowCounts(0, 0, new Sources(reporting, List.of()), Shortfall.NONE);
   }
 
   /** The parts must have no shard in common. */
   static WindowCounts sum(List<WindowCounts> parts) {
     return new WindowCounts(
         parts.stream().mapToLong(WindowCounts::redated).sum(),
+        parts.stream().mapToLong(WindowCounts::sampled).sum(),
         Sources.union(parts.stream().map(WindowCounts::reporting).toList()),
         parts.stream().map(WindowCounts::behind).reduce(Shortfall.NONE, Shortfall::plus));
   }
@@ -72,12 +74,13 @@ public record WindowCounts(long redated, Sources reporting, Shortfall behind) {
   }
 
   void writeTo(ByteSink out) {
-    out.unsigned(redated);
+    out.unsigned(redated).unsigned(sampled);
     reporting.writeTo(out);
     behind.writeTo(out);
   }
 
   static WindowCounts readFrom(ByteSource in) {
-    return new WindowCounts(in.unsigned(), Sources.readFrom(in), Shortfall.readFrom(in));
+    return new WindowCounts(
+        in.unsigned(), in.unsigned(), Sources.readFrom(in), Shortfall.readFrom(in));
   }
 }

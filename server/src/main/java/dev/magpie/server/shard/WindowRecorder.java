@@ -55,6 +55,7 @@ final class WindowRecorder {
   private long coming;
   private boolean measured = true;
   private long redated;
+  private long sampled;
 
   WindowRecorder(Layout layout, FoldSettings foldSettings, int group, long window) {
     this.layout = layout;
@@ -162,6 +163,7 @@ final class WindowRecorder {
       from += head.size();
     }
     tally.finish(region -> handlesOf(columns.regions().get(region)));
+    sampled += tally.sampled();
     if (timeMs >= foldEarlyAtMs) {
       fold.foldEarly();
     }
@@ -239,6 +241,6 @@ final class WindowRecorder {
 
   private WindowPart fold(Consumer<String> whenFolded) {
     flush();
-    return new WindowPart(fold.seal(window, whenFolded), sources.counts(redated));
+    return new WindowPart(fold.seal(window, whenFolded), sources.counts(redated, sampled));
   }
 }

@@ -82,6 +82,7 @@ class HttpTest extends ServedApi {
                     false,
                     0,
                     0,
+                    0,
                     null,
                     List.of(),
                     0,

@@ -149,6 +149,7 @@ class AnswerMetricsTest {
         window == 2,
         100,
         0,
+        0,
         new WindowResult.Sources(9, 1, List.of("api-17")),
         List.of(
             new Merchant("a", 50, 50, 50, true),

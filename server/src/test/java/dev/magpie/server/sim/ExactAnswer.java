@@ -24,6 +24,13 @@ final class ExactAnswer {
             && result.topMerchants().size() == Math.min(WindowResult.TOP, counts.size()),
         Promise.COUNTED_ONCE,
         () -> events.size() + " events, " + redated + " redated, but " + result);
+    long sampled = events.stream().filter(Model.Saved::sampled).count();
+    judge.check(
+        result.sampledEvents() == sampled
+            && (sampled == 0
+                || result.topMerchants().stream().noneMatch(WindowResult.Merchant::certain)),
+        Promise.COUNTED_ONCE,
+        () -> sampled + " events are sampled, but " + result);
     if (result instanceof WindowResult one) {
       long sources = events.stream().map(saved -> saved.id().source()).distinct().count();
       judge.check(

@@ -9,6 +9,7 @@ import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
@@ -46,7 +47,7 @@ final class Model {
     }
   }
 
-  record Saved(BatchId id, int shard, Event event, boolean redated) {}
+  record Saved(BatchId id, int shard, Event event, boolean redated, boolean sampled) {}
 
   /** {@code lateMs} runs from the window's end until the result was durable. */
   record Published(WindowResult result, byte[] json, long lateMs) {
@@ -83,6 +84,7 @@ final class Model {
   private final List<String> groupLogs;
   private final List<Group> groups;
   private final Map<BatchId, Sent> sent = new HashMap<>();
+  private final Set<BatchId> sampledSpans = new HashSet<>();
   private final Map<Long, List<Saved>> windows = new HashMap<>();
   private final List<Published> published = new ArrayList<>();
   // For each entry of these two logs, the last window that needs it.
@@ -115,13 +117,15 @@ final class Model {
   /** Each span is followed as a batch of its own, since it may be saved in any company. */
   List<Sent> sendSpans(Batch batch) {
     List<Event> events = batch.events();
-    return IntStream.range(0, events.size())
-        .mapToObj(
-            i ->
-                send(
-                    Fingerprint.toId(batch.id().source(), batch.spans().fingerprint(i)),
-                    List.of(events.get(i))))
-        .toList();
+    List<Sent> spans = new ArrayList<>();
+    for (int i = 0; i < events.size(); i++) {
+      BatchId span = Fingerprint.toId(batch.id().source(), batch.spans().fingerprint(i));
+      spans.add(send(span, List.of(events.get(i))));
+      if (batch.flagsOf(i) == EventFlags.SAMPLED) {
+        sampledSpans.add(span);
+      }
+    }
+    return List.copyOf(spans);
   }
 
   List<Saved> savedIn(long window) {
@@ -416,6 +420,15 @@ final class Model {
       SpanIds spans = Fingerprint.namesSpans(id) ? new SpanIds(heads.sized()) : SpanIds.NONE;
       List<Event> events = new ArrayList<>();
       while (events.size() < size) {
+        int flags = columns.size() > 13 ? byteOf.applyAsInt(13) : 0;
+        BatchId named =
+            spans.size() == 0
+                ? id
+                : Fingerprint.toId(id.source(), spans.fingerprint(events.size()));
+        scheduler.check(
+            flags == (sampledSpans.contains(named) ? 1 : 0),
+            Promise.SAVED_ONCE,
+            () -> named + " has other flags than were sent");
         int number = byteOf.applyAsInt(5);
         number = number < 128 ? number : (255 - number) * 256 + byteOf.applyAsInt(6);
         if (number == 0) {
@@ -484,7 +497,9 @@ final class Model {
         lastWindow = Math.max(lastWindow, window);
         windows
             .computeIfAbsent(window, unused -> new ArrayList<>())
-            .add(new Saved(piece.replayedAs(), shard, event, window != own));
+            .add(
+                new Saved(
+                    piece.replayedAs(), shard, event, window != own, sampledSpans.contains(id)));
       }
     }
     scheduler.check(
@@ -512,6 +527,7 @@ final class Model {
       scheduler.reach(Rare.SECOND_ROUND);
     } else if (settings.secondRound()
         && result.complete()
+        && result.sampledEvents() == 0
         && !result.topMerchants().stream().allMatch(WindowResult.Merchant::certain)) {
       scheduler.reach(Rare.SECOND_ROUND_LEFT_OUT);
     }

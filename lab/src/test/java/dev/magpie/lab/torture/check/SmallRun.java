@@ -194,6 +194,7 @@ final class SmallRun {
             false,
             events.size(),
             events.stream().filter(event -> LAYOUT.windowOf(event.timeMs()) != window).count(),
+            0,
             null,
             top,
             0,

@@ -17,7 +17,7 @@ import java.util.Map;
  * events it has, so it is compressed, routed and counted once. The events stay packed until they
  * are asked for. No entry depends on another. Immutable.
  *
- * <p>An event takes at most seven bytes more than in its batch, so a full entry still fits the log.
+ * <p>An event takes at most eight bytes more than in its batch, so a full entry still fits the log.
  */
 public final class Columns {
   private static final int REGION_NAMES = 2;
@@ -146,6 +146,7 @@ public final class Columns {
             names.lengthOf(merchant),
             regions.get(events.regions[i]),
             events.latenciesUs[i]);
+        builder.flagLast(events.flagsOf(i));
       }
       byte[] bytes = builder.toBytes(head.id(), head.settledBelow());
       batches.add(Batch.parsePiece(bytes, head.label(), TokenLimits.NONE));

@@ -4,7 +4,9 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.EventFlags;
 import java.lang.ref.SoftReference;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +25,11 @@ import org.jspecify.annotations.Nullable;
  * controls  = byte*          bits 0-3: the step from the time before, or from the batch's earliest
  *                            bits 4-5: the latency's bits from 16 up
  *                            bit 6: the region is not the last that came twice in a row
- *                            bit 7: always 0, and so free of cost. It is kept for a flag
+ *                            bit 7: always 0
  * lows      = byte*          the latency's bits 0-7
  * middles   = byte*          its bits 8-15
  * steps, highs, regions      numbers, only for the events whose control field is all ones
+ * flags     = byte*          each event's {@link EventFlags}. The column is there only if one has any
  * </pre>
  *
  * Three fields that are nearly always the same share a byte on purpose. Zstandard is fast where it
@@ -54,6 +57,9 @@ public final class Events {
   @Nullable List<byte[]> source;
 
   private int size;
+  // By event, and valid only if any has flags.
+  private byte[] flags = {};
+  private boolean flagged;
   private int[] spareInts = {};
   private long[] spareLongs = {};
   private byte[] controls = {};
@@ -73,6 +79,20 @@ public final class Events {
 
   public int size() {
     return size;
+  }
+
+  /** The {@link EventFlags} of an event. */
+  public int flagsOf(int event) {
+    return flagged ? flags[event] : 0;
+  }
+
+  /** How many of the events in {@code [from, to)} have this flag. */
+  public int countWith(int flag, int from, int to) {
+    int count = 0;
+    for (int i = from; flagged && i < to; i++) {
+      count += (flags[i] & flag) == 0 ? 0 : 1;
+    }
+    return count;
   }
 
   /** Working memory for the reader, with a place for each event. */
@@ -103,6 +123,7 @@ public final class Events {
   private void empty(int events) {
     source = null;
     size = 0;
+    flagged = false;
     if (merchants.length < events) {
       int room = roomFor(events);
       merchants = new int[room];
@@ -128,7 +149,21 @@ public final class Events {
       latenciesUs[i] = event.latencyUs();
     }
     names.number(spareInts, merchants, size, i);
+    if (flagged || batch.hasFlags()) {
+      addFlags(batch);
+    }
     size = i;
+  }
+
+  private void addFlags(Batch batch) {
+    if (!flagged) {
+      flags = withRoom(flags, merchants.length);
+      Arrays.fill(flags, 0, size, (byte) 0);
+      flagged = true;
+    }
+    for (int i = 0; i < batch.size(); i++) {
+      flags[size + i] = (byte) batch.flagsOf(i);
+    }
   }
 
   /** Adds the packed columns to the list. */
@@ -147,6 +182,9 @@ public final class Events {
     columns.add(Packing.pack(steps));
     columns.add(Packing.pack(highs));
     columns.add(Packing.pack(others));
+    if (flagged) {
+      columns.add(Packing.pack(flags, size));
+    }
   }
 
   /** Returns the number of extra bytes. Which kind an event is, is too random to branch on. */
@@ -210,6 +248,11 @@ public final class Events {
       Packing.unpack(columns.next(), plane);
     }
     readNumbers(heads, open(columns), open(columns), open(columns));
+    flagged = columns.hasNext();
+    if (flagged) {
+      flags = withRoom(flags, size);
+      Packing.unpack(columns.next(), flags);
+    }
   }
 
   private static ByteSource open(Iterator<byte[]> columns) {
