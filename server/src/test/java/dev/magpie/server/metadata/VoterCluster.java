@@ -235,6 +235,11 @@ final class VoterCluster implements AutoCloseable {
     awaitOrExplain("all serve", () -> Stream.of(ids).map(this::node).allMatch(Node::serves));
   }
 
+  String leader() throws Exception {
+    await("one leads", () -> running.values().stream().anyMatch(node -> node.seatKeeper.leads()));
+    return running.keySet().stream().filter(id -> node(id).seatKeeper.leads()).findAny().orElseThrow();
+  }
+
   /** Returns once that voter gives this reason, and fails if it serves instead. */
   void awaitWaiting(String id, String reason) throws Exception {
     assertThat(servesUnless(id, reason)).as(id + " serves").isFalse();

@@ -8,6 +8,7 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.metadata.DurableFiles;
 import dev.magpie.server.metadata.Metadata;
+import dev.magpie.server.metadata.voter.Fingerprints.Print;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.File;
@@ -33,6 +34,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.Adler32;
 import org.apache.jute.InputArchive;
+import org.apache.jute.OutputArchive;
 import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
@@ -61,10 +63,12 @@ final class Database extends ZKDatabase {
   private static final long SHORT_LOG_BYTES = 256 * 1024;
   private static final long NOT_READ = -1;
   private static final long OPEN_LOG = Long.MAX_VALUE;
+  private static final int PRINTS_WITH_A_SNAPSHOT = 64;
   // The heap holds each of these writes up to three times.
   private static final long MAX_RECENT_BYTES = Runtime.getRuntime().maxMemory() / 200;
 
   private final FailStopFiles files;
+  private final Fingerprints fingerprints = new Fingerprints();
   // The sizes of the writes in committedLog, and their sum. Guarded by logLock.
   private final Deque<Integer> recentSizes = new ArrayDeque<>();
   private long recentBytes;
@@ -109,6 +113,10 @@ final class Database extends ZKDatabase {
 
   History history() {
     return Objects.requireNonNull(history.get());
+  }
+
+  Fingerprints fingerprints() {
+    return fingerprints;
   }
 
   /** The seats in the guidance, as far as this database has come; none if they never changed. */
@@ -414,11 +422,16 @@ final class Database extends ZKDatabase {
     return (charter != null
             && OtherVoters.isStranger(clusterId, Metadata.clusterIdIn(charter.getData())))
         || MixedFiles.areAmong(
-            getDataTree(),
-            Stream.of(allFiles())
-                .filter(file -> file.getName().startsWith("log."))
-                .map(File::toPath)
-                .toList());
+            getDataTree(), logs());
+  }
+
+  /** The newest first. */
+  private List<Path> logs() {
+    return Stream.of(allFiles())
+        .filter(file -> file.getName().startsWith("log."))
+        .sorted(Comparator.comparingLong(Database::zxidOf).reversed())
+        .map(File::toPath)
+        .toList();
   }
 
   /**
@@ -482,6 +495,7 @@ final class Database extends ZKDatabase {
     }
     long reached = super.loadDataBase();
     checkReread(expected == NOT_READ || (reached >= expected && !hasHoles()));
+    fingerprints.load(logs(), ListFile.read(sentPrintsFile(), Print[].class), reached);
     lastLogged = getmaxCommittedLog();
     syncedZxid = reached;
     return reached;
@@ -553,6 +567,25 @@ final class Database extends ZKDatabase {
     saveGoal();
     syncedZxid = 0;
     super.deserializeSnapshot(leadersTree);
+    List<Print> prints = List.of(Json.read(leadersTree.readBuffer("prints"), Print[].class));
+    files.write(() -> ListFile.write(sentPrintsFile(), prints));
+    fingerprints.replaceWith(prints);
+  }
+
+  /** A follower that gets the tree logs none of its writes, but must be able to compare them. */
+  @Override
+  public void serializeSnapshot(OutputArchive follower) throws IOException, InterruptedException {
+    long position = getDataTreeLastProcessedZxid();
+    super.serializeSnapshot(follower);
+    follower.writeBuffer(Json.toBytes(fingerprints.upTo(position, PRINTS_WITH_A_SNAPSHOT)), "prints");
+  }
+
+  private Path sentPrintsFile() {
+    return historyFile.resolveSibling("leaders-writes");
+  }
+
+  private void noteFingerprint(Request write) {
+    fingerprints.add(Print.of(write.getHdr(), write.getTxnDigest()));
   }
 
   @Override
@@ -573,6 +606,8 @@ final class Database extends ZKDatabase {
         return;
       }
       super.addCommittedProposal(request);
+      // A write may be applied before it is logged, or without.
+      noteFingerprint(request);
       recentSizes.add(request.getSerializeData().length);
       recentBytes += recentSizes.getLast();
       // ZooKeeper has dropped its oldest, or was cleared.
@@ -602,6 +637,7 @@ final class Database extends ZKDatabase {
     // Reads pass through here too, and have no header.
     if (request.getHdr() != null) {
       lastLogged = request.getHdr().getZxid();
+      noteFingerprint(request);
       loggedSinceSnapshot.addAndGet(request.getSerializeData().length);
       if (ZxidUtils.getEpochFromZxid(lastLogged) > history().lastEpoch()) {
         saveGoal();

@@ -1,5 +1,7 @@
 package dev.magpie.server.metadata.voter;
 
+import static org.apache.zookeeper.server.util.ZxidUtils.getEpochFromZxid;
+
 import dev.magpie.server.metadata.voter.Standing.Term;
 import java.io.IOException;
 import java.util.HashMap;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * the latest.
  *
  * <p>A machine that is resumed from a snapshot goes back together with its proof. So a proof also
- * ends when the clock is set forward, and at each lapse of the {@link Witness}.
+ * ends when the clock is set forward, and at each lapse of the {@link Witness}. And if it led, it
+ * may have other writes than the rest at the same positions, which {@link LogVersions} finds.
  */
 final class Guard {
   /** How long an opposed leader still hopes for enough backers among the rest. */
@@ -39,7 +42,7 @@ final class Guard {
   /** {@code clockOffsetMs}: by how much the time of day was ahead of the elapsed time. */
   record Moment(long clockOffsetMs, long lapses) {}
 
-  /** The term is given up because a voter is ahead of its leader, and should lead instead. */
+  /** The term is given up because a voter has writes that its leader lacks. */
   static final class Opposed extends IOException {
     Opposed() {
       super("another voter is further ahead");
@@ -68,9 +71,14 @@ final class Guard {
         && now.clockOffsetMs() - then.clockOffsetMs() < STEP_MS;
   }
 
+  /** Whether it has caught up since it opened its database, even if that proof has ended. */
+  boolean hasProof() {
+    return provenAt != null;
+  }
+
   /** Whether it was proven once, and is no longer. */
   boolean hasLapsed() {
-    return provenAt != null && !proven();
+    return hasProof() && !proven();
   }
 
   /** The voter has just caught up. */
@@ -100,17 +108,7 @@ final class Guard {
    * then nobody may record the epoch as current, for that alone would win it the next election.
    */
   void awaitBackers(Term term) throws IOException, InterruptedException {
-    Map<String, Standing> heard =
-        otherVoters.hear(OPPOSED_MS, now -> isSound(backers(now, term), term));
-    if (!isSound(backers(heard, term), term) && !isOpposed(heard, term)) {
-      heard =
-          otherVoters.hear(
-              limitMs, now -> isSound(backers(now, term), term) || isOpposed(now, term));
-    }
-    Map<String, Standing> backers = backers(heard, term);
-    if (!isSound(backers, term)) {
-      throw isOpposed(heard, term) ? new Opposed() : new IOException("too few voters back us");
-    }
+    Map<String, Standing> backers = awaitPromises(term);
     // One may have promised and come back with an old disk before the last one promised. It could
     // then have joined another leader, unseen by all. So each must still stand by its word.
     Map<String, Standing> again =
@@ -120,6 +118,24 @@ final class Guard {
     }
     requireLatest(term.leader());
     noteAdmission(term.leader(), term.epoch());
+  }
+
+  private Map<String, Standing> awaitPromises(Term term) throws IOException, InterruptedException {
+    Map<String, Standing> heard = otherVoters.hear(OPPOSED_MS, now -> mayLead(now, term));
+    if (!mayLead(heard, term) && !isOpposed(heard, term)) {
+      heard = otherVoters.hear(limitMs, now -> mayLead(now, term) || isOpposed(now, term));
+    }
+    if (hasSpare() && mayLead(heard, term) && !isPlusOne(backers(heard, term))) {
+      // A fourth voter would outvote one that has gone back, so it gets a moment to speak.
+      Map<String, Standing> more = otherVoters.hear(OPPOSED_MS, now -> isPlusOne(backers(now, term)));
+      if (isPlusOne(backers(more, term)) || isOpposed(more, term)) {
+        heard = more;
+      }
+    }
+    if (!mayLead(heard, term)) {
+      throw isOpposed(heard, term) ? new Opposed() : new IOException("too few voters back us");
+    }
+    return backers(heard, term);
   }
 
   /**
@@ -159,7 +175,17 @@ final class Guard {
     return bound.stream()
         .filter(other -> Objects.equals(other.run(), run))
         .filter(its -> bound.size() >= otherVoters.quorum() || (trusted && its.holds(committed)))
+        .filter(its -> !otherVoters.versions().differs(its) && remembers(its, epoch, committed))
         .findAny();
+  }
+
+  /** A leader that has not gone back soon has all that we know it to have sent in its epoch. */
+  private boolean remembers(Standing leading, long epoch, long committed) {
+    long last = otherVoters.versions().lastWrite();
+    boolean lacksOurs =
+        getEpochFromZxid(last) == epoch
+            && leading.prints().stream().mapToLong(Fingerprints.Print::zxid).max().orElse(last) < last;
+    return !lacksOurs && (getEpochFromZxid(committed) != epoch || leading.holds(committed));
   }
 
   /** Every voter of a copy of the cluster has to start there, and so its disk tells of that. */
@@ -190,16 +216,40 @@ final class Guard {
                     other -> other.proven() && term.from().reaches(other.testimony().committed()))
                 .count()
             + (proven() && term.from().reaches(otherVoters.witness().committed()) ? 1 : 0);
-    return provenOnes >= otherVoters.quorum() || otherVoters.count(others) >= otherVoters.quorum();
+    return provenOnes >= otherVoters.quorum() || isPlusOne(others);
   }
 
-  private static boolean isOpposed(Map<String, Standing> heard, Term term) {
-    return heard.values().stream().anyMatch(other -> other.opposes(term));
+  /**
+   * A proof may have gone back with its machine, unseen. So a bare quorum yields to a voter that
+   * has other writes, and among five also to one that has more.
+   */
+  private boolean mayLead(Map<String, Standing> heard, Term term) {
+    Map<String, Standing> backers = backers(heard, term);
+    boolean contested = hasSpare() ? isOpposed(heard, term) : hasRival(heard);
+    return isPlusOne(backers) || (isSound(backers, term) && !contested);
+  }
+
+  private boolean isPlusOne(Map<String, Standing> others) {
+    return otherVoters.count(others) >= otherVoters.quorum();
+  }
+
+  /** Whether a quorum plus one remains when a voter fails. */
+  private boolean hasSpare() {
+    return otherVoters.bySeat().size() > otherVoters.quorum();
+  }
+
+  private boolean isOpposed(Map<String, Standing> heard, Term term) {
+    return hasRival(heard) || heard.values().stream().anyMatch(other -> other.opposes(term));
+  }
+
+  private boolean hasRival(Map<String, Standing> heard) {
+    return heard.values().stream().anyMatch(otherVoters.versions()::isRival);
   }
 
   private Map<String, Standing> backers(Map<String, Standing> heard, Term term) {
     Map<String, Standing> backers = new HashMap<>(heard);
     backers.values().removeIf(other -> !isLatest(other) || !other.backs(term));
+    backers.values().removeIf(otherVoters.versions()::isRival);
     return backers;
   }
 

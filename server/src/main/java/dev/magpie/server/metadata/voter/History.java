@@ -33,8 +33,9 @@ record History(int seats, List<Epoch> epochs, long committed) {
    *
    * @param mark random, so that it differs from the epoch of that number in a copy of the cluster
    * @param after the last write that its leader had when it began
+   * @param leader the number of that one's seat; 0 if 0.3.0 noted the epoch
    */
-  record Epoch(long number, long mark, long after) {}
+  record Epoch(long number, long mark, long after, long leader) {}
 
   History {
     epochs = List.copyOf(epochs);
@@ -53,6 +54,16 @@ record History(int seats, List<Epoch> epochs, long committed) {
     return epochs.isEmpty() ? 0 : epochs.get(epochs.size() - 1).number();
   }
 
+  /** The seat from which its last epoch was led; 0 if that is not known. */
+  long lastLeader() {
+    return find(lastEpoch()).map(Epoch::leader).orElse(0L);
+  }
+
+  /** Whether this chain has that very epoch, and not one of the same number from a copy. */
+  boolean hasLastEpochOf(History other) {
+    return find(other.lastEpoch()).map(Epoch::mark).equals(other.find(other.lastEpoch()).map(Epoch::mark));
+  }
+
   long lastServedEpoch() {
     return getEpochFromZxid(committed);
   }
@@ -66,7 +77,7 @@ record History(int seats, List<Epoch> epochs, long committed) {
     List<Epoch> chain = new ArrayList<>(epochs);
     chain.removeIf(epoch -> epoch.number() >= leading.epoch());
     chain.add(
-        new Epoch(leading.epoch(), leading.leader().lot(), lastWriteAt(leading.from().zxid())));
+        new Epoch(leading.epoch(), leading.leader().lot(), lastWriteAt(leading.from().zxid()), leading.leader().voter()));
     if (chain.size() > KEPT_EPOCHS) {
       chain.remove(1);
     }
@@ -85,7 +96,7 @@ record History(int seats, List<Epoch> epochs, long committed) {
     return new History(
         seats,
         epochs.stream()
-            .map(epoch -> new Epoch(epoch.number(), epoch.mark(), Math.min(epoch.after(), end)))
+            .map(epoch -> new Epoch(epoch.number(), epoch.mark(), Math.min(epoch.after(), end), epoch.leader()))
             .toList(),
         committed);
   }

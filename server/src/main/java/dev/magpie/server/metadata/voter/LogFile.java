@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.Adler32;
+import org.apache.zookeeper.server.TxnLogEntry;
+import org.apache.zookeeper.server.util.SerializeUtils;
 
 /**
  * One of ZooKeeper's logs, as a crash or a failed write left it. Those can strike all voters at
@@ -24,8 +26,6 @@ final class LogFile {
   private static final int FILE_HEADER_BYTES = 16;
   // A record is a checksum, a length, that many bytes, and one that marks its end.
   private static final int RECORD_HEADER_BYTES = Long.BYTES + Integer.BYTES;
-  // Its bytes begin with the client's session and the number of its request.
-  private static final int STAMP_AT = RECORD_HEADER_BYTES + Long.BYTES + Integer.BYTES;
   private static final byte END_MARK = 'B';
   // ZooKeeper reads no longer record.
   private static final int MAX_RECORD_BYTES = 2 << 20;
@@ -80,11 +80,17 @@ final class LogFile {
 
   /** Shows the sound writes at the start of a log, until {@code more} says no. Only reads. */
   static void visitWrites(Path path, Predicate<Stamp> more) throws IOException {
+    visitEntries(path, write -> more.test(new Stamp(write.getHeader().getZxid(), write.getHeader().getTime())));
+  }
+
+  /** The same, with the whole of each write. */
+  static void visitEntries(Path path, Predicate<TxnLogEntry> more) throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
       long at = FILE_HEADER_BYTES;
       for (long next = endOfRecord(file, at); next > 0; next = endOfRecord(file, at)) {
-        ByteBuffer stamp = read(file, at + STAMP_AT, 2 * Long.BYTES);
-        if (!more.test(new Stamp(stamp.getLong(), stamp.getLong()))) {
+        long start = at + RECORD_HEADER_BYTES;
+        byte[] write = read(file, start, (int) (next - 1 - start)).array();
+        if (!more.test(SerializeUtils.deserializeTxn(write))) {
           return;
         }
         at = next;

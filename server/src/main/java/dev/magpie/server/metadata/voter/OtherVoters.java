@@ -38,6 +38,7 @@ final class OtherVoters {
   private final Roster roster;
   private final Attendance attendance;
   private final Witness witness;
+  private final LogVersions versions;
   private final Map<Endpoint, CompletableFuture<Void>> polls = new HashMap<>();
   private final AtomicLong highestEpoch = new AtomicLong();
   // By id: those whose last answer was of another cluster, or of another branch of this one.
@@ -59,6 +60,7 @@ final class OtherVoters {
     this.attendance = attendance;
     this.history = history;
     witness = new Witness(number, quorum(), elapsedMs);
+    versions = new LogVersions(number, history);
   }
 
   @Nullable String clusterId() {
@@ -96,6 +98,10 @@ final class OtherVoters {
 
   Witness witness() {
     return witness;
+  }
+
+  LogVersions versions() {
+    return versions;
   }
 
   int quorum() {
@@ -324,7 +330,7 @@ final class OtherVoters {
   }
 
   private CompletableFuture<Boolean> learn(long seat, String voter, Standing its) {
-    if (!isOurs(its.clusterId(), its.history())) {
+    if (!isOurs(its.clusterId(), its.history()) || versions.conflictsWith(its)) {
       conflicting.put(voter, its);
       return CompletableFuture.completedFuture(false);
     }
@@ -361,6 +367,7 @@ final class OtherVoters {
                 number,
                 witness.testify().company(),
                 attendance.notes(),
+                versions.lastWrite(),
                 seating.introductionTo(voter.peerAddress())),
             ASK_MS)
         .thenCompose(its -> learn(seat, voter.id(), its).thenApply(ours -> ours ? its : null))
@@ -368,6 +375,7 @@ final class OtherVoters {
             standing -> {
               if (standing != null && standing.loaded() && standing.number() == seat) {
                 highestEpoch(standing.acceptedEpoch());
+                versions.heard(voter.id(), standing);
                 witness.heard(question, standing.testimony(), standing.history().committed());
                 if (standing.history().lastEpoch() == history.get().lastEpoch()) {
                   attendance.note(seat, standing.history().lastEpoch());

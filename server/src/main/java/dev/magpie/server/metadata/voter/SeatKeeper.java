@@ -420,7 +420,7 @@ public final class SeatKeeper implements AutoCloseable {
                 ours,
                 number,
                 List.of(),
-                attendance,
+                attendance, 0,
                 seating.introductionTo(address)),
             ASK_MS)
         .whenComplete((its, failure) -> noteReception(address, its, failure))

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param term the last that it entered; kept in memory, so that a restart withdraws it
  * @param testimony what it has lately seen of the other voters
  * @param attendance the epochs in which it has seen them
+ * @param prints those of its writes that the asker needs to compare their logs
  */
 record Standing(
     long number,
@@ -38,7 +39,8 @@ record Standing(
     long acceptedEpoch,
     @Nullable Term term,
     Witness.Testimony testimony,
-    Attendance.Notes attendance) {
+    Attendance.Notes attendance,
+    List<Fingerprints.Print> prints) {
 
   /** How far a voter's history reaches, in the order by which ZooKeeper elects. */
   record Position(long epoch, long zxid) {
@@ -66,6 +68,7 @@ record Standing(
    *
    * @param number that of the asker's seat, or 0 if it does not ask as a voter
    * @param company the asker's process, and those with which it is in touch
+   * @param lastWrite the position of the asker's
    * @param introduction null if the asker's configuration lists the voter that it asks
    */
   @Peers.Named("voter.standing")
@@ -78,12 +81,13 @@ record Standing(
       long number,
       List<Witness.Sighting> company,
       Attendance.Notes attendance,
+      long lastWrite,
       @Nullable Introduction introduction)
       implements Peers.Request<Standing> {
     /** From a node that only wants the answer. */
     static Ask tellingNothing(@Nullable String clusterId, History history) {
       return new Ask(
-          clusterId, List.of(), 0, List.of(), history, 0, List.of(), Attendance.Notes.NONE, null);
+          clusterId, List.of(), 0, List.of(), history, 0, List.of(), Attendance.Notes.NONE, 0, null);
     }
 
     /** From a node that only wants to know whether it gets an answer. */
@@ -96,7 +100,7 @@ record Standing(
           History.EMPTY,
           0,
           List.of(),
-          Attendance.Notes.NONE,
+          Attendance.Notes.NONE, 0,
           asker);
     }
 
@@ -138,7 +142,7 @@ record Standing(
         history,
         number,
         testimony.company(),
-        attendance,
+        attendance, 0,
         null);
   }
 

@@ -357,7 +357,7 @@ public final class Voter implements AutoCloseable {
                   if (sameSeats) {
                     recordUnseenMove(ask);
                   }
-                  return standing();
+                  return standing(ask);
                 });
   }
 
@@ -443,7 +443,7 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  private Standing standing() {
+  private Standing standing(Standing.Ask ask) {
     GuardedPeer now = peer;
     return now == null
         ? new Standing(
@@ -459,8 +459,8 @@ public final class Voter implements AutoCloseable {
             0,
             null,
             otherVoters.witness().testify(),
-            otherVoters.attendance().notes())
-        : now.standing();
+            otherVoters.attendance().notes(), List.of())
+        : now.standing(otherVoters.versions().printsFor(ask));
   }
 
   private void keep() {
@@ -501,6 +501,7 @@ public final class Voter implements AutoCloseable {
     load(fresh, database);
     try {
       database.syncFolders();
+      otherVoters.versions().standFor(database.fingerprints());
       peer = fresh;
       if (vouchedFor) {
         fresh.guard().vouch();
@@ -517,6 +518,7 @@ public final class Voter implements AutoCloseable {
       fresh.beginRun();
       // They must know our run before they promise us anything.
       awaitEnough(fresh);
+      checkVersion(fresh);
       fresh.followSeats();
       fresh.open(config);
       throw watch(fresh, database, failures);
@@ -568,6 +570,7 @@ public final class Voter implements AutoCloseable {
       GuardedPeer running, Database database, BlockingQueue<IOException> failures)
       throws IOException, InterruptedException {
     for (long round = 1; ; round++) {
+      checkVersion(running);
       running.followSeats();
       running.renewProof();
       running.adjustPatience();
@@ -610,6 +613,16 @@ public final class Voter implements AutoCloseable {
     }
   }
 
+  /** Ends this life of the server, and with it its proof, if another voter has other writes. */
+  private void checkVersion(GuardedPeer running) throws IOException {
+    if (otherVoters.versions().isOutvoted()) {
+      throw new Damaged("the other voters have other writes at the end of its log", null);
+    }
+    if (otherVoters.versions().hasGoneBack() && running.guard().hasProof()) {
+      throw new IOException("its machine has gone back in time");
+    }
+  }
+
   private void awaitEnough(GuardedPeer starting) throws IOException, InterruptedException {
     while (!hearsEnough(starting)) {
       noteMembership();
@@ -639,7 +652,12 @@ public final class Voter implements AutoCloseable {
         otherVoters.hear(ROUND_MS, now -> otherVoters.count(now) >= needed);
     lastHeard = heard;
     if (otherVoters.count(heard) >= needed) {
-      obstacle = "is electing a leader";
+      List<String> rivals = otherVoters.versions().rivals();
+      obstacle =
+          rivals.isEmpty()
+              ? "is electing a leader"
+              : "has other writes than %s at the same positions, and waits for more voters to settle that; see \"Two versions of the log\" in docs/metadata.md"
+                  .formatted(String.join(", ", rivals));
       return true;
     }
     if (waitsForAConflict()) {

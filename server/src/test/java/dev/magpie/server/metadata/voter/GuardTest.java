@@ -32,7 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class GuardTest {
   private static final Position HERE = new Position(6, 100);
   private static final History SERVED =
-      new History(3, List.of(new History.Epoch(6, 0, 0)), 6L << 32);
+      new History(3, List.of(new History.Epoch(6, 0, 0, 0)), 6L << 32);
   private static final Term OURS = new Term(run(1), 7, HERE);
   private static final Testimony NOTHING = new Testimony(new Sighting(0, 0, 0), List.of(), 0);
 
@@ -156,7 +156,7 @@ class GuardTest {
                 History.EMPTY,
                 0,
                 List.of(),
-                Attendance.Notes.NONE,
+                Attendance.Notes.NONE, 0,
                 null))
         .get();
     assertThat(voters.seating().seats()).isEqualTo(real);
@@ -171,7 +171,7 @@ class GuardTest {
                 History.EMPTY,
                 0,
                 List.of(),
-                Attendance.Notes.NONE,
+                Attendance.Notes.NONE, 0,
                 null))
         .get();
     assertThat(voters.seating().seats()).isEqualTo(moved);
@@ -217,7 +217,7 @@ class GuardTest {
                     6,
                     null,
                     NOTHING,
-                    Attendance.Notes.NONE)
+                    Attendance.Notes.NONE, List.of())
                 : in(run(2), OURS, true));
     answers.put(3, () -> in(run(3), OURS, true));
 
@@ -249,7 +249,7 @@ class GuardTest {
                 8,
                 theirs,
                 NOTHING,
-                Attendance.Notes.NONE));
+                Attendance.Notes.NONE, List.of()));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(3, () -> in(run(3), theirs, true));
@@ -290,7 +290,7 @@ class GuardTest {
                 7,
                 OURS,
                 NOTHING,
-                Attendance.Notes.NONE));
+                Attendance.Notes.NONE, List.of()));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
         .withMessageContaining("another process");
@@ -371,9 +371,9 @@ class GuardTest {
   }
 
   private static History historyUpTo(long last, long mark) {
-    List<History.Epoch> chain = new ArrayList<>(List.of(new History.Epoch(1, 0, 0)));
+    List<History.Epoch> chain = new ArrayList<>(List.of(new History.Epoch(1, 0, 0, 0)));
     for (long epoch = last - 254; epoch <= last; epoch++) {
-      chain.add(new History.Epoch(epoch, mark, ((epoch - 1) << 32) + 1));
+      chain.add(new History.Epoch(epoch, mark, ((epoch - 1) << 32) + 1, 0));
     }
     return new History(3, chain, last << 32);
   }
@@ -406,7 +406,7 @@ class GuardTest {
         history.lastEpoch(),
         null,
         NOTHING,
-        notes);
+        notes, List.of());
   }
 
   private static VoterRun run(long voter) {
@@ -431,7 +431,7 @@ class GuardTest {
         term.epoch(),
         term,
         NOTHING,
-        Attendance.Notes.NONE);
+        Attendance.Notes.NONE, List.of());
   }
 
   private Guard guard(int voters) throws IOException {
