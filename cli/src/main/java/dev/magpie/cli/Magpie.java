@@ -2,6 +2,7 @@ package dev.magpie.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.cli.admin.AddVotersCommand;
 import dev.magpie.cli.admin.DrainCommand;
 import dev.magpie.cli.admin.GiveUpCommand;
 import dev.magpie.cli.admin.LeapCommand;
@@ -63,6 +64,7 @@ import picocli.CommandLine.TypeConversionException;
       DrainCommand.class,
       RemoveCommand.class,
       ReplaceVoterCommand.class,
+      AddVotersCommand.class,
       GiveUpCommand.class,
       LeapCommand.class,
       UpgradeCommand.class,

@@ -84,7 +84,7 @@ public final class Node implements AutoCloseable {
                   peerLoops, listenOn(config.ports().peer()), config.self().peerAddress()));
       Identity.of(config.dataDir()).map(Identity::clusterId).ifPresent(peers::belongTo);
       InnerPorts.confirm();
-      lockDataDir();
+      own(DataDirLock.acquire(config.dataDir()));
       new UpgradeFromFormat8(peers).raiseFolder(config);
       Identity.of(config.dataDir()).ifPresent(folder -> peers.speak(folder::format));
       seating = new Seating(config);
@@ -263,19 +263,6 @@ public final class Node implements AutoCloseable {
     founding = true;
     long timeMs = clock.whenAgreed().thenApply(agreed -> clock.timeMs()).join();
     return config.settings().layout().windowOf(timeMs);
-  }
-
-  private void lockDataDir() throws IOException {
-    Files.createDirectories(config.dataDir());
-    FileChannel file =
-        own(
-            FileChannel.open(
-                config.dataDir().resolve(LOCK_FILE),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE));
-    if (file.tryLock() == null) {
-      throw new IOException("another node is using " + config.dataDir());
-    }
   }
 
   private InetSocketAddress listenOn(int port) {

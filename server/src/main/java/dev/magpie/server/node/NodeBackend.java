@@ -260,6 +260,7 @@ final class NodeBackend implements Backend {
     }
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
     waitingFor.add(config.id() + " " + obstacle);
+    waitingFor.addAll(seatKeeper.votersWaitFor());
     return CompletableFuture.completedFuture(
         new ClusterStatus(
             config.id(),
@@ -284,6 +285,7 @@ final class NodeBackend implements Backend {
     int shortOfMetadata = waitingFor.isEmpty() ? 0 : 1;
     if (!parts.metadata().connected()) {
       waitingFor.add("cannot reach the metadata store");
+      waitingFor.addAll(seatKeeper.votersWaitFor());
     }
     if (parts.core().computeHangs()) {
       waitingFor.add("its compute threads do not get through their work");

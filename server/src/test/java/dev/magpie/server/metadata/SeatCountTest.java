@@ -38,8 +38,9 @@ class SeatCountTest {
     }
   }
 
+  /** Its disk may be from before the other two were added. */
   @Test
-  void aSingleVoterStaysSingleWhenAllAreConfiguredForThree() throws Exception {
+  void aSingleVoterWaitsAndStaysSingleWhenAllAreConfiguredForThree() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
       cluster.write("v0", 5);
       await("the seats are on disk", () -> Files.exists(cluster.dataDir("v0").resolve("voters")));
@@ -47,7 +48,11 @@ class SeatCountTest {
       for (String node : new String[] {"v0", "x", "y"}) {
         cluster.startListing(node, "v0", "x", "y");
       }
+      cluster.awaitWaiting("v0", "a cluster with 1 voters, but its configuration lists 3");
+      cluster.awaitWaiting("x", "1 more of the voters v0");
 
+      cluster.stop("v0");
+      cluster.start("v0");
       cluster.assertNothingLost("v0");
       assertThat(cluster.node("v0").seatKeeper.seating().holders()).hasSize(1);
       await("the others know", () -> !cluster.node("x").hasSeat() && !cluster.node("y").hasSeat());

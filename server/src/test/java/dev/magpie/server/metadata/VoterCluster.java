@@ -201,9 +201,13 @@ final class VoterCluster implements AutoCloseable {
 
   /** Starts a node whose configuration lists these voters. */
   Node startListing(String id, String... voters) throws IOException {
-    List<Endpoint> listed = Stream.of(voters).map(this::endpoint).toList();
-    running.put(id, new Node(NodeConfig.local(endpoint(id), dataDir(id), listed, 3, Rig.SETTINGS)));
+    running.put(id, new Node(configListing(id, voters)));
     return node(id);
+  }
+
+  NodeConfig configListing(String id, String... voters) {
+    List<Endpoint> listed = Stream.of(voters).map(this::endpoint).toList();
+    return NodeConfig.local(endpoint(id), dataDir(id), listed, 3, Rig.SETTINGS);
   }
 
   void stop(String... ids) {

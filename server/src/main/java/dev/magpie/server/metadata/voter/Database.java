@@ -145,12 +145,12 @@ final class Database extends ZKDatabase {
   /** Call once the files hold all that the last of these epochs began with. */
   void enter(int seats, List<History.Epoch> chain) throws IOException {
     synchronized (historyFileLock) {
-      History next = new History(seats, chain, history().committed());
+      History next = history().along(seats, chain);
       if (!next.equals(savedHistory)) {
         files.write(() -> ListFile.write(historyFile, List.of(next)));
         savedHistory = next;
       }
-      history.updateAndGet(now -> new History(seats, chain, now.committed()));
+      history.updateAndGet(now -> now.along(seats, chain));
     }
   }
 
@@ -183,7 +183,8 @@ final class Database extends ZKDatabase {
     History goal = History.read(goalFile());
     Optional<List<History.Epoch>> chain = goal.chainUpTo(epochOfData());
     if (chain.isPresent() && history().lastEpoch() < epochOfData()) {
-      enter(goal.seats(), chain.get());
+      // Seats may have been added since.
+      enter(Math.max(goal.seats(), history().seats()), chain.get());
     }
   }
 

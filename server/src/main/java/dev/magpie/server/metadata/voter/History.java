@@ -23,8 +23,9 @@ import java.util.Optional;
  * @param epochs the cluster's first and its latest, the oldest first
  * @param committed the last position that this voter has both logged and seen committed. It is the
  *     start of an epoch if the voter has served in it but seen no write, and 0 if it never served.
+ * @param grownAfter its last epoch before {@link SeatGrowth} added seats; 0 if it never has
  */
-record History(int seats, List<Epoch> epochs, long committed) {
+record History(int seats, List<Epoch> epochs, long committed, long grownAfter) {
   static final History EMPTY = new History(0, List.of(), 0);
   static final int KEPT_EPOCHS = 256;
 
@@ -39,6 +40,10 @@ record History(int seats, List<Epoch> epochs, long committed) {
 
   History {
     epochs = List.copyOf(epochs);
+  }
+
+  History(int seats, List<Epoch> epochs, long committed) {
+    this(seats, epochs, committed, 0);
   }
 
   /** A file that is damaged or cannot be read counts as none, which no data fits. */
@@ -84,21 +89,37 @@ record History(int seats, List<Epoch> epochs, long committed) {
     return chain;
   }
 
+  History along(int count, List<Epoch> chain) {
+    return new History(count, chain, committed, grownAfter);
+  }
+
+  History grownTo(int count) {
+    return new History(count, epochs, committed, lastEpoch());
+  }
+
+  boolean hasGrownTo(int count) {
+    return grownAfter > 0 && seats == count;
+  }
+
+  /** Whether it is that of a single voter that has got two more, and has not served since. */
+  boolean hasOnlyServedAlone() {
+    return hasGrownTo(3) && lastServedEpoch() <= grownAfter;
+  }
+
   History committedUpTo(long zxid) {
     return zxid > committed && getEpochFromZxid(zxid) == lastEpoch()
-        ? new History(seats, epochs, zxid)
+        ? new History(seats, epochs, zxid, grownAfter)
         : this;
   }
 
   /** An epoch that came to nothing may have begun after writes that a later leader drops. */
   History cutBackTo(long zxid) {
     long end = lastWriteAt(zxid);
-    return new History(
+    return along(
         seats,
         epochs.stream()
             .map(epoch -> new Epoch(epoch.number(), epoch.mark(), Math.min(epoch.after(), end), epoch.leader()))
-            .toList(),
-        committed);
+            .toList());
   }
 
   /** The chain as it was in that epoch, if it has that epoch. */

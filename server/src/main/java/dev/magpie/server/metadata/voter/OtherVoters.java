@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -43,6 +44,8 @@ final class OtherVoters {
   private final AtomicLong highestEpoch = new AtomicLong();
   // By id: those whose last answer was of another cluster, or of another branch of this one.
   private final Map<String, Standing> conflicting = new ConcurrentHashMap<>();
+  // The ids of those whose last answer had seats that were added to ours.
+  private final Set<String> grown = new ConcurrentSkipListSet<>();
   private volatile @Nullable String clusterId;
 
   OtherVoters(
@@ -123,7 +126,9 @@ final class OtherVoters {
    */
   int count(Map<String, Standing> heard) {
     Collection<History> all = historiesBySeat(heard).values();
-    long bad = all.stream().filter(its -> its.lastEpoch() == 0).count() + goneBack(heard).size();
+    long empty = all.stream().filter(its -> its.lastEpoch() == 0).count();
+    // Those that join a single voter have forgotten nothing.
+    long bad = (all.stream().anyMatch(History::hasOnlyServedAlone) ? 0 : empty) + goneBack(heard).size();
     return heard.size()
         - (all.stream().anyMatch(History::hasServed) ? (int) Math.max(0, bad - 1) : 0);
   }
@@ -184,6 +189,11 @@ final class OtherVoters {
     Map<String, Standing> seated = new TreeMap<>(conflicting);
     seated.keySet().removeIf(id -> !seating.isVoter(id));
     return seated;
+  }
+
+  /** The ids of those that count more seats than this voter, since seats were added. */
+  List<String> grown() {
+    return List.copyOf(grown);
   }
 
   /** The ids of those that are not among these. */
@@ -335,6 +345,11 @@ final class OtherVoters {
       return CompletableFuture.completedFuture(false);
     }
     conflicting.remove(voter);
+    if (its.seats().size() > seating.seats().size() && its.history().hasGrownTo(its.seats().size())) {
+      grown.add(voter);
+    } else {
+      grown.remove(voter);
+    }
     if (isOfACopy(its.told(), seat)) {
       return CompletableFuture.completedFuture(false);
     }

@@ -20,6 +20,7 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,7 @@ public final class SeatKeeper implements AutoCloseable {
   // The addresses of the voters that have answered this node.
   private final Set<String> welcomeAt = ConcurrentHashMap.newKeySet();
   private final AtomicReference<List<Standing>> found = new AtomicReference<>(List.of());
+  private volatile List<String> votersWaitFor = List.of();
   private volatile @Nullable String rebuff;
   private volatile @Nullable Voter voter;
   private volatile @Nullable Metadata metadata;
@@ -156,6 +158,11 @@ public final class SeatKeeper implements AutoCloseable {
         : Stream.concat(reasons.stream(), Stream.of(refused)).toList();
   }
 
+  /** For a node without a vote that cannot reach the metadata: what the voters say of that. */
+  public List<String> votersWaitFor() {
+    return voter == null ? votersWaitFor : List.of();
+  }
+
   @Override
   public void close() {
     restorer.shutdownNow();
@@ -191,6 +198,7 @@ public final class SeatKeeper implements AutoCloseable {
         Thread.sleep(TICK_MS);
         Metadata member = metadata;
         if (member != null && member.connected()) {
+          votersWaitFor = List.of();
           if (!noteChecked) {
             seating.forgetForeignNote(
                 member.clusterId(), member.directory().view().guidance().seats());
@@ -236,7 +244,26 @@ public final class SeatKeeper implements AutoCloseable {
    */
   private void search() {
     locate(Stream.concat(seating.holders().stream(), config.voters().stream()).toList())
-        .thenAccept(this::learnUndisputed);
+        .thenAccept(
+            voters -> {
+              learnUndisputed(voters);
+              noteReasons(voters);
+            });
+  }
+
+  private void noteReasons(List<Standing> voters) {
+    List<String> reasons = new ArrayList<>();
+    List<Endpoint> holders = seating.holders();
+    for (int seat = 1; seat <= holders.size(); seat++) {
+      long number = seat;
+      reasons.addAll(
+          voters.stream()
+              .filter(its -> its.number() == number)
+              .findAny()
+              .map(Standing::waitingFor)
+              .orElse(List.of("voter " + holders.get(seat - 1).id() + " does not answer")));
+    }
+    votersWaitFor = List.copyOf(reasons);
   }
 
   /**
@@ -357,18 +384,24 @@ public final class SeatKeeper implements AutoCloseable {
     }
   }
 
-  /** Nodes that do not vote learn of a move from the guidance, where the voter itself puts it. */
+  /** Nodes that do not vote learn of moves and added seats from the guidance, where voters put them. */
   private void exchangeWith(Directory directory) {
     List<Seat> told = directory.view().guidance().seats();
     seating.learn(told, true);
     if (serves() && telling.isDone()) {
       seating.claimAddress(told);
       int own = Seating.indexOf(config.id(), seating.seats());
-      if (own >= 0
-          && seating.seats().get(own).moves() > (told.isEmpty() ? 0 : told.get(own).moves())) {
+      if (own >= 0 && isNewsTo(told, own)) {
         telling = directory.amend(old -> old.withSeats(seatsWith(old)));
       }
     }
+  }
+
+  private boolean isNewsTo(List<Seat> told, int own) {
+    List<Seat> seats = seating.seats();
+    Voter now = voter;
+    return (told.size() < seats.size() && now != null && now.history().hasGrownTo(seats.size()))
+        || seats.get(own).moves() > (own < told.size() ? told.get(own).moves() : 0);
   }
 
   /**

@@ -53,8 +53,10 @@ public final class Seating {
   private final boolean unseatedByNote;
   private volatile List<Seat> seats;
   private List<Seat> saved;
-  // How many seats this node's voter has served among; 0 if it never has. That never changes.
+  // How many seats this node's voter has served among; 0 if it never has. Only SeatGrowth changes that.
   private volatile int fixedCount;
+  // How many seats the cluster is known to have grown to. Shorter lists are from before that.
+  private int grownCount;
   private volatile Supplier<List<Seat>> recorded = List::of;
   private volatile Supplier<History> history = () -> History.EMPTY;
   // By seat: the last handover that its holder has said to be in its database.
@@ -62,7 +64,7 @@ public final class Seating {
 
   public Seating(NodeConfig config) throws IOException {
     self = config.self();
-    Path path = config.dataDir().resolve("voters");
+    Path path = fileOf(config);
     file = new KeptFile(path);
     config.voters().forEach(voter -> listed.add(voter.peerAddress()));
     seats = firstSeatsOf(config.voters());
@@ -70,7 +72,7 @@ public final class Seating {
     if (!seats.isEmpty() && !kept.isEmpty()) {
       if (seats.size() != kept.size()) {
         LOG.warn(
-            "The configuration lists {} voters, but the cluster has {}, and that cannot change",
+            "The configuration lists {} voters, but the cluster had {} when this node last ran",
             seats.size(),
             kept.size());
       }
@@ -86,6 +88,10 @@ public final class Seating {
     }
     unseatedByNote = seated && !isVoter(self.id());
     claimAddress(seats);
+  }
+
+  static Path fileOf(NodeConfig config) {
+    return config.dataDir().resolve("voters");
   }
 
   /** In the order of their seats. */
@@ -198,7 +204,13 @@ public final class Seating {
               || (teller.recordedHandover() >= lastHandover(heard)
                   && (inForce || databases > 1 || !hasSeenUsLater(teller)));
     }
-    return credible ? learn(heard, inForce) : agree(seats, heard);
+    // The added voters are needed before any voter is proven again, so they cannot wait for that.
+    boolean grown = teller.history().hasGrownTo(heard.size());
+    boolean same = credible ? learn(heard, inForce || grown) : agree(seats, heard);
+    if (same && grown) {
+      grownCount = heard.size();
+    }
+    return same;
   }
 
   boolean learnFrom(Standing voter) {
@@ -276,12 +288,16 @@ public final class Seating {
     if (heard.isEmpty() || seats.isEmpty()) {
       return true;
     }
-    if (fixedCount > 0 && heard.size() != fixedCount) {
+    if ((fixedCount > 0 && heard.size() != fixedCount)
+        || (grownCount == seats.size() && isStartOf(heard, seats))) {
       return false;
     }
     List<Seat> before = seats;
     if (agree(seats, heard)) {
       seats = newest(seats, heard);
+    } else if (inForce && isStartOf(seats, heard)) {
+      seats =
+          Stream.concat(newest(seats, heard).stream(), heard.stream().skip(seats.size())).toList();
     } else if (lastHandover(seats) == 0 && (inForce || lastHandover(heard) > 0)) {
       // A configuration that lists today's voters does not tell which seat is whose.
       seats = List.copyOf(heard);
@@ -351,6 +367,10 @@ public final class Seating {
         || (agree(claimed, known)
             && IntStream.range(0, known.size())
                 .allMatch(i -> claimed.get(i).handover() <= known.get(i).handover()));
+  }
+
+  private static boolean isStartOf(List<Seat> shorter, List<Seat> longer) {
+    return shorter.size() < longer.size() && agree(shorter, longer.subList(0, shorter.size()));
   }
 
   private static boolean agree(List<Seat> one, List<Seat> other) {

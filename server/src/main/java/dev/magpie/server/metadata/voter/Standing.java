@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param testimony what it has lately seen of the other voters
  * @param attendance the epochs in which it has seen them
  * @param prints those of its writes that the asker needs to compare their logs
+ * @param waitingFor why it does not serve, for an operator
  */
 record Standing(
     long number,
@@ -40,7 +41,8 @@ record Standing(
     @Nullable Term term,
     Witness.Testimony testimony,
     Attendance.Notes attendance,
-    List<Fingerprints.Print> prints) {
+    List<Fingerprints.Print> prints,
+    List<String> waitingFor) {
 
   /** How far a voter's history reaches, in the order by which ZooKeeper elects. */
   record Position(long epoch, long zxid) {

@@ -49,6 +49,8 @@ public final class Voter implements AutoCloseable {
   // Long enough for the membership to stop one of two processes with the same id.
   private static final long REPLACED_MS = 10_000;
 
+  private static final String ADDING_VOTERS = "\"Adding voters\" in docs/deploying.md";
+
   // ZooKeeper takes these only as properties of the whole process.
   private static final Map<String, String> TUNING =
       Map.ofEntries(
@@ -116,7 +118,7 @@ public final class Voter implements AutoCloseable {
     this.config = config;
     this.peers = peers;
     this.place = place;
-    dir = folderOf(config, place);
+    dir = folderOf(config, place.handover());
     History stored = History.read(Database.historyFileIn(dir));
     history = () -> stored;
     Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
@@ -129,8 +131,8 @@ public final class Voter implements AutoCloseable {
   }
 
   /** A database from an earlier seat is not an earlier state of this one's. */
-  private static Path folderOf(NodeConfig config, Seating.Place place) {
-    return config.dataDir().resolve(place.handover() == 0 ? "voter" : "voter-" + place.handover());
+  static Path folderOf(NodeConfig config, long handover) {
+    return config.dataDir().resolve(handover == 0 ? "voter" : "voter-" + handover);
   }
 
   /** Takes the seat that the configuration or the disk gives this node. Returns at once. */
@@ -391,6 +393,10 @@ public final class Voter implements AutoCloseable {
       LOG.warn("Ignored an operator who vouches for {} of {}", vouch.voter(), vouch.voters());
       return new Standing.Vouched(false);
     }
+    if (!otherVoters.grown().isEmpty()) {
+      LOG.warn("Ignored an operator who vouches for this voter, since it counts too few seats");
+      return new Standing.Vouched(false);
+    }
     if (!isProven()) {
       LOG.warn("An operator vouches for this voter's disk");
       vouchedFor = true;
@@ -459,8 +465,8 @@ public final class Voter implements AutoCloseable {
             0,
             null,
             otherVoters.witness().testify(),
-            otherVoters.attendance().notes(), List.of())
-        : now.standing(otherVoters.versions().printsFor(ask));
+            otherVoters.attendance().notes(), List.of(), waitingFor())
+        : now.standing(otherVoters.versions().printsFor(ask), waitingFor());
   }
 
   private void keep() {
@@ -487,10 +493,12 @@ public final class Voter implements AutoCloseable {
   private void runOnce() throws IOException, InterruptedException {
     BlockingQueue<IOException> failures = new LinkedBlockingQueue<>();
     FAILURES.set(failures);
-    if (history().hasServed() && history().seats() != place.seats()) {
+    // A single voter's disk may be from before it got others, and it would not ask them.
+    int seats = place.seats() == 1 ? config.voters().size() : place.seats();
+    if (history().hasServed() && history().seats() != seats) {
       waitBecause(
-          "has the data of a cluster with %d voters, but its configuration lists %d; correct that"
-              .formatted(history().seats(), place.seats()));
+          "has the data of a cluster with %d voters, but its configuration lists %d; correct that, or see %s"
+              .formatted(history().seats(), seats, ADDING_VOTERS));
       Thread.sleep(ROUND_MS);
       return;
     }
@@ -663,11 +671,19 @@ public final class Voter implements AutoCloseable {
     if (waitsForAConflict()) {
       return false;
     }
+    if (!otherVoters.grown().isEmpty()) {
+      waitBecause(
+          "waits because seats were added on %s but not here; see %s"
+              .formatted(String.join(", ", otherVoters.grown()), ADDING_VOTERS));
+      return false;
+    }
+    String missing = otherVoters.missingFrom(heard);
     if (heard.size() >= needed) {
       List<String> behind = otherVoters.goneBack(heard);
       waitBecause(
           (behind.isEmpty()
-                  ? "waits because more than one voter has an empty database, so the rest may be out of date;"
+                  ? "waits because more than one voter has an empty database, so the rest may be out of date"
+                      + (missing.isEmpty() ? ";" : ", and it does not hear " + missing + ";")
                   : "waits because more than one voter has a bad disk ("
                       + String.join(", ", behind)
                       + " went back in time or stayed away after give-up), or else another has a disk from a copy of the cluster;")
@@ -675,7 +691,7 @@ public final class Voter implements AutoCloseable {
       return false;
     }
     String others =
-        (needed - heard.size()) + " more of the voters " + otherVoters.missingFrom(heard);
+        (needed - heard.size()) + " more of the voters " + missing;
     waitBecause(
         proven
             ? "has no quorum, and waits for " + others

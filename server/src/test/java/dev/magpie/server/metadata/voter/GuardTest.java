@@ -217,7 +217,7 @@ class GuardTest {
                     6,
                     null,
                     NOTHING,
-                    Attendance.Notes.NONE, List.of())
+                    Attendance.Notes.NONE, List.of(), List.of())
                 : in(run(2), OURS, true));
     answers.put(3, () -> in(run(3), OURS, true));
 
@@ -249,7 +249,7 @@ class GuardTest {
                 8,
                 theirs,
                 NOTHING,
-                Attendance.Notes.NONE, List.of()));
+                Attendance.Notes.NONE, List.of(), List.of()));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(3, () -> in(run(3), theirs, true));
@@ -290,7 +290,7 @@ class GuardTest {
                 7,
                 OURS,
                 NOTHING,
-                Attendance.Notes.NONE, List.of()));
+                Attendance.Notes.NONE, List.of(), List.of()));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
         .withMessageContaining("another process");
@@ -406,7 +406,7 @@ class GuardTest {
         history.lastEpoch(),
         null,
         NOTHING,
-        notes, List.of());
+        notes, List.of(), List.of());
   }
 
   private static VoterRun run(long voter) {
@@ -431,7 +431,7 @@ class GuardTest {
         term.epoch(),
         term,
         NOTHING,
-        Attendance.Notes.NONE, List.of());
+        Attendance.Notes.NONE, List.of(), List.of());
   }
 
   private Guard guard(int voters) throws IOException {

@@ -1,0 +1,54 @@
+package dev.magpie.cli.admin;
+
+import dev.magpie.cli.options.JsonOption;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metadata.Identity;
+import dev.magpie.server.metadata.voter.SeatGrowth;
+import dev.magpie.server.node.DataDirLock;
+import java.io.Closeable;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "add-voters",
+    description = {
+      "Makes one voter three, or three five, while all nodes are stopped.",
+      "List the two new voters in the configurations, and run this on each of today's voters, as the node's user."
+    },
+    footer = {"  magpie add-voters --config /etc/magpie/n1/node.toml"})
+@SuppressWarnings("NullAway.Init")
+public final class AddVotersCommand implements Callable<Integer> {
+  @Mixin private JsonOption json;
+
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "That of the voter on this machine.")
+  private Path file;
+
+  @Override
+  public Integer call() throws Exception {
+    if (!Files.isRegularFile(file)) {
+      throw new IllegalArgumentException("cannot read " + file);
+    }
+    NodeConfig config = NodeConfig.read(file);
+    if (Identity.of(config.dataDir()).isEmpty()) {
+      throw new IllegalArgumentException(config.dataDir() + " belongs to no cluster");
+    }
+    Identity.checkFormat(config.dataDir());
+    try (Closeable lock = DataDirLock.acquire(config.dataDir())) {
+      List<String> voters = SeatGrowth.apply(config);
+      json.print(
+          Map.of("voters", voters),
+          "%s now counts the voters %s".formatted(config.id(), String.join(", ", voters)));
+    }
+    return 0;
+  }
+}
