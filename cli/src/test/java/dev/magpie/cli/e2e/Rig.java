@@ -78,6 +78,11 @@ final class Rig implements AutoCloseable {
     return withThreeVoters(nodes, spread, Durations.FOREVER_MS);
   }
 
+  static Rig withOneVoter(int nodes, int spread) throws IOException {
+    ClusterSettings settings = settingsOf(spread, Durations.FOREVER_MS);
+    return new Rig(TemporaryCluster.create(nodes, 1, settings), settings);
+  }
+
   private static ClusterSettings settingsOf(int spread, long retentionMs) {
     // With no deadline for partial results, a slow machine makes a test slow and not wrong.
     return new ClusterSettings(

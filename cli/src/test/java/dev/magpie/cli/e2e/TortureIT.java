@@ -37,6 +37,14 @@ final class TortureIT {
   }
 
   @Test
+  void fiveMachinesResumeBesideALostOneWithNoOperator() throws Exception {
+    String faults = "lost-and-crash,lost-and-restart,lost-and-pause,lost-and-clock";
+    ProcessBuilder command = commandFor("five", faults, LIGHT_LOAD);
+    command.command().add("--nodes=5");
+    assertThat(summaryOf("five", command).get("faults").asInt()).isGreaterThanOrEqualTo(4);
+  }
+
+  @Test
   void keepsEveryPromiseThroughPartitionsAndAFullDisk() throws Exception {
     Optional<String> obstacle = Sandbox.obstacle();
     assumeTrue(obstacle.isEmpty() || "true".equals(System.getenv("CI")), obstacle::orElseThrow);

@@ -696,14 +696,23 @@ class BranchTest {
     cluster.assertNothingLost(ALL);
   }
 
+  /** Among three, those two would be a quorum. All believe that they are proven. */
   @Test
-  @ExpectedToFail(
-      value = "If the other voter's clock stood still too, neither can know that time has passed",
-      withExceptions = AssertionError.class)
-  void aMachineThatIsResumedBesideOneThatWasFrozenLosesNoWrite() throws Exception {
-    resumeV1FromASnapshotBesideTheLaggingV0();
+  void aMachineThatIsResumedBesideOneThatWasFrozenLosesNoWriteAmongFive() throws Exception {
+    cluster = new VoterCluster(dir.resolve("real"), 5);
+    cluster.found().stopAll();
+    Path snapshot = cluster.backUp("v1");
+    cluster.restart("v0", "v1", "v2", "v3", "v4");
+    cluster.stop("v0");
+    cluster.write("v2", 20);
+    cluster.stopAll();
+    Rig.copy(snapshot, cluster.dataDir("v1"));
+    cluster.start("v0", "v1");
+    cluster.overrule("v0", "v1");
+    cluster.awaitWaiting("v0", "has no quorum");
 
-    cluster.assertNothingLost("v0", "v1");
+    cluster.start("v2", "v3");
+    cluster.assertNothingLost("v0", "v1", "v2", "v3");
   }
 
   /** The copy still has the entries which say that the real nodes are up, and those say so too. */

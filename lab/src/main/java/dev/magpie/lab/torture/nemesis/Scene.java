@@ -37,6 +37,10 @@ final class Scene {
     }
   }
 
+  private interface Check {
+    Optional<String> ailment() throws IOException;
+  }
+
   final LocalCluster cluster;
 
   /** One for each node if the run has faults that need them, or else none. */
@@ -128,8 +132,33 @@ final class Scene {
    * Waits until every node is ready, waits for nothing, and holds all the copies that it should.
    */
   void awaitHealth() throws IOException, InterruptedException {
+    awaitEndOf(this::ailment);
+  }
+
+  /** Waits until these nodes are ready and vote, and have a result from after this call. */
+  void awaitServiceBy(List<LocalNode> nodes) throws IOException, InterruptedException {
+    long window = settings().layout().windowOf(notebook.nowMs());
+    awaitEndOf(() -> nodes.stream().flatMap(node -> obstacle(node, window).stream()).findFirst());
+  }
+
+  private static Optional<String> obstacle(LocalNode node, long window) {
+    try {
+      ClusterStatus status = new NodeApi(node.url(), 3_000).status();
+      Long latest = status.latestWindow();
+      boolean serves =
+          status.ready()
+              && latest != null
+              && latest > window
+              && status.waitingFor().stream().noneMatch(reason -> reason.contains("voter "));
+      return serves ? Optional.empty() : Optional.of(node.id() + " waits for " + status.waitingFor());
+    } catch (IOException | Refusal e) {
+      return Optional.of(node.id() + ": " + e.getMessage());
+    }
+  }
+
+  private void awaitEndOf(Check check) throws IOException, InterruptedException {
     long startMs = notebook.nowMs();
-    for (Optional<String> ailment = ailment(); ailment.isPresent(); ailment = ailment()) {
+    for (Optional<String> ailment = check.ailment(); ailment.isPresent(); ailment = check.ailment()) {
       Thread.sleep(POLL_MS);
       if (notebook.nowMs() - startMs > RECOVERY_MS) {
         throw new Stuck("no recovery in " + RECOVERY_MS / 1000 + " s: " + ailment.get());

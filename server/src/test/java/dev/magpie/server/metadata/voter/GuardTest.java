@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metadata.voter.Fingerprints.Print;
 import dev.magpie.server.metadata.voter.Standing.Position;
 import dev.magpie.server.metadata.voter.Standing.Term;
 import dev.magpie.server.metadata.voter.Witness.Sighting;
@@ -110,6 +111,57 @@ class GuardTest {
     answers.remove(3);
     answers.put(2, () -> in(run(2), OURS, true));
     guard.awaitBackers(OURS);
+  }
+
+  @Test
+  void amongFiveNeitherAPauseNorAClockStepBesideACrashStopsAnElection() throws Exception {
+    AtomicLong clockOffsetMs = new AtomicLong();
+    OtherVoters voters = otherVoters(5);
+    Guard guard = new Guard(voters, 500, clockOffsetMs::get);
+    guard.prove();
+    List.of(2, 3, 4).forEach(voter -> answers.put(voter, () -> in(run(voter), OURS, true)));
+    assertThat(voters.hear(60_000, heard -> heard.size() == 3)).hasSize(3);
+
+    pausedMs = Witness.OUT_OF_TOUCH_MS + 1000;
+    clockOffsetMs.set(2000);
+    assertThat(guard.hasLapsed()).isTrue();
+    guard.awaitBackers(OURS);
+  }
+
+  /** One of the quorum may have gone back with its proof, and voter 4 have what it has forgotten. */
+  @Test
+  void aBareQuorumOfFiveYieldsToAVoterThatIsAhead() throws Exception {
+    Guard guard = guard(5);
+    guard.prove();
+    answers.put(2, () -> in(run(2), OURS, true));
+    answers.put(3, () -> in(run(3), OURS, true));
+    guard.awaitBackers(OURS);
+
+    answers.put(4, () -> in(run(4), new Term(run(1), 7, new Position(6, 101)), true));
+    assertThatThrownBy(() -> guard.awaitBackers(OURS)).isInstanceOf(Guard.Opposed.class);
+
+    answers.put(5, () -> in(run(5), OURS, false));
+    guard.awaitBackers(OURS);
+  }
+
+  @Test
+  void aLeaderIsNotFollowedWhileItLacksAWriteThatItHasSentUs() throws Exception {
+    OtherVoters voters = otherVoters(3);
+    Guard guard = new Guard(voters, 500);
+    Term theirs = new Term(run(2), 7, HERE);
+    Print before = new Print((7L << 32) + 1, 1);
+    Print last = new Print(before.zxid() + 1, 2);
+    Fingerprints log = new Fingerprints();
+    log.replaceWith(List.of(before, last));
+    voters.versions().standFor(log);
+    answers.put(3, () -> in(run(3), theirs, true));
+
+    for (Print forgetful : List.of(before, new Print(last.zxid(), 3))) {
+      answers.put(2, () -> in(run(2), theirs, true, forgetful));
+      assertThatIOException().isThrownBy(() -> guard.awaitCompany(run(1), 2, 7));
+    }
+    answers.put(2, () -> in(run(2), theirs, true, last));
+    guard.awaitCompany(run(1), 2, 7);
   }
 
   /** Voter 3 has told us of a write, and is gone. Voter 2 must have had it, and has gone back. */
@@ -417,7 +469,7 @@ class GuardTest {
     return new Roster(dir, Runnable::run, voter -> {});
   }
 
-  private static Standing in(VoterRun run, Term term, boolean proven) {
+  private static Standing in(VoterRun run, Term term, boolean proven, Print... prints) {
     return new Standing(
         run.voter(),
         List.of(),
@@ -431,7 +483,7 @@ class GuardTest {
         term.epoch(),
         term,
         NOTHING,
-        Attendance.Notes.NONE, List.of(), List.of());
+        Attendance.Notes.NONE, List.of(prints), List.of());
   }
 
   private Guard guard(int voters) throws IOException {

@@ -7,7 +7,6 @@ import dev.magpie.server.metadata.voter.Witness.Sighting;
 import dev.magpie.server.metadata.voter.Witness.Testimony;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WitnessTest {
   private static final long POLL_MS = 250;
@@ -26,17 +25,14 @@ class WitnessTest {
     assertThat(c.lapses()).isPositive();
   }
 
-  /** With a lapse, b needs c or an operator, although no disk is bad. */
+  /** To b, a may have gone on with c and then been resumed. So three voters wait for c. */
   @Test
-  @ExpectedToFail(
-      value = "To b, a may have gone on with c, and then have been resumed from a snapshot",
-      withExceptions = AssertionError.class)
-  void norIfOneIsPausedJustAsTheThirdGoesDown() {
+  void oneThatIsPausedJustAsTheThirdGoesDownLapses() {
     inTouch(1000, a, b, c);
     nowMs += OUT_OF_TOUCH_MS + 1000;
     inTouch(1000, a, b);
 
-    assertThat(List.of(a.lapses(), b.lapses())).containsOnly(0L);
+    assertThat(List.of(a.lapses(), b.lapses())).containsOnly(1L);
   }
 
   @Test
