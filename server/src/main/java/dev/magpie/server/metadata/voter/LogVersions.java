@@ -82,11 +82,16 @@ final class LogVersions {
    * or if a later epoch has served without its version. It never drops what it has seen committed.
    */
   boolean isOutvoted() {
-    History own = history.get();
     return differing.values().stream()
-        .filter(its -> differs(its) && differenceFrom(its) > own.committed())
+        .filter(its -> differs(its) && differenceFrom(its) > history.get().committed())
         .anyMatch(
-            its -> showsThatWeWentBack(its) || its.history().lastServedEpoch() > own.lastEpoch());
+            its -> showsThatWeWentBack(its) || hasServedSince(its));
+  }
+
+  /** While we catch up, our log may already hold writes of an epoch that we have not entered. */
+  private boolean hasServedSince(Standing its) {
+    return its.history().lastServedEpoch()
+        > Math.max(history.get().lastEpoch(), getEpochFromZxid(differenceFrom(its)));
   }
 
   private boolean showsThatWeWentBack(Standing its) {

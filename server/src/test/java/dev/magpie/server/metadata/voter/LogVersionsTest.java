@@ -71,6 +71,11 @@ class LogVersionsTest {
   }
 
   @Test
+  void oneThatIsCatchingUpDoesNotYieldToTheVersionThatHasLost() {
+    assertThat(side(2, 'b', 9, 0).hear(side(1, 'a', 20, at(5), SIXTH)).isOutvoted()).isFalse();
+  }
+
+  @Test
   void twoCommittedVersionsConflictOnBothSides() {
     Side one = side(2, 'a', 20, at(6), SIXTH);
     Side other = side(3, 'b', 12, at(10), SIXTH);
