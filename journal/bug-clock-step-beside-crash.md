@@ -1,6 +1,6 @@
 # A step of one voter's clock just before another is lost stops the metadata
 
-Status: open.
+Status: open for three voters. [Five](five-voters.md), now the default on five machines, go on.
 
 ## How it showed
 

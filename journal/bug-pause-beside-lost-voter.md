@@ -1,6 +1,6 @@
 # A pause of one voter just as another is lost needs an operator
 
-Status: open.
+Status: open for three voters. [Five](five-voters.md), now the default on five machines, go on.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -37,7 +37,8 @@ Until C returns or is given up, logs cannot change owner or roll over.
 
 ## Test
 
-`WitnessTest.norIfOneIsPausedJustAsTheThirdGoesDown` is expected to fail. `BranchTest.aMachineThatIsResumedFromASnapshotLosesNoWrite` shows what the wait prevents.
+`WitnessTest.oneThatIsPausedJustAsTheThirdGoesDownLapses` shows the wait. It replaced a test that demanded the opposite and was expected to fail, which no safe fix can pass.
+`GuardTest.amongFiveNeitherAPauseNorAClockStepBesideACrashStopsAnElection` and the torture's `lost-and-pause` show five voters going on. `BranchTest.aMachineThatIsResumedFromASnapshotLosesNoWrite` shows what the wait prevents.
 
 ## Review
 

@@ -1,6 +1,6 @@
 # A machine that is resumed from a snapshot stays trusted
 
-Status: partly fixed.
+Status: partly fixed. Five voters outvote the machine whenever four take part.
 
 Found by the checks from outside of commit d1b29dd.
 
@@ -28,6 +28,8 @@ A and B then wait for C. In the same case with CRIU they did, and C led when it 
 
 That alone did not save the events: about 770 of 2,120 were lost all the same. The resumed node owned a group, and [its writer had gone back too](bug-resumed-writer.md). Since that is checked, three runs of three have kept every receipt.
 
+Later, [five voters](five-voters.md) became the default on five machines, and voters began to [compare their writes](bug-resumed-leader-two-versions.md). A committed write is on two voters besides the resumed one, so any four voters include one that has it, and a bare quorum waits a moment for that fourth.
+
 ## Why no fix is possible
 
 For the voters, two cases are left. In the first, A is frozen together with its clocks, and B is resumed with the clocks of its snapshot, which was taken as A froze. Compare a run in which nobody is frozen or resumed, and C just crashes at that moment.
@@ -35,6 +37,11 @@ A and B have the same memory, disks and clocks in both runs, and get the same me
 
 In the second case, A is cut off, and B's snapshot is taken and resumed, all within five seconds. A and B see just what they would if C had crashed and their link had been silent for that time. The limit could be shorter, but never zero, and
 each second less makes it likelier that one crash on busy machines stops the metadata. A write that waited for all three voters would close both cases, and would stop at every single fault.
+
+Five voters remove both cases as long as one machine at most is away. With two away the same argument returns: A and A' lag unknowingly, B is resumed, and C and D, which hold the writes, are silent. The three see just what they would if C and D had crashed, and must go on, since the loss of a zone takes two voters.
+Any rule that lets three of five both commit and elect has quorums that share only B. Electing only with four would close it, and would stop at every double failure.
+
+What removes it for any number of voters is a hypervisor that reports the resume, so that [the node halts](../docs/deploying.md#snapshots-of-machines), or booting from the snapshot's disk.
 
 ## Cost
 
@@ -44,7 +51,8 @@ The same holds if an election falls within about four seconds of [a step of a cl
 ## Test
 
 `BranchTest.aMachineThatIsResumedFromASnapshotLosesNoWrite`, `WitnessTest`, and in `GuardTest` `aBareQuorumDoesNotGoOnWithoutAWriteThatOneOfItHasHeardOf`, `aVoterThatHasGoneBackSinceItsLastAnswerMakesNoBareQuorum` and `aClockThatStepsForwardEndsTheProof`.
-`BranchTest.aMachineThatIsResumedBesideOneThatWasFrozenLosesNoWrite` shows what is left, and is expected to fail. `aVoterKeepsCommittedWritesThatTheOthersHaveGoneOnWithout` shows that C then keeps the writes. No real virtual machine was tried.
+`BranchTest.aMachineThatIsResumedBesideOneThatWasFrozenLosesNoWriteAmongFive` replaced the same test with three voters, which was expected to fail and which no fix can pass. `aVoterKeepsCommittedWritesThatTheOthersHaveGoneOnWithout` shows what is left among three, and that C then keeps the writes.
+The model's `UNNOTICED_ELECTION` and `UNNOTICED_TERM` show what is left among five. No real virtual machine was tried.
 
 ## Review
 

@@ -288,6 +288,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [A restored founder that started last never found the cluster](bug-restored-founder-left-behind.md)
 - [With a short retention, results and summaries were trimmed late](bug-results-trimmed-late.md)
 - [A resumed bookie dropped the last copy of entries](bug-resumed-bookie-drops-last-copy.md)
+- [A leader that was resumed from a snapshot served without committed writes](bug-resumed-leader-two-versions.md)
 - [A resumed writer could still add to a segment that it had closed](bug-resumed-writer-escapes-tail.md)
 - [A resumed writer added to a segment that it had closed](bug-resumed-writer-forgets-roll-over.md)
 - [More regions could be retired in a window's life than a result has room for](bug-retiring-limit-by-own-file.md)

@@ -58,16 +58,19 @@ class AddVotersIT {
   }
 
   private static void awaitReason(LocalNode node, String reason) throws Exception {
-    eventually(() -> assertThat(node.api().status().waitingFor()).anyMatch(one -> one.contains(reason)));
+    eventually(
+        () -> assertThat(node.api().status().waitingFor()).anyMatch(one -> one.contains(reason)));
   }
 
   private static void listVoters(Rig rig, int count) throws IOException {
-    List<Endpoint> voters = rig.cluster.nodes().stream().limit(count).map(node -> node.config().self()).toList();
+    List<Endpoint> voters =
+        rig.cluster.nodes().stream().limit(count).map(node -> node.config().self()).toList();
     for (LocalNode node : rig.cluster.nodes()) {
       NodeConfig old = node.config();
       Files.writeString(
           node.configFile(),
-          NodeConfig.local(old.self(), old.dataDir(), voters, old.copies(), old.settings()).toToml());
+          NodeConfig.local(old.self(), old.dataDir(), voters, old.copies(), old.settings())
+              .toToml());
     }
   }
 }

@@ -3,7 +3,8 @@ package dev.magpie.server.cluster;
 import java.util.List;
 
 /**
- * Who casts one of the votes on metadata, and where. Seats keep their order, and new ones come last.
+ * Who casts one of the votes on metadata, and where. Seats keep their order, and new ones come
+ * last.
  *
  * @param ports in the order in which a configuration lists them
  * @param handover which of the cluster's handovers gave it to this node; 0 for a founder

@@ -45,7 +45,13 @@ class LostVoterTest {
       cluster.stopAll();
       cluster.start("v1", "v2", "n");
 
-      await("it has asked", () -> reasons(cluster).stream().filter(reason -> reason.contains("1 more of the voters v0")).count() == 2);
+      await(
+          "it has asked",
+          () ->
+              reasons(cluster).stream()
+                      .filter(reason -> reason.contains("1 more of the voters v0"))
+                      .count()
+                  == 2);
       assertThat(reasons(cluster)).contains("voter v0 does not answer");
     }
   }

@@ -125,12 +125,14 @@ class ResumedLeaderTest {
     cluster.write(leader, COMMITTED);
     cluster.stopAll();
     Rig.copy(snapshot, cluster.dataDir(leader));
-    try (FileTxnLog log = new FileTxnLog(cluster.files(leader, "log.").get(0).getParent().toFile())) {
+    try (FileTxnLog log =
+        new FileTxnLog(cluster.files(leader, "log.").get(0).resolveSibling("").toFile())) {
       long last = log.getLastLoggedZxid();
       assertThat(last).isPositive();
       for (int i = 1; i <= strays; i++) {
         TxnHeader header = new TxnHeader(1, i, last + i, 0, ZooDefs.OpCode.create);
-        CreateTxn write = new CreateTxn("/stray-" + i, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, -1);
+        CreateTxn write =
+            new CreateTxn("/stray-" + i, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, -1);
         log.append(new Request(1, i, ZooDefs.OpCode.create, header, write, last + i));
       }
       log.commit();

@@ -68,7 +68,8 @@ class SeatGrowthTest {
     cluster.awaitWaiting("v0", "1 more of the voters v1, v2");
     cluster.awaitWaiting("v1", NOT_HERE);
     cluster.awaitWaiting("v2", NOT_HERE);
-    assertThat(Voter.goOnWithout("v0", cluster.rig.voters, cluster.node("v1").peers).get()).isEmpty();
+    assertThat(Voter.goOnWithout("v0", cluster.rig.voters, cluster.node("v1").peers).get())
+        .isEmpty();
 
     cluster.stop("v1");
     grow(FIVE, "v1");

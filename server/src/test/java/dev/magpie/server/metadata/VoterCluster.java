@@ -241,7 +241,10 @@ final class VoterCluster implements AutoCloseable {
 
   String leader() throws Exception {
     await("one leads", () -> running.values().stream().anyMatch(node -> node.seatKeeper.leads()));
-    return running.keySet().stream().filter(id -> node(id).seatKeeper.leads()).findAny().orElseThrow();
+    return running.keySet().stream()
+        .filter(id -> node(id).seatKeeper.leads())
+        .findAny()
+        .orElseThrow();
   }
 
   /** Returns once that voter gives this reason, and fails if it serves instead. */

@@ -150,7 +150,9 @@ final class Scene {
               && latest != null
               && latest > window
               && status.waitingFor().stream().noneMatch(reason -> reason.contains("voter "));
-      return serves ? Optional.empty() : Optional.of(node.id() + " waits for " + status.waitingFor());
+      return serves
+          ? Optional.empty()
+          : Optional.of(node.id() + " waits for " + status.waitingFor());
     } catch (IOException | Refusal e) {
       return Optional.of(node.id() + ": " + e.getMessage());
     }
@@ -158,7 +160,9 @@ final class Scene {
 
   private void awaitEndOf(Check check) throws IOException, InterruptedException {
     long startMs = notebook.nowMs();
-    for (Optional<String> ailment = check.ailment(); ailment.isPresent(); ailment = check.ailment()) {
+    for (Optional<String> ailment = check.ailment();
+        ailment.isPresent();
+        ailment = check.ailment()) {
       Thread.sleep(POLL_MS);
       if (notebook.nowMs() - startMs > RECOVERY_MS) {
         throw new Stuck("no recovery in " + RECOVERY_MS / 1000 + " s: " + ailment.get());

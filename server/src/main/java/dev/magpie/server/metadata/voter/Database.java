@@ -422,8 +422,7 @@ final class Database extends ZKDatabase {
     DataNode charter = getNode(Metadata.CHARTER_PATH);
     return (charter != null
             && OtherVoters.isStranger(clusterId, Metadata.clusterIdIn(charter.getData())))
-        || MixedFiles.areAmong(
-            getDataTree(), logs());
+        || MixedFiles.areAmong(getDataTree(), logs());
   }
 
   /** The newest first. */
@@ -578,7 +577,8 @@ final class Database extends ZKDatabase {
   public void serializeSnapshot(OutputArchive follower) throws IOException, InterruptedException {
     long position = getDataTreeLastProcessedZxid();
     super.serializeSnapshot(follower);
-    follower.writeBuffer(Json.toBytes(fingerprints.upTo(position, PRINTS_WITH_A_SNAPSHOT)), "prints");
+    follower.writeBuffer(
+        Json.toBytes(fingerprints.upTo(position, PRINTS_WITH_A_SNAPSHOT)), "prints");
   }
 
   private Path sentPrintsFile() {

@@ -63,7 +63,8 @@ final class Fingerprints {
     for (Path log : logs) {
       try {
         if (logged.size() < KEPT) {
-          LogFile.visitEntries(log, write -> logged.add(Print.of(write.getHeader(), write.getDigest())));
+          LogFile.visitEntries(
+              log, write -> logged.add(Print.of(write.getHeader(), write.getDigest())));
         }
       } catch (IOException e) {
         // The logs that the database needs have been read already.

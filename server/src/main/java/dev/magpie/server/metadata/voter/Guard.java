@@ -127,7 +127,8 @@ final class Guard {
     }
     if (hasSpare() && mayLead(heard, term) && !isPlusOne(backers(heard, term))) {
       // A fourth voter would outvote one that has gone back, so it gets a moment to speak.
-      Map<String, Standing> more = otherVoters.hear(OPPOSED_MS, now -> isPlusOne(backers(now, term)));
+      Map<String, Standing> more =
+          otherVoters.hear(OPPOSED_MS, now -> isPlusOne(backers(now, term)));
       if (isPlusOne(backers(more, term)) || isOpposed(more, term)) {
         heard = more;
       }
@@ -184,7 +185,8 @@ final class Guard {
     long last = otherVoters.versions().lastWrite();
     boolean lacksOurs =
         getEpochFromZxid(last) == epoch
-            && leading.prints().stream().mapToLong(Fingerprints.Print::zxid).max().orElse(last) < last;
+            && leading.prints().stream().mapToLong(Fingerprints.Print::zxid).max().orElse(last)
+                < last;
     return !lacksOurs && (getEpochFromZxid(committed) != epoch || leading.holds(committed));
   }
 

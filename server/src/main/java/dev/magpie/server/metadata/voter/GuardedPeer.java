@@ -268,7 +268,9 @@ final class GuardedPeer extends QuorumPeer {
         promisedEpoch,
         term,
         otherVoters.witness().testify(),
-        otherVoters.attendance().notes(), prints, waitingFor);
+        otherVoters.attendance().notes(),
+        prints,
+        waitingFor);
   }
 
   /** ZooKeeper calls this when, and only when, it promises an epoch that it never has before. */
@@ -293,7 +295,9 @@ final class GuardedPeer extends QuorumPeer {
     // ZooKeeper also calls this as it loads, to finish a write that a crash interrupted.
     if (run != null) {
       Standing leading =
-          getPeerState() == ServerState.LEADING ? standing(List.of(), List.of()) : Objects.requireNonNull(followed);
+          getPeerState() == ServerState.LEADING
+              ? standing(List.of(), List.of())
+              : Objects.requireNonNull(followed);
       database().enter(getView().size(), chainOf(leading));
     }
     writeEpoch(() -> super.setCurrentEpoch(epoch));

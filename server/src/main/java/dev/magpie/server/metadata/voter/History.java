@@ -66,7 +66,9 @@ record History(int seats, List<Epoch> epochs, long committed, long grownAfter) {
 
   /** Whether this chain has that very epoch, and not one of the same number from a copy. */
   boolean hasLastEpochOf(History other) {
-    return find(other.lastEpoch()).map(Epoch::mark).equals(other.find(other.lastEpoch()).map(Epoch::mark));
+    return find(other.lastEpoch())
+        .map(Epoch::mark)
+        .equals(other.find(other.lastEpoch()).map(Epoch::mark));
   }
 
   long lastServedEpoch() {
@@ -82,7 +84,11 @@ record History(int seats, List<Epoch> epochs, long committed, long grownAfter) {
     List<Epoch> chain = new ArrayList<>(epochs);
     chain.removeIf(epoch -> epoch.number() >= leading.epoch());
     chain.add(
-        new Epoch(leading.epoch(), leading.leader().lot(), lastWriteAt(leading.from().zxid()), leading.leader().voter()));
+        new Epoch(
+            leading.epoch(),
+            leading.leader().lot(),
+            lastWriteAt(leading.from().zxid()),
+            leading.leader().voter()));
     if (chain.size() > KEPT_EPOCHS) {
       chain.remove(1);
     }
@@ -118,7 +124,10 @@ record History(int seats, List<Epoch> epochs, long committed, long grownAfter) {
     return along(
         seats,
         epochs.stream()
-            .map(epoch -> new Epoch(epoch.number(), epoch.mark(), Math.min(epoch.after(), end), epoch.leader()))
+            .map(
+                epoch ->
+                    new Epoch(
+                        epoch.number(), epoch.mark(), Math.min(epoch.after(), end), epoch.leader()))
             .toList());
   }
 

@@ -80,7 +80,9 @@ final class LogFile {
 
   /** Shows the sound writes at the start of a log, until {@code more} says no. Only reads. */
   static void visitWrites(Path path, Predicate<Stamp> more) throws IOException {
-    visitEntries(path, write -> more.test(new Stamp(write.getHeader().getZxid(), write.getHeader().getTime())));
+    visitEntries(
+        path,
+        write -> more.test(new Stamp(write.getHeader().getZxid(), write.getHeader().getTime())));
   }
 
   /** The same, with the whole of each write. */

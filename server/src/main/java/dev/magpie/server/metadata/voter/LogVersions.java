@@ -84,8 +84,7 @@ final class LogVersions {
   boolean isOutvoted() {
     return differing.values().stream()
         .filter(its -> differs(its) && differenceFrom(its) > history.get().committed())
-        .anyMatch(
-            its -> showsThatWeWentBack(its) || hasServedSince(its));
+        .anyMatch(its -> showsThatWeWentBack(its) || hasServedSince(its));
   }
 
   /** While we catch up, our log may already hold writes of an epoch that we have not entered. */

@@ -128,7 +128,8 @@ final class OtherVoters {
     Collection<History> all = historiesBySeat(heard).values();
     long empty = all.stream().filter(its -> its.lastEpoch() == 0).count();
     // Those that join a single voter have forgotten nothing.
-    long bad = (all.stream().anyMatch(History::hasOnlyServedAlone) ? 0 : empty) + goneBack(heard).size();
+    long bad =
+        (all.stream().anyMatch(History::hasOnlyServedAlone) ? 0 : empty) + goneBack(heard).size();
     return heard.size()
         - (all.stream().anyMatch(History::hasServed) ? (int) Math.max(0, bad - 1) : 0);
   }
@@ -345,7 +346,8 @@ final class OtherVoters {
       return CompletableFuture.completedFuture(false);
     }
     conflicting.remove(voter);
-    if (its.seats().size() > seating.seats().size() && its.history().hasGrownTo(its.seats().size())) {
+    if (its.seats().size() > seating.seats().size()
+        && its.history().hasGrownTo(its.seats().size())) {
       grown.add(voter);
     } else {
       grown.remove(voter);

@@ -32,7 +32,8 @@ public final class SeatGrowth {
     Path historyFile = Database.historyFileIn(Voter.folderOf(config, seats.get(own).handover()));
     History history = History.read(historyFile);
     require(history.hasServed(), config.id() + " has no metadata; let it catch up first");
-    require(own < history.seats(), config.id() + " is a new voter; move its old folder \"voter\" away");
+    require(
+        own < history.seats(), config.id() + " is a new voter; move its old folder \"voter\" away");
 
     List<String> listed = config.voters().stream().map(Endpoint::id).toList();
     require(

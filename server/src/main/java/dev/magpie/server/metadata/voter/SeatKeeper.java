@@ -384,7 +384,9 @@ public final class SeatKeeper implements AutoCloseable {
     }
   }
 
-  /** Nodes that do not vote learn of moves and added seats from the guidance, where voters put them. */
+  /**
+   * Nodes that do not vote learn of moves and added seats from the guidance, where voters put them.
+   */
   private void exchangeWith(Directory directory) {
     List<Seat> told = directory.view().guidance().seats();
     seating.learn(told, true);
@@ -453,7 +455,8 @@ public final class SeatKeeper implements AutoCloseable {
                 ours,
                 number,
                 List.of(),
-                attendance, 0,
+                attendance,
+                0,
                 seating.introductionTo(address)),
             ASK_MS)
         .whenComplete((its, failure) -> noteReception(address, its, failure))

@@ -53,7 +53,8 @@ public final class Seating {
   private final boolean unseatedByNote;
   private volatile List<Seat> seats;
   private List<Seat> saved;
-  // How many seats this node's voter has served among; 0 if it never has. Only SeatGrowth changes that.
+  // How many seats this node's voter has served among; 0 if it never has. Only SeatGrowth changes
+  // that.
   private volatile int fixedCount;
   // How many seats the cluster is known to have grown to. Shorter lists are from before that.
   private int grownCount;

@@ -89,7 +89,16 @@ record Standing(
     /** From a node that only wants the answer. */
     static Ask tellingNothing(@Nullable String clusterId, History history) {
       return new Ask(
-          clusterId, List.of(), 0, List.of(), history, 0, List.of(), Attendance.Notes.NONE, 0, null);
+          clusterId,
+          List.of(),
+          0,
+          List.of(),
+          history,
+          0,
+          List.of(),
+          Attendance.Notes.NONE,
+          0,
+          null);
     }
 
     /** From a node that only wants to know whether it gets an answer. */
@@ -102,7 +111,8 @@ record Standing(
           History.EMPTY,
           0,
           List.of(),
-          Attendance.Notes.NONE, 0,
+          Attendance.Notes.NONE,
+          0,
           asker);
     }
 
@@ -144,7 +154,8 @@ record Standing(
         history,
         number,
         testimony.company(),
-        attendance, 0,
+        attendance,
+        0,
         null);
   }
 

@@ -465,7 +465,9 @@ public final class Voter implements AutoCloseable {
             0,
             null,
             otherVoters.witness().testify(),
-            otherVoters.attendance().notes(), List.of(), waitingFor())
+            otherVoters.attendance().notes(),
+            List.of(),
+            waitingFor())
         : now.standing(otherVoters.versions().printsFor(ask), waitingFor());
   }
 
@@ -690,8 +692,7 @@ public final class Voter implements AutoCloseable {
               + " see \"Histories that conflict\" in docs/metadata.md");
       return false;
     }
-    String others =
-        (needed - heard.size()) + " more of the voters " + missing;
+    String others = (needed - heard.size()) + " more of the voters " + missing;
     waitBecause(
         proven
             ? "has no quorum, and waits for " + others

@@ -45,7 +45,8 @@ class DatabaseTest {
       Request request = log(number);
       database.processTxn(request.getHdr(), request.getTxn(), null);
       if (number == 10) {
-        database.enter(1, List.of(new History.Epoch(1, 0, 0, 1), new History.Epoch(2, 0, zxidOf(10), 1)));
+        database.enter(
+            1, List.of(new History.Epoch(1, 0, 0, 1), new History.Epoch(2, 0, zxidOf(10), 1)));
         database.rollLog();
       }
     }

@@ -128,7 +128,9 @@ class GuardTest {
     guard.awaitBackers(OURS);
   }
 
-  /** One of the quorum may have gone back with its proof, and voter 4 have what it has forgotten. */
+  /**
+   * One of the quorum may have gone back with its proof, and voter 4 have what it has forgotten.
+   */
   @Test
   void aBareQuorumOfFiveYieldsToAVoterThatIsAhead() throws Exception {
     Guard guard = guard(5);
@@ -208,7 +210,8 @@ class GuardTest {
                 History.EMPTY,
                 0,
                 List.of(),
-                Attendance.Notes.NONE, 0,
+                Attendance.Notes.NONE,
+                0,
                 null))
         .get();
     assertThat(voters.seating().seats()).isEqualTo(real);
@@ -223,7 +226,8 @@ class GuardTest {
                 History.EMPTY,
                 0,
                 List.of(),
-                Attendance.Notes.NONE, 0,
+                Attendance.Notes.NONE,
+                0,
                 null))
         .get();
     assertThat(voters.seating().seats()).isEqualTo(moved);
@@ -269,7 +273,9 @@ class GuardTest {
                     6,
                     null,
                     NOTHING,
-                    Attendance.Notes.NONE, List.of(), List.of())
+                    Attendance.Notes.NONE,
+                    List.of(),
+                    List.of())
                 : in(run(2), OURS, true));
     answers.put(3, () -> in(run(3), OURS, true));
 
@@ -301,7 +307,9 @@ class GuardTest {
                 8,
                 theirs,
                 NOTHING,
-                Attendance.Notes.NONE, List.of(), List.of()));
+                Attendance.Notes.NONE,
+                List.of(),
+                List.of()));
     assertThatIOException().isThrownBy(() -> guard(3).awaitCompany(run(1), 2, 7));
 
     answers.put(3, () -> in(run(3), theirs, true));
@@ -342,7 +350,9 @@ class GuardTest {
                 7,
                 OURS,
                 NOTHING,
-                Attendance.Notes.NONE, List.of(), List.of()));
+                Attendance.Notes.NONE,
+                List.of(),
+                List.of()));
     assertThatIOException()
         .isThrownBy(() -> guard.awaitBackers(OURS))
         .withMessageContaining("another process");
@@ -458,7 +468,9 @@ class GuardTest {
         history.lastEpoch(),
         null,
         NOTHING,
-        notes, List.of(), List.of());
+        notes,
+        List.of(),
+        List.of());
   }
 
   private static VoterRun run(long voter) {
@@ -483,7 +495,9 @@ class GuardTest {
         term.epoch(),
         term,
         NOTHING,
-        Attendance.Notes.NONE, List.of(prints), List.of());
+        Attendance.Notes.NONE,
+        List.of(prints),
+        List.of());
   }
 
   private Guard guard(int voters) throws IOException {

@@ -16,9 +16,33 @@ class LogVersionsTest {
   private record Side(History history, LogVersions versions) {
     Standing answerTo(Side asker) {
       Standing.Ask ask =
-          new Standing.Ask(null, List.of(), 0, List.of(), asker.history, 0, List.of(), Attendance.Notes.NONE, asker.versions.lastWrite(), null);
-      return new Standing(0, List.of(), 0, null, null, List.of(), true, history, false, 0, null,
-          new Witness(0, 2, () -> 0).testify(), Attendance.Notes.NONE, versions.printsFor(ask), List.of());
+          new Standing.Ask(
+              null,
+              List.of(),
+              0,
+              List.of(),
+              asker.history,
+              0,
+              List.of(),
+              Attendance.Notes.NONE,
+              asker.versions.lastWrite(),
+              null);
+      return new Standing(
+          0,
+          List.of(),
+          0,
+          null,
+          null,
+          List.of(),
+          true,
+          history,
+          false,
+          0,
+          null,
+          new Witness(0, 2, () -> 0).testify(),
+          Attendance.Notes.NONE,
+          versions.printsFor(ask),
+          List.of());
     }
 
     LogVersions hear(Side other) {
@@ -87,7 +111,8 @@ class LogVersionsTest {
   private static Side side(long seat, char version, int writes, long committed, Epoch... chain) {
     History history = new History(5, List.of(chain), committed);
     Fingerprints log = new Fingerprints();
-    IntStream.rangeClosed(1, writes).forEach(i -> log.add(new Print(at(i), i > SHARED ? version : 0)));
+    IntStream.rangeClosed(1, writes)
+        .forEach(i -> log.add(new Print(at(i), i > SHARED ? version : 0)));
     LogVersions versions = new LogVersions(seat, () -> history);
     versions.standFor(log);
     return new Side(history, versions);
