@@ -4,7 +4,7 @@ import dev.magpie.lab.local.LocalNode;
 import java.io.IOException;
 
 /**
- * One node is lost, and the rest meet a second fault. With five voters and four copies they must
+ * One node is lost, and the rest meet a second fault. With five voters they must
  * resume without that node, and without an operator. A smaller cluster gets it back instead.
  */
 final class LostNodeFaults {
@@ -58,7 +58,7 @@ final class LostNodeFaults {
   }
 
   private static void end(Scene scene) throws IOException, InterruptedException {
-    if (scene.victim().config().voters().size() == 5 && scene.victim().config().copies() > 3) {
+    if (scene.victim().config().voters().size() == 5) {
       scene.awaitServiceBy(scene.others());
     } else {
       scene.sleep(2_000, 6_000);
