@@ -175,6 +175,11 @@ public final class Metadata implements AutoCloseable {
     }
   }
 
+  /** Whether this is the charter of a single node with one copy, which cannot become a cluster. */
+  public static boolean keepsOneCopy(byte[] charter) throws JoinRefused {
+    return Charter.read(charter).storage().copies() == 1;
+  }
+
   public String clusterId() {
     return charter.clusterId();
   }

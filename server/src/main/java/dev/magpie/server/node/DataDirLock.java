@@ -15,7 +15,7 @@ public final class DataDirLock {
   public static Closeable acquire(Path dataDir) throws IOException {
     FileChannel file =
         FileChannel.open(
-            Files.createDirectories(dataDir).resolve("lock"),
+            Files.createDirectories(dataDir).resolve(Node.LOCK_FILE),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE);
     try {

@@ -4,6 +4,7 @@ import static dev.magpie.server.metadata.Rig.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.voter.SeatGrowth;
 import dev.magpie.server.metadata.voter.Voter;
 import java.io.IOException;
@@ -123,6 +124,24 @@ class SeatGrowthTest {
     assertThatThrownBy(() -> grow(FIVE, "v0")).hasMessageContaining("has not served");
   }
 
+  /** Its charter would refuse the new configuration, and its voter the old one. */
+  @Test
+  void aNodeWithOneCopyIsLeftAsItIs() throws Exception {
+    cluster = new VoterCluster(dir, 1);
+    cluster
+        .start(
+            NodeConfig.local(
+                cluster.endpoint("v0"), cluster.dataDir("v0"), cluster.rig.voters, 1, Rig.SETTINGS))
+        .join();
+    cluster.write("v0", 5);
+    cluster.awaitNoted("v0", "v0");
+    cluster.stopAll();
+
+    assertThatThrownBy(() -> grow(THREE, "v0")).hasMessageContaining("storage.copies = 1");
+    cluster.start("v0");
+    cluster.assertNothingLost("v0");
+  }
+
   private void foundAndStop(int voters) throws Exception {
     cluster = new VoterCluster(dir, voters).found();
     cluster.write("v0", 5);
@@ -130,7 +149,7 @@ class SeatGrowthTest {
     cluster.stopAll();
   }
 
-  private void grow(String[] voters, String... nodes) throws IOException {
+  private void grow(String[] voters, String... nodes) throws Exception {
     for (String node : nodes) {
       SeatGrowth.apply(cluster.configListing(node, voters));
     }

@@ -201,8 +201,12 @@ final class VoterCluster implements AutoCloseable {
 
   /** Starts a node whose configuration lists these voters. */
   Node startListing(String id, String... voters) throws IOException {
-    running.put(id, new Node(configListing(id, voters)));
-    return node(id);
+    return start(configListing(id, voters));
+  }
+
+  Node start(NodeConfig config) throws IOException {
+    running.put(config.id(), new Node(config));
+    return node(config.id());
   }
 
   NodeConfig configListing(String id, String... voters) {

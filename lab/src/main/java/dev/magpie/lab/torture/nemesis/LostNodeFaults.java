@@ -4,8 +4,8 @@ import dev.magpie.lab.local.LocalNode;
 import java.io.IOException;
 
 /**
- * One node is lost, and the rest meet a second fault. With five voters they must
- * resume without that node, and without an operator. A smaller cluster gets it back instead.
+ * One node is lost, and the rest meet a second fault. With five voters they must resume without
+ * that node, and without an operator. A smaller cluster gets it back instead.
  */
 final class LostNodeFaults {
   private static final int LONGER_THAN_A_PROOF_MS = 6_000;

@@ -3,10 +3,13 @@ package dev.magpie.server.metadata.voter;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.metadata.JoinRefused;
+import dev.magpie.server.metadata.Metadata;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.zookeeper.server.DataNode;
 
 /**
  * Adds two seats on the disk of one stopped voter. Each of today's voters needs that.
@@ -24,12 +27,13 @@ public final class SeatGrowth {
    * Seats the voters that only the configuration lists, after the others, and returns the ids of
    * all. Call with the data folder locked. May be repeated, also after a crash.
    */
-  public static List<String> apply(NodeConfig config) throws IOException {
+  public static List<String> apply(NodeConfig config) throws IOException, JoinRefused {
     Path seatsFile = Seating.fileOf(config);
     List<Seat> seats = new ArrayList<>(ListFile.read(seatsFile, Seat[].class));
     int own = Seating.indexOf(config.id(), seats);
     require(own >= 0, config.id() + " is not one of today's voters, and only those need this");
-    Path historyFile = Database.historyFileIn(Voter.folderOf(config, seats.get(own).handover()));
+    Path dir = Voter.folderOf(config, seats.get(own).handover());
+    Path historyFile = Database.historyFileIn(dir);
     History history = History.read(historyFile);
     require(history.hasServed(), config.id() + " has no metadata; let it catch up first");
     require(
@@ -47,6 +51,9 @@ public final class SeatGrowth {
     require(
         done || history.lastServedEpoch() > history.grownAfter(),
         config.id() + " has not served since voters were last added; start the cluster first");
+    require(
+        history.seats() > 1 || !keepsOneCopy(dir),
+        "this node was founded with storage.copies = 1, and cannot become a cluster");
 
     List<String> seated = idsOf(seats);
     config.voters().stream()
@@ -58,6 +65,17 @@ public final class SeatGrowth {
       ListFile.write(historyFile, List.of(history.grownTo(seats.size())));
     }
     return idsOf(seats);
+  }
+
+  private static boolean keepsOneCopy(Path dir) throws IOException, JoinRefused {
+    Database database = new Database(dir, failure -> {});
+    try {
+      database.loadDataBase();
+      DataNode charter = database.getNode(Metadata.CHARTER_PATH);
+      return charter != null && Metadata.keepsOneCopy(charter.getData());
+    } finally {
+      database.close();
+    }
   }
 
   private static List<String> idsOf(List<Seat> seats) {
