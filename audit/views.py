@@ -115,6 +115,8 @@ def rollup_agrees(record):
             most.update({m["merchant"]: m["upper"] - part["unlisted_upper"] for m in part["top_merchants"]})
         yield unless(all(answer[key] == sum(part[key] for part in parts) for key in SHARED[:2])
                      and regions == {r["region"]: r["events"] for r in answer["regions"]}, "wrong sums", read["asked"])
+        listed = [w for run in answer.get("cut_short", []) for w in range(run["from"], run["to"] + 1) if w in included(answer)]
+        yield unless(listed == [part["window"] for part in parts if part.get("cut_short")], "other windows cut short", read["asked"])
         floor = sum(part["unlisted_upper"] for part in parts)
         for m in answer["top_merchants"]:
             yield unless(least.pop(m["merchant"], 0) <= m["upper"] and m["lower"] <= floor + most[m["merchant"]],

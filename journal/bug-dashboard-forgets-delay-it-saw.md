@@ -42,4 +42,13 @@ Another tester, who did not write the change, only read the rule for a move (`dc
 - **Missing, and new.** A page that was opened during a stall of the whole cluster may move just as results resume. The windows that ended before it was opened, or up to 1.5 s later, then get no mark, although it showed them as overdue. So the first case of this entry can return.
 - **Wrong, and not new.** If the stream of a cut-off node ends before the page has moved, or that node catches up first, the windows since the cut are still marked. A later move removes no mark.
 
-The first of those is fixed: a page that moves before any stream has opened sets no limit. `DashboardModulesIT.aPageThatMovesBeforeItKnowsTheTimeStillMarksDelays` fails without that, and nobody else has tried it. The other two are among [the suspicions](suspicions.md).
+The first of those is fixed: a page that moves before any stream has opened sets no limit. `DashboardModulesIT.aPageThatMovesBeforeItKnowsTheTimeStillMarksDelays` fails without that, and nobody else has tried it. The third is among [the suspicions](suspicions.md).
+
+## A move just as a stall ends
+
+The second was real. With made-up answers, a page that showed windows 101 and 102 as overdue and then moved marked neither.
+
+The page cannot tell a stall of the cluster from a node that is cut off. In both, its own node is late and then another has the result.
+One idea was to take failed probes of the other nodes as proof of a stall. But paused nodes answer only when they resume, so a page that had been open for a few seconds would still have had to guess. It was not built.
+The other node knows, though: it got the result either on time or late. So a node now sends `Magpie-Arrived` with a result, and the page withholds marks after a move only if the result had reached the other node in time.
+It costs each node a map of 256 times. `DashboardModulesIT.aPageThatMovesJustAsAStallEndsKeepsTheMarksOfItsWindows` shows it.

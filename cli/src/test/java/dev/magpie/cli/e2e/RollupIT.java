@@ -111,8 +111,16 @@ class RollupIT {
     assertThat(wide.missing())
         .extracting(Missing::reason)
         .containsExactly(Missing.BEFORE_FIRST, Missing.NOT_PUBLISHED);
-    readers.read(node -> node.get("/v1/rollup" + range(first, last) + "&complete_only=true"));
-    readers.read(node -> node.get("/v1/windows/" + last + "?complete_only=true"));
+    // Whether a sender missed a window around the kill is a matter of timing. Either way the
+    // option must agree with the results.
+    boolean anyCutShort = false;
+    for (long window = first; window <= last; window++) {
+      boolean cutShort = rig.sameOnEveryNode(window).cutShort();
+      anyCutShort |= cutShort;
+      assertRefusedOnlyIf(cutShort, readers, "/v1/windows/" + window + "?");
+      assertRefusedOnlyIf(cutShort, readers, "/v1/rollup" + range(window, window) + "&");
+    }
+    assertRefusedOnlyIf(anyCutShort, readers, "/v1/rollup" + range(first, last) + "&");
     String unfinished = range(first, last + 40_000) + "&complete_only=true";
     assertRefused(readers, "/v1/rollup" + unfinished, 409, "complete_only");
     assertRefused(readers, "/v1/series" + unfinished, 409, "complete_only");
@@ -133,6 +141,15 @@ class RollupIT {
     assertThat(Cli.ok("rollup", "--url", url, "--merchant", HOSTILE).out())
         .contains(HOSTILE + " has 1..1 requests");
     assertThat(Cli.run("rollup", "--url", url, "--complete-only").exit()).isOne();
+  }
+
+  private static void assertRefusedOnlyIf(boolean cutShort, ClusterApi readers, String query)
+      throws Exception {
+    if (cutShort) {
+      assertRefused(readers, query + "complete_only=true", 409, "complete_only");
+    } else {
+      readers.read(node -> node.get(query + "complete_only=true"));
+    }
   }
 
   private static void assertRefused(ClusterApi readers, String path, int status, String field) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 
 /** What {@link CompletableFuture} lacks. */
 public final class Futures {
@@ -65,7 +66,9 @@ public final class Futures {
         && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
       return messageOf(cause);
     }
-    return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    return Objects.requireNonNullElse(
+        failure.getMessage(),
+        failure instanceof TimeoutException ? "no answer came in time" : failure.toString());
   }
 
   public static long millisSince(long nanoTime) {

@@ -2,7 +2,6 @@ package dev.magpie.server.runtime;
 
 import dev.magpie.protocol.Refusal;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /** Carries a reader's question across a takeover. */
@@ -28,11 +27,7 @@ public final class Retry {
   }
 
   public static String reasonOf(Throwable failure) {
-    if (Loop.cause(failure) instanceof TimeoutException timeout && timeout.getMessage() == null) {
-      return "no answer came in time";
-    }
-    String message = failure.getMessage();
-    return message == null ? failure.toString() : message;
+    return Futures.messageOf(failure);
   }
 
   private static <T> void tryUntil(

@@ -74,7 +74,7 @@ function nodesDown(status) {
   return alert(
     "down",
     `${down.length} of ${counted(status.nodes.length, "node")} ${down.length === 1 ? "is" : "are"} down: ${listed(down)}`,
-    [[`That is as ${status.node} sees it. Another failure may stop the results. `, nodesLink()]],
+    [[`That is as ${status.node} sees it. `, nodesLink()]],
   );
 }
 

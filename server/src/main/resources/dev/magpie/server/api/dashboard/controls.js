@@ -164,7 +164,7 @@ function momentOf({ link, layout, answer, isLive }) {
   return [
     h("strong", { "data-window": answer?.window }, period(during)),
     isLive && isBehind()
-      ? chip("idle", "out of date")
+      ? chip("idle", "outdated")
       : answer && isWhole(answer) && chip("complete"),
     marks.map((kind) => chip(kind)),
     h("span.muted", `${day(during.start_ms)}, ${zone(during.start_ms)} · ${what}${age}`),
