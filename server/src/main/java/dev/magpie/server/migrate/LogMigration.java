@@ -159,12 +159,18 @@ public final class LogMigration {
     }
     segments.add(
         new Segment(
-            open.ledger(), to, open.members(), open.lostBefore() + to - from, open.replaced()));
+            open.ledger(),
+            to,
+            open.members(),
+            open.lostBefore() + to - from,
+            open.replaced(),
+            open.digestBefore()));
     return with(manifest, segments);
   }
 
   private static Manifest with(Manifest manifest, List<Segment> segments) {
     long ledgersFrom = segments.isEmpty() ? 0 : manifest.ledgersFrom();
-    return new Manifest(manifest.epoch(), segments, manifest.drainsHeeded(), ledgersFrom);
+    return new Manifest(
+        manifest.epoch(), segments, manifest.drainsHeeded(), ledgersFrom, manifest.untold());
   }
 }
