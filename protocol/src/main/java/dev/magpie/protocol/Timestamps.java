@@ -27,7 +27,8 @@ public final class Timestamps {
   private Timestamps() {}
 
   public static boolean beginsWithDate(String text) {
-    return DATE.matcher(text).lookingAt();
+    // Each row of a file comes here, and the first test spares nearly all of them the second.
+    return text.startsWith("-", 4) && DATE.matcher(text).lookingAt();
   }
 
   /** A time without a zone is refused, since its reader may be in another than its writer. */

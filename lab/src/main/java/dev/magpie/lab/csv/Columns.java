@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Where a file's rows have the five fields of an event. */
 final class Columns {
@@ -79,12 +78,8 @@ final class Columns {
     }
   }
 
-  /** The fields that are no part of the event. */
-  Stream<String> ignoredIn(List<String> fields) {
-    return IntStream.range(0, fields.size()).filter(this::isIgnored).mapToObj(fields::get);
-  }
-
-  private boolean isIgnored(int position) {
+  /** Whether the field at this position is no part of the event. */
+  boolean isIgnored(int position) {
     return IntStream.of(positions).noneMatch(used -> used == position);
   }
 

@@ -164,12 +164,25 @@ public final class EventCsv {
         columns = Columns.of(fields);
         return null;
       }
-      if (fields.size() > COLUMNS.size() && columns.ignoredIn(fields).anyMatch(this::holdsRows)) {
+      if (swallowsRows(fields)) {
         throw new IllegalArgumentException(
             "a quote is not closed until a later line, so this field would swallow events");
       }
       warnOfUnit(row.event().timeMs(), record);
       return row;
+    }
+
+    /** A name may hold anything, but it is too short to hide much. */
+    private boolean swallowsRows(List<String> fields) {
+      for (int i = 0; i < fields.size(); i++) {
+        String field = fields.get(i);
+        if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
+            && columns.isIgnored(i)
+            && holdsRows(field)) {
+          return true;
+        }
+      }
+      return false;
     }
 
     private boolean holdsRows(String field) {

@@ -1,18 +1,13 @@
 package dev.magpie.server.config;
 
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.magpie.protocol.Json;
-import dev.magpie.protocol.TextFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A TOML table whose complaints name the key at fault. */
@@ -26,39 +21,7 @@ final class TomlTable {
   }
 
   static TomlTable parse(String toml) {
-    try {
-      return new TomlTable("", new TomlMapper().readTree(toml));
-    } catch (JsonProcessingException bad) {
-      JsonLocation at = bad.getLocation();
-      String line = at == null ? "" : " near line " + at.getLineNr();
-      String text =
-          at == null
-              ? ""
-              : toml.lines().skip(Math.max(0, at.getLineNr() - 1)).findFirst().orElse("");
-      throw new IllegalArgumentException(
-          "not TOML" + line + ": " + bad.getOriginalMessage() + adviceOn(toml, text), bad);
-    }
-  }
-
-  /** The parser calls each of these slips an unknown token. */
-  private static String adviceOn(String toml, String line) {
-    if (toml.contains("\0")) {
-      return ". The file " + TextFiles.NOT_UTF8;
-    } else if (Pattern.compile("\r(?!\n)").matcher(toml).find()) {
-      return ". Lines must end in LF or CR LF, not in CR alone";
-    }
-    String shown = line.isBlank() ? "" : "\n  " + line.strip();
-    return line.replaceFirst("#.*", "")
-        .codePoints()
-        .filter(c -> c > 0x7F && !Character.isLetterOrDigit(c))
-        .mapToObj(
-            c ->
-                shown
-                    + "\nThat line has a "
-                    + Character.getName(c)
-                    + ", where TOML may need a plain quote, space or hyphen")
-        .findFirst()
-        .orElse(shown);
+    return new TomlTable("", Toml.parse(toml));
   }
 
   /** Refuses any key but these, which are separated by spaces. */

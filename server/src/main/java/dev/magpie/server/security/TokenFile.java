@@ -2,12 +2,12 @@ package dev.magpie.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.google.common.hash.Hashing;
 import dev.magpie.protocol.TextFiles;
 import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.config.Toml;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -140,12 +140,10 @@ public final class TokenFile {
     }
     try {
       List<Entry> entries = new ArrayList<>();
-      for (var token : new TomlMapper().readTree(toml).properties()) {
+      for (var token : Toml.parse(toml).properties()) {
         entries.add(entryOf(token.getKey(), token.getValue()));
       }
       return entries;
-    } catch (JsonProcessingException bad) {
-      throw new IllegalArgumentException(file + " is not TOML: " + bad.getOriginalMessage(), bad);
     } catch (IllegalArgumentException bad) {
       throw new IllegalArgumentException(file + ": " + bad.getMessage(), bad);
     }
