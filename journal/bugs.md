@@ -60,6 +60,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [`drain` and `give-up` let a node go that was still needed](bug-node-let-go-too-early.md)
 - [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
 - [Running nodes of an earlier release write into a new cluster's metadata](bug-old-nodes-write-into-new-cluster.md)
+- [`bench`, `/-/ready` and `cluster stop` reported success falsely](bug-checks-report-success.md)
+- [A node did not start if the temporary folder was `noexec`](bug-noexec-temporary-folder.md)
 - [A copy of the cluster took over the real logs in an external BookKeeper](bug-copy-writes-to-external-bookkeeper.md)
 - [With an external BookKeeper, metadata that goes back loses the newest segments](bug-external-old-metadata.md)
 - [The bridge read a history, missed a partition, stalled, or left TLS off](bug-bridge-first-minutes.md)
