@@ -83,6 +83,13 @@ class VerifyCommandTest {
   }
 
   @Test
+  void aBadWindowIsBadUsageEvenIfNoNodeAnswers() {
+    String url = "http://127.0.0.1:" + node.getAddress().getPort();
+    node.stop(0);
+    assertThat(Magpie.commandLine().execute("verify", "--from", "x", "--url", url)).isEqualTo(2);
+  }
+
+  @Test
   void aPartialResultPassesAndItsMissingShardsAreNamed() {
     assertThat(verify(2, 3)).isZero();
     assertThat(out.toString()).contains("window 3 ok: partial", "not checked: shards 0-15");

@@ -54,10 +54,11 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    WindowOptions named = WindowOptions.parse(from, to);
     ClusterApi cluster = url.discover();
     // One node for all of it: rows that are already printed could not be taken back for a retry.
     NodeApi node = cluster.readOnce(ReplayCommand::servingReaders);
-    WindowOptions windows = WindowOptions.resolve(from, to, cluster);
+    WindowOptions.Windows windows = named.resolve(cluster);
     first = Objects.requireNonNull(windows.from());
     last = Objects.requireNonNull(windows.to());
     Layout layout = node.settings().layout();

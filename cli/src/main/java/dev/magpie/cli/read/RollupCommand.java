@@ -81,8 +81,9 @@ public final class RollupCommand implements Callable<Integer> {
     if (rows < 1) {
       throw new IllegalArgumentException("--rows must be at least 1");
     }
+    WindowOptions named = WindowOptions.parse(from, to);
     ClusterApi cluster = url.discover();
-    String query = range(cluster) + "&complete_only=" + completeOnly;
+    String query = range(named, cluster) + "&complete_only=" + completeOnly;
     byte[] answer =
         read(
             cluster,
@@ -106,8 +107,9 @@ public final class RollupCommand implements Callable<Integer> {
     return 0;
   }
 
-  private String range(ClusterApi cluster) throws IOException, InterruptedException {
-    WindowOptions windows = WindowOptions.resolve(from, to, cluster);
+  private String range(WindowOptions named, ClusterApi cluster)
+      throws IOException, InterruptedException {
+    WindowOptions.Windows windows = named.resolve(cluster);
     long end =
         windows.to() != null
             ? windows.to()

@@ -96,8 +96,9 @@ public final class VerifyCommand implements Callable<Integer> {
     if (rollup && follow) {
       throw new IllegalArgumentException("--rollup checks one range, so it cannot --follow");
     }
+    WindowOptions named = WindowOptions.parse(from, to);
     ClusterApi cluster = url.discover();
-    WindowOptions windows = WindowOptions.resolve(from, to, cluster);
+    WindowOptions.Windows windows = named.resolve(cluster);
     try (ReplayVerifier verifier = new ReplayVerifier(cluster)) {
       long last = windows.to() != null ? windows.to() : follow ? Long.MAX_VALUE : newest(cluster);
       long first = windows.from() != null ? windows.from() : Math.min(last, newest(cluster));

@@ -10,25 +10,33 @@ import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The windows that {@code --from} and {@code --to} name, each null if its option is absent. */
-record WindowOptions(@Nullable Long from, @Nullable Long to) {
+/** What {@code --from} and {@code --to} name, each null if its option is absent. */
+record WindowOptions(@Nullable WindowName from, @Nullable WindowName to) {
   static final String HELP =
       "W is a window's number, a time like " + Timestamps.EXAMPLE + ", or a time ago like -5m.";
 
+  record Windows(@Nullable Long from, @Nullable Long to) {}
+
+  /** Call it first, so that bad usage is told as that even while the cluster is down. */
+  static WindowOptions parse(@Nullable String from, @Nullable String to) {
+    return new WindowOptions(
+        from == null ? null : WindowName.parse("--from", from),
+        to == null ? null : WindowName.parse("--to", to));
+  }
+
   /** A time ago counts from the cluster's time, since this machine's clock may be wrong. */
-  static WindowOptions resolve(@Nullable String from, @Nullable String to, ClusterApi cluster)
-      throws IOException, InterruptedException {
+  Windows resolve(ClusterApi cluster) throws IOException, InterruptedException {
     if (from == null && to == null) {
-      return new WindowOptions(null, null);
+      return new Windows(null, null);
     }
     ClusterStatus status = cluster.read(NodeApi::joinedStatus);
     Layout layout = Objects.requireNonNull(status.settings()).layout();
     long nowMs = status.clock() == null ? System.currentTimeMillis() : status.clock().timeMs();
-    Long first = from == null ? null : WindowName.parse("--from", from).resolve(layout, nowMs);
-    Long last = to == null ? null : WindowName.parse("--to", to).resolve(layout, nowMs);
+    Long first = from == null ? null : from.resolve(layout, nowMs);
+    Long last = to == null ? null : to.resolve(layout, nowMs);
     if (first != null && last != null && first > last) {
       throw new IllegalArgumentException("--from must not be after --to");
     }
-    return new WindowOptions(first, last);
+    return new Windows(first, last);
   }
 }
