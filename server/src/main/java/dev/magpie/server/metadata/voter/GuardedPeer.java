@@ -7,6 +7,7 @@ import dev.magpie.server.metadata.DurableFiles;
 import dev.magpie.server.metadata.WriteAccess;
 import dev.magpie.server.metadata.voter.Standing.Position;
 import dev.magpie.server.metadata.voter.Standing.Term;
+import dev.magpie.server.runtime.ResumeGuard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -20,6 +21,7 @@ import org.apache.zookeeper.KeeperException.NoAuthException;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -458,6 +460,13 @@ final class GuardedPeer extends QuorumPeer {
         }
       }
       super.waitForEpochAck(voter, summary);
+    }
+
+    /** A proposal reaches the followers before the leader's own disk. */
+    @Override
+    public Proposal propose(Request request) throws XidRolloverException {
+      ResumeGuard.haltIfResumed();
+      return super.propose(request);
     }
 
     /** How late a follower's fsync may be. Tied to the pings, slow disks would end every term. */
