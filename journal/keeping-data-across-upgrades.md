@@ -27,6 +27,14 @@ After a crash, and mostly after a clean stop too, the old sessions must first ti
 
 I had first thought that the format in the requests was enough. It is not: storage and ZooKeeper have connections of their own, and a session that survives the voters' restart is never checked against the charter again.
 
+Five real nodes of 0.3.0 were upgraded under that release's own load generator, at 10,000 events a second, with everything on three cores:
+
+| Step | What happened |
+|---|---|
+| One voter restarted with the new build | It waited, its folder stayed in format 8, and 0.3.0 ran on it again. |
+| Four nodes killed and upgraded, and the fifth forgotten | I had expected the others to wait for it. But its new session could not write, so its presence timed out, and they went on as if it were down. Some logs waited for its copies. |
+| The fifth upgraded | All 849,999 events had receipts and were in the replay, none was dropped, and all 49 windows verified. The 16 results from before had the same bytes, and their replay and rollup were the same. |
+
 ## From format 9 on: one node at a time
 
 This is Kafka's way. A release knows a range of formats. It serves requests in all of them, and writes and speaks the one that the charter names. `magpie upgrade --finalize` raises the charter.
