@@ -1,6 +1,6 @@
 # With an external ZooKeeper, a cluster never started once most of its first members were gone
 
-Status: fixed.
+Status: fixed. The fix and its tests have since gone, with [the external ZooKeeper](external-stores.md).
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 

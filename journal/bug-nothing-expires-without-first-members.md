@@ -1,6 +1,6 @@
 # With an external ZooKeeper, nothing expired while the first members were down
 
-Status: fixed.
+Status: fixed. The fix and its tests have since gone, with [the external ZooKeeper](external-stores.md).
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 

@@ -54,6 +54,10 @@ On three cores that also ran three stock bookies and ZooKeeper, with data from r
 | Source | Outcome |
 |---|---|
 | Both services, 30 s of light traffic; killed twice while it copied | The third run took 8.6 s, with the start of three JVMs. Results, replay and rollup were the same as before, and all 332 acknowledged events were there. |
+| BookKeeper alone, killed once; ZooKeeper alone | 9.3 s and 5.9 s. Results and replay were the same, and so was every field that the old rollup had. No acknowledged event was missing, of 316 and 320. |
+| Both, with TLS and tokens, after 20 s at 200,000 events a second. One bookie missed the last entries, and another was put back to before them. | 13.6 s, of which 5.6 s went to copying 35 MB of logs to three nodes. Results and replay were the same, and all 56 events that one bookie alone held were there. |
+
+Each is a single run. Large logs, four copies and decommissioned bookies were not tried.
 
 ## The fixture
 

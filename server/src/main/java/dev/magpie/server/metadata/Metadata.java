@@ -213,11 +213,6 @@ public final class Metadata implements AutoCloseable {
     return regions;
   }
 
-  /** The store's own time of day. Each reading costs a write. */
-  public CompletableFuture<Long> storeClockMs() {
-    return store.clockMs();
-  }
-
   /** How many requests this node has sent to the store. */
   public long requests() {
     return store.session().requests();

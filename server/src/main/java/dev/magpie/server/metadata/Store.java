@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class Store {
   // Their answers must stay well below ZooKeeper's limit of 1 MB.
   private static final int READS_AT_ONCE = 250;
-  private static final String CLOCK = "clock";
 
   private final StoreSession session;
   private final CompletableFuture<Void> wentBack = new CompletableFuture<>();
@@ -222,21 +221,6 @@ final class Store {
     return version == Documents.ABSENT
         ? transact(create)
         : transact(Op.delete(absolute(path), version), create);
-  }
-
-  /** What the clock of the store's leader shows, which it tells only by dating a write. */
-  CompletableFuture<Long> clockMs() {
-    return overwrite(CLOCK, new byte[0])
-        .thenCompose(
-            written ->
-                session.call(
-                    (zk, result) ->
-                        zk.exists(
-                            absolute(CLOCK),
-                            false,
-                            (code, p, context, stat) ->
-                                settle(result, code, Code.OK, () -> stat.getMtime()),
-                            null)));
   }
 
   /** False if it was not there. */

@@ -1,7 +1,5 @@
 package dev.magpie.server.node;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.cluster.Availability;
@@ -95,8 +93,6 @@ public final class Node implements AutoCloseable {
               config.settings().layout().windowMs(),
               timeFile.read(),
               this::timeReferences,
-              List::of,
-              () -> requireNonNull(metadata).storeClockMs(),
               this::stretch);
       seatKeeper = own(new SeatKeeper(config, peers, seating, control::nowMs));
       backend = new NodeBackend(config, peers, seatKeeper);

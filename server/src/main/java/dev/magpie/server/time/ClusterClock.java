@@ -121,7 +121,6 @@ public final class ClusterClock implements TimeOfDay {
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
 
-  private static final String STORE = "the metadata store";
   private static final long POLL_MS = 250;
   private static final long MAX_ROUND_TRIP_MS = 500;
 
@@ -137,9 +136,6 @@ public final class ClusterClock implements TimeOfDay {
   /** How long it waits in any case, for another node that has kept the time to ask it. */
   private static final long LEAST_PATIENCE_MS = 2 * POLL_MS;
 
-  /** How long the deputies wait for a quorum of the voters, who may be gone for good. */
-  private static final long DEPUTIES_PATIENCE_MS = 30_000;
-
   private final Loop loop;
   private final Peers peers;
   private final InstantSource wall;
@@ -147,8 +143,6 @@ public final class ClusterClock implements TimeOfDay {
   private final long windowMs;
   private final @Nullable Long rememberedMs;
   private final Supplier<List<Voter>> voters;
-  private final Supplier<List<Voter>> deputies;
-  private final Supplier<CompletableFuture<Long>> storeClock;
   private final CompletableFuture<Void> agreed = new CompletableFuture<>();
   private final Stopwatch stopwatch;
   private final AtomicReference<@Nullable String> keeper = new AtomicReference<>();
@@ -159,7 +153,6 @@ public final class ClusterClock implements TimeOfDay {
   private volatile Poll lastPoll = Poll.NONE;
   private volatile double pace;
   private @Nullable TimeFloor floor;
-  private Poll lastDeputiesPoll = Poll.NONE;
   // For how long all clocks have agreed on one that the time does not follow, and on which.
   private volatile long agreedForMs;
   private long agreedClock;
@@ -177,11 +170,6 @@ public final class ClusterClock implements TimeOfDay {
    *
    * @param rememberedMs the cluster's time when this node last ran, if it knows
    * @param voters an odd number of nodes, the same on every node
-   * @param deputies those that measure the {@link #pace} while no quorum of the voters answers, if
-   *     the cluster can work without one. They start the time if no node keeps it, and have no
-   *     other say in it
-   * @param storeClock reads the metadata store's clock, which stands in if no other node is a
-   *     deputy
    * @param stretch by how much to lengthen the pause between polls
    */
   public ClusterClock(
@@ -192,8 +180,6 @@ public final class ClusterClock implements TimeOfDay {
       long windowMs,
       @Nullable Long rememberedMs,
       Supplier<List<Voter>> voters,
-      Supplier<List<Voter>> deputies,
-      Supplier<CompletableFuture<Long>> storeClock,
       IntSupplier stretch) {
     this.loop = loop;
     this.peers = peers;
@@ -202,8 +188,6 @@ public final class ClusterClock implements TimeOfDay {
     this.windowMs = windowMs;
     this.rememberedMs = rememberedMs;
     this.voters = voters;
-    this.deputies = deputies;
-    this.storeClock = storeClock;
     this.startMs = loop.nowMs();
     this.stopwatch = new Stopwatch(loop::nowMs);
     peers.serve(TimeQuery.class, query -> CompletableFuture.completedFuture(answer(query)));
@@ -362,14 +346,10 @@ public final class ClusterClock implements TimeOfDay {
     afterPoll(
         this::pollVoters,
         poll -> {
-          measurePace(poll);
+          pace = poll.paceSince(lastPoll);
           lastPoll = poll;
           if (kept == null) {
             start(poll);
-            List<Voter> asked = kept != null || poll.hasQuorum() ? List.of() : deputies.get();
-            if (!asked.isEmpty()) {
-              afterPoll(() -> pollDeputies(asked), this::startWithoutVoters);
-            }
           } else if (poll.hasQuorum() && before != null && before.timeline().isSameAs(timeline())) {
             // Polls overlap, and one from before a new timeline would undo it.
             if (sentMs >= followedSentMs) {
@@ -434,30 +414,8 @@ public final class ClusterClock implements TimeOfDay {
     return stored.known().timeMs() > timeMs() + TOLERANCE_MS;
   }
 
-  private void measurePace(Poll ofVoters) {
-    List<Voter> asked = ofVoters.hasQuorum() ? List.of() : deputies.get();
-    if (asked.isEmpty()) {
-      pace = ofVoters.paceSince(lastPoll);
-      return;
-    }
-    boolean alone = asked.stream().allMatch(deputy -> deputy.id().equals(self.id()));
-    afterPoll(
-        () -> alone ? pollStore() : pollDeputies(asked),
-        poll -> {
-          pace = poll.paceSince(lastDeputiesPoll);
-          lastDeputiesPoll = poll;
-        });
-  }
-
-  private CompletableFuture<Poll> pollDeputies(List<Voter> asked) {
+  private CompletableFuture<Poll> pollTieBreaker(List<Voter> asked) {
     return poll(addressesOf(asked), new TimeQuery(null, null)).thenApply(poll -> poll.from(asked));
-  }
-
-  private CompletableFuture<Poll> pollStore() {
-    return timed(
-            STORE,
-            () -> storeClock.get().thenApply(ms -> new Times(STORE, ms, ms, null, 0, null, 0)))
-        .thenApply(reply -> new Poll(reply.stream().toList(), 1));
   }
 
   private void afterPoll(Supplier<CompletableFuture<Poll>> polling, Consumer<Poll> then) {
@@ -537,7 +495,7 @@ public final class ClusterClock implements TimeOfDay {
     List<Voter> other = lastPoll.isTied() ? tieBreakerBeside(asked) : List.of();
     return other.isEmpty()
         ? ofVoters
-        : ofVoters.thenCombine(pollDeputies(other), Poll::withTieBreaker);
+        : ofVoters.thenCombine(pollTieBreaker(other), Poll::withTieBreaker);
   }
 
   /** The first member that is up on a machine without a voter, if there is one. */
@@ -581,14 +539,9 @@ public final class ClusterClock implements TimeOfDay {
   }
 
   private CompletableFuture<Optional<Poll.Reply>> ask(String address, TimeQuery query) {
-    return timed(address, () -> peers.ask(address, query, MAX_ROUND_TRIP_MS));
-  }
-
-  private CompletableFuture<Optional<Poll.Reply>> timed(
-      String address, Supplier<CompletableFuture<Times>> asking) {
     long sentMs = loop.nowMs();
-    return asking
-        .get()
+    return peers
+        .ask(address, query, MAX_ROUND_TRIP_MS)
         .thenApply(times -> Optional.of(new Poll.Reply(address, times, sentMs, loop.nowMs())))
         .exceptionally(silent -> Optional.empty())
         .thenApply(reply -> reply.filter(one -> one.receivedMs() - sentMs <= MAX_ROUND_TRIP_MS));
@@ -608,28 +561,6 @@ public final class ClusterClock implements TimeOfDay {
         && poll.includes(self.id())
         && (poll.rememberedMs().isEmpty() || waitedMs >= LEAST_PATIENCE_MS)) {
       begin(timeByClock(poll, clock.getAsLong()), false);
-    }
-  }
-
-  /** A single node may be all the deputies, so the store's clock counts too. */
-  private void startWithoutVoters(Poll ofDeputies) {
-    if (kept == null) {
-      learnFromKeeper(ofDeputies);
-    }
-    if (kept == null
-        && ofDeputies.hasQuorum()
-        && ofDeputies.includes(self.id())
-        && loop.nowMs() - startMs >= DEPUTIES_PATIENCE_MS) {
-      afterPoll(
-          this::pollStore,
-          store -> {
-            if (kept == null) {
-              ofDeputies
-                  .with(store)
-                  .soundClock()
-                  .ifPresent(clock -> begin(timeByClock(ofDeputies, clock), false));
-            }
-          });
     }
   }
 

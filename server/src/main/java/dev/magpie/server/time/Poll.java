@@ -115,11 +115,6 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
         voters);
   }
 
-  Poll with(Poll other) {
-    return new Poll(
-        Stream.concat(replies.stream(), other.replies.stream()).toList(), voters + other.voters);
-  }
-
   boolean hasQuorum() {
     return replies.size() > voters / 2;
   }
@@ -140,11 +135,6 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
   /** The clock that all who answered agree on, if they are a quorum. */
   OptionalLong unanimousClock() {
     return hasQuorum() ? clockOf(replies.size()) : OptionalLong.empty();
-  }
-
-  /** One that no single wrong clock can decide: the median of three or more, or two that agree. */
-  OptionalLong soundClock() {
-    return replies.size() > 2 ? medianClock() : clockOf(2);
   }
 
   /** Of all clocks, whether they agree or not. */

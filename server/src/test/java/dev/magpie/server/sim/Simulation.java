@@ -177,8 +177,6 @@ final class Simulation {
             plan.layout().windowMs(),
             host.rememberedMs,
             () -> voters,
-            List::of,
-            CompletableFuture::new,
             () -> life.core == null ? 1 : Crowd.stretch(life.core.context().directory().view()));
     clocks.noteStart();
     life.startingClock = clock;

@@ -110,8 +110,6 @@ class StrangersTimeTest {
                           voter ->
                               new ClusterClock.Voter(voter.equals(ELSEWHERE) ? id : voter, voter))
                       .toList(),
-              List::of,
-              CompletableFuture::new,
               () -> 1);
       if (joined) {
         clock.whenAgreed().thenRun(() -> clock.keepFloorIn(metadata));

@@ -2,14 +2,11 @@ package dev.magpie.server.sim;
 
 import static dev.magpie.server.sim.Scenario.HOUR_MS;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.Member;
-import dev.magpie.server.retention.ServedTime;
-import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.time.ClusterClock;
@@ -23,62 +20,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** With an external ZooKeeper, most of the members that keep the time are gone. */
-class LastNodeTest {
+/** One of three voters starts alone, with a slow clock. */
+class SlowStarterTest {
   private static final long MINUTE_MS = 60_000;
 
   private final Scheduler scheduler = new Scheduler(1, line -> {});
   private final Map<String, Node> present = new TreeMap<>();
-  private long storeErrorMs;
-
-  @Test
-  void aFastClockSourceAgesNothingEarly() {
-    assertThat(servedWithinAMinute(2)).isBetween(MINUTE_MS - 2000, MINUTE_MS);
-  }
-
-  @Test
-  void norDoesAStoreWhoseClockIsSetAhead() {
-    scheduler.after(MINUTE_MS / 2, () -> storeErrorMs = HOUR_MS);
-
-    assertThat(servedWithinAMinute(1)).isBetween(MINUTE_MS - 2000, MINUTE_MS);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"a", "x"})
-  void theTimeStartsWithoutThem(String id) {
-    Node first = new Node(id, 1, 0);
-    scheduler.runFor(MINUTE_MS);
-    Node later = new Node("y", 1, HOUR_MS);
-    scheduler.runFor(2000);
-
-    assertKnowsTheTime(first);
-    assertKnowsTheTime(later);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"3600000, 0", "-3600000, 0", "0, 3600000", "0, -3600000"})
-  void noSingleClockPutsItAheadOrBehind(long clockErrorMs, long storeAheadMs) {
-    storeErrorMs = storeAheadMs;
-    Node first = new Node("x", 1, clockErrorMs);
-    scheduler.runFor(MINUTE_MS);
-    Node later = new Node("y", 1, 0);
-    scheduler.runFor(2000);
-
-    assertKnowsTheTime(first);
-    assertKnowsTheTime(later);
-  }
 
   @Test
   void aNodeThatStartsWithASlowClockWhileTheOthersAreCutOffDoesNotSetTheirTimeBack() {
-    Node b = new Node("b", 1, 0);
-    Node c = new Node("c", 1, 0);
+    Node b = new Node("b", 0);
+    Node c = new Node("c", 0);
     scheduler.runFor(10 * MINUTE_MS);
     present.clear();
-    Node slow = new Node("a", 1, -5 * MINUTE_MS);
+    Node slow = new Node("a", -5 * MINUTE_MS);
     scheduler.runFor(MINUTE_MS);
     present.putAll(Map.of("b", b, "c", c));
     scheduler.runFor(2000);
@@ -88,10 +44,10 @@ class LastNodeTest {
 
   @Test
   void aSlowClockThatStartsALittleBeforeTheOthersIsOutvoted() {
-    Node slow = new Node("a", 1, -HOUR_MS);
+    Node slow = new Node("a", -HOUR_MS);
     scheduler.runFor(20_000);
-    new Node("b", 1, 0);
-    new Node("c", 1, 0);
+    new Node("b", 0);
+    new Node("c", 0);
     scheduler.runFor(MINUTE_MS);
 
     assertKnowsTheTime(slow);
@@ -102,21 +58,11 @@ class LastNodeTest {
     assertThat(node.clock.timeMs() - scheduler.timeOfDayMs()).isBetween(-100L, 100L);
   }
 
-  private long servedWithinAMinute(int speed) {
-    Node node = new Node("a", speed, 0);
-    ServedTime served = new ServedTime(node, node.clock, new Stamp(0, 0));
-    scheduler.every(50, served::ms);
-    scheduler.runFor(MINUTE_MS);
-    return served.ms();
-  }
-
   private final class Node implements Peers, Loop {
     private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
-    private final int speed;
     private final ClusterClock clock;
 
-    Node(String id, int speed, long clockErrorMs) {
-      this.speed = speed;
+    Node(String id, long clockErrorMs) {
       clock =
           new ClusterClock(
               this,
@@ -126,8 +72,6 @@ class LastNodeTest {
               1000,
               null,
               () -> Stream.of("a", "b", "c").map(one -> new Voter(one, one)).toList(),
-              () -> present.keySet().stream().map(one -> new Voter(one, one)).toList(),
-              () -> completedFuture(scheduler.timeOfDayMs() + storeErrorMs),
               () -> 1);
       present.put(id, this);
     }
@@ -150,12 +94,12 @@ class LastNodeTest {
 
     @Override
     public long nowMs() {
-      return speed * scheduler.nowMs();
+      return scheduler.nowMs();
     }
 
     @Override
     public void schedule(long delayMs, Runnable task) {
-      scheduler.after(delayMs / speed, task);
+      scheduler.after(delayMs, task);
     }
 
     @Override
