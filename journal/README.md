@@ -49,6 +49,8 @@ Read these first:
 | [choice-of-log](choice-of-log.md) † | BookKeeper or Kafka? | BookKeeper's bookies, with our own writer. † The files below its journal are [now ours too](ledger-files.md). |
 | [ledger-files](ledger-files.md) | Which store survives full, failing and rotting disks? | Two plain files for each ledger below BookKeeper's journal, and no compaction. |
 | [old-disk-storage](old-disk-storage.md) | What if a storage node returns with an old disk? | Believe its "no" only for ledgers made since it started. |
+| [four-copies](four-copies.md) | What if a machine goes back with its memory, or two disks at once? | Four copies with receipts at three, entries chained by their checksums, and reads with proof. |
+| [former-members](former-members.md) | What if the metadata loses a segment whose members are down? | No entry counts in it until the members before it know of it. |
 | [old-disk-voters](old-disk-voters.md) | What if a voter does? | An election needs one more promise while a voter is unproven. |
 | [voter-disks](voter-disks.md) | What does a voter do when a write fails? | It takes no more writes, starts again, and first puts its log on disk anew. |
 | [changing-voters](changing-voters.md) | How is a voter replaced? | Seats are fixed, and their holders change. |

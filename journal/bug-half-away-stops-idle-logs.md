@@ -27,3 +27,8 @@ None.
 ## Test
 
 `ResumedWriterTest.norWasOneWhileHalfOfTheMachinesAreDownToo` is expected to fail.
+
+## With four copies
+
+[Four copies](four-copies.md) do not need the rule, but a bookie does not know how many members a ledger has, so it was left. On five machines the case cannot arise: the three members that a log needs are more than half of them.
+It remains on an even number of machines.

@@ -1,6 +1,6 @@
 # After a crash of all, a log waits for a member that stays away
 
-Status: open.
+Status: fixed with four copies, the default on five or more machines; open with three.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -24,3 +24,8 @@ Now a and c hold the same bytes in both runs, their voters' included. To go on p
 ## Review
 
 Someone else only read the argument, and agrees. The second run needs just one old disk, which P2 allows.
+
+## With four copies
+
+The proof above is about three machines, and stands for three copies, as does the test that is expected to fail. [Four copies](four-copies.md) end the bug, and `FourCopiesTest.afterACrashOfAllALogGoesOnWithoutOneMemberAndWithAnOldDisk` tells the same story with them. `FourCopiesIT` does it on five real nodes.
+So the deployment that removes it is storage on five or more machines that do not lie in exactly three zones, or `copies = 4` on four or more.

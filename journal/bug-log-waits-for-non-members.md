@@ -1,6 +1,6 @@
 # A log waits for two machines that hold nothing of it
 
-Status: open.
+Status: fixed, except for a log that has not begun.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -33,3 +33,11 @@ No step back could then undo its return unnoticed, so a takeover need not wait f
 ## Review
 
 Someone else only read the argument. The two runs do look alike, but the second needs the metadata itself to go back, which takes more than the one bad disk that P2 allows. So the wait is a choice for safety, and no promise forces it.
+
+## The fix after all
+
+The second run of the argument can no longer happen, since [a writer now waits for its former members](former-members.md). So a takeover hears only the open segment's members, and
+`aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` passes unchanged.
+
+A log without segments has no members to ask. It still waits while two storage machines that have run are away, and `norDoesANewLog` is still expected to fail. Majorities would not do there,
+because the metadata may have forgotten machines too. Logs begin when the cluster is founded, so this concerns its first seconds, and no event can be lost by it.

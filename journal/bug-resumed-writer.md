@@ -1,6 +1,6 @@
 # A writer that was resumed from a snapshot wrote over its own entries
 
-Status: partly fixed.
+Status: fixed with four copies, the default on five or more machines; open with three.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -56,3 +56,8 @@ With real nodes and CRIU, three runs of three then kept every receipt. In two of
 Someone else only read the first fix, and found that its cut could take the last copy of an entry.
 A second reviewer read the second write and its stand-in for stalls, memory and false blame, and found none. One more run with CRIU kept all 2,212 receipts.
 That review found [a forgotten roll-over](bug-resumed-writer-forgets-roll-over.md), which got round all the guards, and [idle bookies that stopped without the voters](bug-idle-bookie-needs-voters.md).
+
+## With four copies
+
+The proof above is about three machines, and stands for three copies, as does the test that is expected to fail. [Four copies](four-copies.md) end the bug, and `TwoVersionsTest.aResumedWriterAcknowledgesNothingBesideAMemberThatMissedAll` tells the same story with them.
+So the deployment that removes it is storage on five or more machines that do not lie in exactly three zones, or `copies = 4` on four or more.

@@ -1,6 +1,6 @@
 # A bookie that was put back with its memory denied entries that it had taken
 
-Status: partly fixed.
+Status: fixed with four copies, the default on five or more machines; open with three.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -52,3 +52,8 @@ after a shorter step back. `BadDiskTest.aMachineThatIsPutBackBetweenTwoMarksLose
 
 With real nodes and CRIU, the resumed bookie noticed its forgotten marks as soon as the voters were back, and takeovers waited for the good copy. The events that those runs lost were lost by [the writer](bug-resumed-writer.md), which this fix had overlooked.
 The forgotten fence is treated with [the writer](bug-resumed-writer.md#why-no-fix-is-possible).
+
+## With four copies
+
+The proof above is about three machines, and stands for three copies, as does the test that is expected to fail. [Four copies](four-copies.md) end the bug, and `TwoVersionsTest.aResumedMemberCannotDenyAnEntry` tells the same story with them.
+So the deployment that removes it is storage on five or more machines that do not lie in exactly three zones, or `copies = 4` on four or more.

@@ -1,6 +1,6 @@
 # Storage believed metadata that had gone back in time
 
-Status: partly fixed.
+Status: fixed.
 
 Found by the checks from outside of commit d1b29dd.
 
@@ -75,3 +75,11 @@ A third engineer read the change that lets `aSegmentIsKeptThoughAllThatKnowOfItA
 A tester who did not write the fix tried the wait before a first segment on real nodes. A new cluster of 34 nodes, of which 20 stored, served nine seconds after its shard owners were started.
 A new cluster of five that had lost two storage machines waited and named them, and went on after one `give-up`. The lost first segment itself was only read.
 `soIsTheFirstSegmentOfALog` used to demand entries that only stopped nodes held. It now demands a refusal and then every entry, which gives up nothing that a promise needs.
+
+## The fix after all
+
+The argument above was wrong in its first case, and a choice in its second: the writer can wait. [A new segment now counts only once its former members know of it](former-members.md).
+
+The two tests that were expected to fail demanded entries that only stopped nodes held, or began with the very acknowledgement that is now refused. They now demand that the log waits or refuses, and that nothing acknowledged is lost:
+`soIsOneOnNodesThatTheMetadataHasForgottenToo` and `aWriterAcknowledgesNothingElsewhereWhileItsFormerMembersAreCutOff`. `soIsAFirstSegmentOnNodesThatTheMetadataHasForgottenToo` and
+`aTakeoverFirstTellsThoseWhomAnEmptySegmentsWriterHasNotTold` cover the edges. The other tests now drive the log to d and e by filling the former members' disks, where they used to stop them.

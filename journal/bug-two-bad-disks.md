@@ -1,6 +1,6 @@
 # Two disks that go back together lose events without a sign
 
-Status: partly fixed.
+Status: fixed with four copies, the default on five or more machines; open with three.
 
 Found by the authors, who had described it as a limit. The checks from outside of commit d1b29dd counted it as a bug.
 
@@ -50,3 +50,8 @@ In `BadDiskTest`: `twoDisksThatGoBackTogetherLoseNothingWithoutASign`, `aLogWait
 ## Review
 
 Someone else read it, and found no way for one bad disk to make a log wait for an operator. The argument holds. The records lack more than the last second if the two nodes could not reach the voters, which is the case that the failing test builds.
+
+## With four copies
+
+The proof above is about three machines, and stands for three copies, as does the test that is expected to fail. [Four copies](four-copies.md) end the bug, and `FourCopiesTest.twoOldDisksLoseNothingThoughTheLastCopyStartsLate` tells the same story with them. It holds if all four members answer within five seconds of the takeover's first try. If the one with the entries stays away, the other three are as after a plain power cut, which must not need an operator.
+So the deployment that removes it is storage on five or more machines that do not lie in exactly three zones, or `copies = 4` on four or more.

@@ -17,8 +17,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
 - [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
 - [A sender that has never been on time can pass for punctual](bug-late-sender-passes-for-punctual.md)
-- [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
-- [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
 - [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
 - [After an outage of days, results take minutes to catch up](bug-long-outage-slow-catch-up.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
@@ -41,6 +39,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
 - [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
 - [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
+- [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
+- [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
 - [On busy processors, an outage held windows for minutes after its end](bug-old-outage-holds-later-windows.md)
 - [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
@@ -48,7 +48,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [A writer that was resumed from a snapshot wrote over its own entries](bug-resumed-writer.md)
 - [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
 - [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
-- [Storage believed metadata that had gone back in time](bug-second-line.md)
 - [After a clean stop, a sender could hold a window for ten seconds](bug-stop-lets-sender-hold-window.md)
 - [A node that stood still again and again held a window for as long as that went on](bug-stutter-holds-window.md)
 - [The time went back after the voters were suspended](bug-time-leaps-back.md)
@@ -70,6 +69,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [After a give-up, a window that had not ended was called lost](bug-open-window-called-lost.md)
 - [Results that were given up are published again if the time has gone back](bug-lost-results-and-time-set-back.md)
 - [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
+- [Storage believed metadata that had gone back in time](bug-second-line.md)
 - [A host with a slow clock and no instance id lost every span](bug-slow-clock-without-a-source.md)
 - [Requests whose callers hung up filled a node's heap](bug-abandoned-reads-fill-heap.md)
 - [Senders that gave up during an outage used up a node's connections](bug-abandoned-sends-use-up-slots.md)

@@ -30,10 +30,9 @@ final class TortureIT {
 
   @Test
   void keepsEveryPromiseWithFourCopies() throws Exception {
-    ProcessBuilder command =
-        commandFor("four-copies", "at-ack,crash-old-disk,old-disk-trap", LIGHT_LOAD);
+    ProcessBuilder command = commandFor("four-copies", "at-ack,old-disk-and-absentee", LIGHT_LOAD);
     command.command().add("--nodes=5");
-    assertThat(summaryOf("four-copies", command).get("faults").asInt()).isGreaterThanOrEqualTo(3);
+    assertThat(summaryOf("four-copies", command).get("faults").asInt()).isGreaterThanOrEqualTo(2);
   }
 
   @Test

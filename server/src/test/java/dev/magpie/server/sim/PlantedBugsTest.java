@@ -237,17 +237,13 @@ class PlantedBugsTest {
                 "hasSpare(members) ? 3 :",
                 "hasSpare(members) ? 2 :")),
         new Bug(
-            "ending a log while two of four members are silent",
+            "ending a log on the word of two of four members",
             List.of(DURABLE),
             new Edit(
-                STORAGE + "fleet/Recovery.java", "awaited.size() == 1", "awaited.size() <= 2")),
-        new Bug(
-            "doing without one of three members",
-            List.of(DURABLE),
-            new Edit(
-                STORAGE + "fleet/Recovery.java",
-                "&& awaited.size() == 1",
-                "| true && awaited.size() == 1")),
+                STORAGE + "fleet/Poll.java",
+                "return count(Knows.NEVER_HAD_IT) >= needed",
+                "return segment.hasSpare() && count(Knows.NEVER_HAD_IT) + count(Knows.MAY_HAVE_LOST_IT) >= needed"
+                    + " || count(Knows.NEVER_HAD_IT) >= needed")),
         new Bug(
             "closing a segment with another entry's digest",
             List.of(PROGRESS),
@@ -271,9 +267,7 @@ class PlantedBugsTest {
             "an entry that vouches for those not yet durable",
             List.of(DURABLE),
             new Edit(
-                STORAGE + "LedgerWriter.java",
-                "added, durable - 1, bytes",
-                "added, added - 1, bytes")),
+                STORAGE + "LedgerWriter.java", "last.next(durable - 1,", "last.next(added - 1,")),
         new Bug(
             "a roll-over that leaves the old ledger too soon",
             List.of(DURABLE),

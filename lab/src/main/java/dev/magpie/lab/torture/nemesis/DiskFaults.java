@@ -71,6 +71,26 @@ final class DiskFaults {
     awaitRepair(scene);
   }
 
+  /**
+   * With four copies, the logs are then taken over on the word of three members, of which one lies.
+   */
+  static void crashAndRollBackBesideAbsentee(Scene scene) throws IOException, InterruptedException {
+    backUp(scene);
+    LocalNode absentee = scene.others().get(0);
+    scene.begin(
+        "crash all, old disk in %s, %s stays away".formatted(scene.victim().id(), absentee.id()));
+    scene.sleep(500, 2_000);
+    scene.cluster.kill();
+    Disks.restore(scene.victim());
+    scene.victim().start();
+    for (LocalNode node : scene.others().subList(1, scene.others().size())) {
+      node.start();
+    }
+    scene.sleep(20_000, 21_000);
+    ProcessFaults.startAll(scene);
+    awaitRepair(scene);
+  }
+
   /** A running node may not notice for long, so it is restarted too, which checks its disk. */
   static void corrupt(Scene scene) throws IOException, InterruptedException {
     boolean running = scene.random.nextBoolean();

@@ -30,6 +30,7 @@ public enum FaultKind {
   OLD_DISK(DiskFaults::rollBack),
   OLD_DISK_TRAP(DiskFaults::rollBackBesideLaggard),
   CRASH_OLD_DISK(DiskFaults::crashAndRollBack),
+  OLD_DISK_AND_ABSENTEE(DiskFaults::crashAndRollBackBesideAbsentee),
   CORRUPT(DiskFaults::corrupt),
   SLOW_DISK(DiskFaults::slow),
   ALL_CLOCKS(CommonFaults::clocks),
