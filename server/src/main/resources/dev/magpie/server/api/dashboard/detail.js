@@ -76,13 +76,13 @@ function totalOf(answer, name) {
 const truthIn = (points, band) =>
   `The truth lies within ${band}${points.every(isWhole) ? "" : ", except where a window lacks requests"}.`;
 
-/** A merchant's history does not tell how much was redated or sampled, so the other charts' points do. */
+/** A merchant's history does not tell how much was redated, so the other charts' points do. */
 function withRedated(points, charted) {
   const keyOf = ({ from, to }) => `${from} ${to}`;
   const byRange = new Map(charted.map((point) => [keyOf(point), point]));
   return points.map((point) => {
-    const { events, redated_events, sampled_events } = byRange.get(keyOf(point)) ?? {};
-    return { ...point, events, redated_events, sampled_events };
+    const { events, redated_events } = byRange.get(keyOf(point)) ?? {};
+    return { ...point, events, redated_events };
   });
 }
 
