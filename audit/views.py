@@ -187,6 +187,7 @@ def gauges_of(result):
     due = {"window_" + name: {(): value} for name, value in dict(
         end_timestamp_seconds=result["end_ms"] / 1000, length_seconds=(result["end_ms"] - result["start_ms"]) / 1000,
         complete=result["status"] == "complete", missing_shards=len(result["missing_shards"]), events=result["events"],
+        sampled_events=result.get("sampled_events", 0),
         cut_short=result.get("cut_short", False), redated_events=result["redated_events"], unlisted_events_upper=result["unlisted_upper"]).items()}
     for name, key in dict(events="count", events_lower="lower", events_upper="upper", certain="certain").items():
         due["merchant_" + name] = {(m["merchant"],): m[key] for m in result["top_merchants"]}

@@ -24,7 +24,11 @@ final class JsonDecoder implements Decoder {
   private static final BigDecimal TWO_TO_THE_63 = new BigDecimal(BigInteger.ONE.shiftLeft(63));
   private static final BigDecimal TWO_TO_THE_64 = new BigDecimal(BigInteger.ONE.shiftLeft(64));
 
+  /** A fault costs far more than its few bytes, so a body must not be made of them. */
+  private static final int MAX_FAULTS = 50_000;
+
   private final JsonParser json;
+  private int faults;
   private @Nullable String fault;
   private boolean skippedFields;
 
@@ -140,6 +144,9 @@ final class JsonDecoder implements Decoder {
     if (fault == null) {
       String path = json.getParsingContext().pathAsPointer().toString();
       fault = (path.isEmpty() ? "it" : path) + " must be " + kind;
+    }
+    if (++faults > MAX_FAULTS) {
+      throw new IOException("over " + MAX_FAULTS + " values are malformed; " + fault);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.magpie.server.otlp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Event;
 import dev.magpie.server.cluster.AttributeSchedule;
@@ -90,6 +91,13 @@ class ExportTest {
 
     assertThat(read(span(1, "m", attributes)).report().message())
         .contains("merchant.id " + message);
+  }
+
+  @Test
+  void aBodyThatIsMadeOfFaultsIsRefused() {
+    String attributes = "'attributes': [" + "7,".repeat(50_000) + "7]";
+
+    assertThatThrownBy(() -> read(span(1, "m", attributes))).hasMessageContaining("malformed");
   }
 
   @Test
