@@ -13,6 +13,14 @@ That disk was forged, so we tried a real resume of 0.3.0 (3c945623), with CRIU i
 
 It logged their sessions at positions that were committed, found that it had no quorum, and followed the new leader, which sent it only what came after its last position. **It then served without 3 of the 20 writes.** ZooKeeper logged a mismatch of digests and went on. No second fault was needed.
 
+| Voters | Clients that connect | Writes that the resumed voter lacked in 0.3.0 | With the fix |
+|---|---|---|---|
+| 3 | 5 | 3 | 0 |
+| 5 | 5 | 2 | not run |
+| 5 | 60 | 0 | 0 |
+
+Each figure is of one run. With 60, its log presumably ran past the others', so that it got a whole snapshot. With the fix it moved its files aside both times, and served again within five seconds.
+
 What did not work:
 
 - Debian's CRIU 3.17.1 does not know the vDSO of Linux 6.18, and conda-forge has none. A build of its 4.3 line did.
@@ -50,5 +58,5 @@ An epoch that 0.3.0 began does not say who led it. If it has two versions, nobod
 
 ## Test
 
-`ResumedLeaderTest`, with real voters and a forged disk. `LogVersionsTest`, and in `GuardTest` `aBareQuorumOfFiveYieldsToAVoterThatIsAhead` and `aLeaderIsNotFollowedWhileItLacksAWriteThatItHasSentUs`.
+`ResumedLeaderTest`, with real voters and a forged disk. Nine of its ten cases fail on 3c945623, eight of them with lost writes. `LogVersionsTest`, and in `GuardTest` `aBareQuorumOfFiveYieldsToAVoterThatIsAhead` and `aLeaderIsNotFollowedWhileItLacksAWriteThatItHasSentUs`.
 The run with CRIU is not part of CI.

@@ -24,6 +24,9 @@ import picocli.CommandLine.Option;
     footer = {"  magpie add-voters --config /etc/magpie/n1/node.toml"})
 @SuppressWarnings("NullAway.Init")
 public final class AddVotersCommand implements Callable<Integer> {
+  // Nodes of earlier formats know nothing of added seats.
+  private static final int SINCE_FORMAT = 9;
+
   @Mixin private JsonOption json;
 
   @Option(
@@ -39,8 +42,9 @@ public final class AddVotersCommand implements Callable<Integer> {
       throw new IllegalArgumentException("cannot read " + file);
     }
     NodeConfig config = NodeConfig.read(file);
-    if (Identity.of(config.dataDir()).isEmpty()) {
-      throw new IllegalArgumentException(config.dataDir() + " belongs to no cluster");
+    if (Identity.of(config.dataDir()).filter(folder -> folder.format() >= SINCE_FORMAT).isEmpty()) {
+      throw new IllegalArgumentException(
+          config.dataDir() + " has not run in a cluster of this release yet; start it first");
     }
     Identity.checkFormat(config.dataDir());
     try (Closeable lock = DataDirLock.acquire(config.dataDir())) {

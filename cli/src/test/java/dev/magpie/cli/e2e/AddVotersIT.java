@@ -18,6 +18,7 @@ class AddVotersIT {
   @Test
   void oneVoterBecomesThreeAndThenFiveAndAHalfDoneChangeWaits() throws Exception {
     try (Rig rig = Rig.withOneVoter(5, 16)) {
+      assertThat(addVotersOn(rig.node(1)).err()).contains("start it first");
       rig.cluster.start();
       save(rig, 0);
       assertThat(addVotersOn(rig.node(1)).err()).contains("another node is using");

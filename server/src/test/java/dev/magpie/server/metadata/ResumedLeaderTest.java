@@ -123,7 +123,9 @@ class ResumedLeaderTest {
 
   private void commitAndResume(int strays) throws Exception {
     cluster.write(leader, COMMITTED);
-    cluster.stopAll();
+    // The leader last, so that no later epoch begins.
+    cluster.stop(followers.toArray(String[]::new));
+    cluster.stop(leader);
     Rig.copy(snapshot, cluster.dataDir(leader));
     try (FileTxnLog log =
         new FileTxnLog(cluster.files(leader, "log.").get(0).resolveSibling("").toFile())) {
