@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.TypeToken;
 import com.tngtech.archunit.core.domain.JavaClass;
+import dev.magpie.protocol.Version;
+import dev.magpie.server.net.MessageSamples;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.storage.fleet.Addressee;
 import java.io.IOException;
@@ -16,13 +18,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * The names of requests and of records' fields are part of what nodes send and store, so a mere
- * rename can break a running cluster. No other test would notice, since each runs one build.
+ * The names of records' fields are part of what nodes send and store, so a mere rename can break a
+ * running cluster. No other test would notice, since each runs one build.
  */
 class FormatShapesTest {
   /** The records that lie as JSON in the metadata, on a disk or in a storage node's answer. */
@@ -32,6 +37,7 @@ class FormatShapesTest {
           "Charter",
           "Fleet$Report",
           "Guidance",
+          "Handovers$Leaver",
           "History",
           "Inventory$Item",
           "LedgerIds$Counter",
@@ -40,11 +46,17 @@ class FormatShapesTest {
           "Member",
           "Pages$Content",
           "Presence$Run",
+          "Reservation$Stored",
           "Retirement",
           "Seat",
           "StoredRegions$Regions",
+          "TimeFloor$Level",
           "VoterRun",
           "WriteOffs$Listing");
+
+  private static final String RECORD =
+      "mvn -q -Dquick test -pl cli -am -Dtest=FormatShapesTest"
+          + " -Dsurefire.failIfNoSpecifiedTests=false -Drecord-format";
 
   @Test
   void whatNodesSendAndStoreChangesOnlyWithTheFormat() throws IOException {
@@ -53,22 +65,58 @@ class FormatShapesTest {
       String name = each.getName().substring(each.getPackageName().length() + 1);
       if (STORED.contains(name)) {
         shapes.add(name + " is stored as " + shapeOf(each.reflect()));
-      } else if (each.isAssignableTo(Peers.Request.class) && !each.isInterface()) {
-        Type reply =
-            TypeToken.of(each.reflect())
-                .resolveType(Peers.Request.class.getTypeParameters()[0])
-                .getType();
-        shapes.add(name + " asks " + shapeOf(each.reflect()) + " for " + shapeOf(reply));
       }
     }
+    requests()
+        .forEach(
+            (name, type) ->
+                shapes.add(name + " asks " + shapeOf(type) + " for " + shapeOf(replyTo(type))));
     shapes.add(layoutOfAnAppendsKey());
     shapes.sort(null);
-    String file = "format-8.txt";
-    Path found = Files.write(Path.of("target", file), shapes);
 
-    assertThat(found)
-        .as("Add a format, unless released nodes can bear the change. Then keep %s", found)
-        .hasSameTextualContentAs(Path.of("src/test/resources", file));
+    assertIsRecorded(".txt", shapes);
+  }
+
+  @Test
+  void theSampleMessagesOfTheFormatAreStillWrittenAndRead() throws Exception {
+    List<String> samples = new ArrayList<>();
+    for (Map.Entry<String, Class<?>> request : requests().entrySet()) {
+      samples.add(request.getKey() + " asks " + MessageSamples.bytesOf(request.getValue()));
+      samples.add(
+          request.getKey() + " gets " + MessageSamples.bytesOf(replyTo(request.getValue())));
+    }
+
+    assertIsRecorded("-messages.txt", samples);
+  }
+
+  private static void assertIsRecorded(String ending, List<String> lines) throws IOException {
+    String file = "format-" + Version.RELEASE.newestFormat() + ending;
+    Path kept = Path.of("src/test/resources", file);
+    if (System.getProperty("record-format") != null) {
+      Files.write(kept, lines);
+    }
+    assertThat(Files.write(Path.of("target", file), lines))
+        .as(
+            "If this format has been released, the change may need a new one: see CONTRIBUTING.md."
+                + " Then record it with: %s",
+            RECORD)
+        .hasSameTextualContentAs(kept);
+  }
+
+  /** By their names on the wire. */
+  private static SortedMap<String, Class<?>> requests() {
+    SortedMap<String, Class<?>> byName = new TreeMap<>();
+    for (JavaClass each : ServerLayoutTest.SERVER) {
+      if (each.isAssignableTo(Peers.Request.class) && !each.isInterface()) {
+        String name = each.getAnnotationOfType(Peers.Named.class).value();
+        assertThat(byName.put(name, each.reflect())).as("another request named %s", name).isNull();
+      }
+    }
+    return byName;
+  }
+
+  private static Type replyTo(Class<?> request) {
+    return TypeToken.of(request).resolveType(Peers.Request.class.getTypeParameters()[0]).getType();
   }
 
   /** Storage nodes read the key by position, so each field is shown by the bytes that it takes. */
