@@ -35,6 +35,8 @@ Five real nodes of 0.3.0 were upgraded under that release's own load generator, 
 | Four nodes killed and upgraded, and the fifth forgotten | I had expected the others to wait for it. But its new session could not write, so its presence timed out, and they went on as if it were down. Some logs waited for its copies. |
 | The fifth upgraded | All 849,999 events had receipts and were in the replay, none was dropped, and all 49 windows verified. The 16 results from before had the same bytes, and their replay and rollup were the same. |
 
+A second run stopped all five cleanly, with the same outcome and no event redated. The cluster was ready 34 s after the stop, of which 6 s were the wait for old sessions. The machine was very busy, so that says little about real ones.
+
 ## From format 9 on: one node at a time
 
 This is Kafka's way. A release knows a range of formats. It serves requests in all of them, and writes and speaks the one that the charter names. `magpie upgrade --finalize` raises the charter.
