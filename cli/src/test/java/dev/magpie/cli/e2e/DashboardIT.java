@@ -3,6 +3,7 @@ package dev.magpie.cli.e2e;
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
@@ -191,7 +192,8 @@ class DashboardIT {
     try (Rig rig = new Rig(3, 16);
         Browser page = new Browser(rig.node(1).url())) {
       long lost = DamagedJournalIT.giveUpEveryCopy(rig);
-      rig.awaitPublished(rig.now());
+      // The windows that were reserved at the crash count as lost too.
+      eventually(() -> assertThat(rig.readers().readOnce(NodeApi::latest)).isPresent());
       page.open("");
       page.await("#alerts", "Lost: ", "given up");
       page.awaitWindowAfter(rig.now());
