@@ -72,3 +72,8 @@ was about the moment of the restart, and results were on time again after 30, 30
 - Two bad disks lose entries if the fourth member is silent for over five seconds, and no mark shows the loss. To wait for ever would bring back the operator: a, b and c look just as after a plain power cut.
 - A resumed writer beside a lost machine can leave a tie, and the log then waits for that machine.
 - No machine was really resumed in these tests. `TwoVersionsTest` puts the forgotten entries on real bookies by hand, and the simulation has no resume.
+
+## The planted bugs
+
+A fifth of the simulation's seeds now keep four copies. "Ending a log while a member is silent" was then first caught at seed 689, and neither its twin for four members nor "reading by a stale manifest"
+within several hundred. Bugs that are found so rarely would pass or fail by chance after any change, so those now have scenarios of their own, in `RestartedBookieTest` and `StaleManifestTest`.

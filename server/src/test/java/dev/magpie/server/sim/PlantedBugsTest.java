@@ -12,6 +12,7 @@ import static dev.magpie.server.sim.Promise.SEALED_ON_TIME;
 import static dev.magpie.server.sim.Promise.TRUE_RECEIPT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.magpie.server.sim.PatchedClasses.Edit;
 import java.lang.reflect.Method;
@@ -19,10 +20,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -223,27 +226,12 @@ class PlantedBugsTest {
             List.of(DURABLE),
             new Edit(STORAGE + "fleet/Poll.java", "- quorum + 1;", "- quorum;")),
         new Bug(
-            "ending a log while a member is silent",
-            List.of(DURABLE),
-            new Edit(
-                STORAGE + "fleet/Recovery.java",
-                "if (!silent.isEmpty()) {",
-                "if (silent.size() > 1) {")),
-        new Bug(
             "acknowledging on two of four copies",
             List.of(DURABLE),
             new Edit(
                 STORAGE + "manifest/Segment.java",
                 "hasSpare(members) ? 3 :",
                 "hasSpare(members) ? 2 :")),
-        new Bug(
-            "ending a log on the word of two of four members",
-            List.of(DURABLE),
-            new Edit(
-                STORAGE + "fleet/Poll.java",
-                "return count(Knows.NEVER_HAD_IT) >= needed",
-                "return segment.hasSpare() && count(Knows.NEVER_HAD_IT) + count(Knows.MAY_HAVE_LOST_IT) >= needed"
-                    + " || count(Knows.NEVER_HAD_IT) >= needed")),
         new Bug(
             "closing a segment with another entry's digest",
             List.of(PROGRESS),
@@ -297,13 +285,6 @@ class PlantedBugsTest {
                 "now.openLedger() == old.openLedger()",
                 "now.epoch() <= epoch")),
         new Bug(
-            "reading by a stale manifest",
-            List.of(DURABLE),
-            new Edit(
-                STORAGE + "manifest/Manifests.java",
-                "&& end <= Math.max(settled, open.first())",
-                "")),
-        new Bug(
             "two copies on one machine",
             List.of(DURABLE),
             new Edit(
@@ -346,6 +327,56 @@ class PlantedBugsTest {
     System.out.printf("%s: %.90s%n", bug, failure);
     assertThat(failure.toString())
         .containsAnyOf(bug.breaks().stream().map(Promise::name).toArray(String[]::new));
+  }
+
+  static Stream<Arguments> hastyTakeovers() {
+    return Stream.of(
+        arguments(
+            3,
+            new Edit(
+                STORAGE + "fleet/Recovery.java",
+                "if (!silent.isEmpty()) {",
+                "if (silent.size() > 1) {")),
+        arguments(
+            4,
+            new Edit(
+                STORAGE + "fleet/Recovery.java", "awaited.size() == 1", "awaited.size() <= 2")),
+        arguments(
+            4,
+            new Edit(
+                STORAGE + "fleet/Poll.java",
+                "return count(Knows.NEVER_HAD_IT) >= needed",
+                "return count(Knows.NEVER_HAD_IT) + count(Knows.MAY_HAVE_LOST_IT) >= needed"
+                    + " || count(Knows.NEVER_HAD_IT) >= needed")));
+  }
+
+  /** Only one seed in several hundred has the faults that it takes. */
+  @ParameterizedTest
+  @MethodSource("hastyTakeovers")
+  void endingALogWhileTooManyMembersAreSilentIsCaught(int copies, Edit hasty, @TempDir Path folder)
+      throws Exception {
+    Method scenario =
+        new PatchedClasses(List.of(hasty), folder)
+            .loadClass(RestartedBookieTest.class.getName())
+            .getMethod("wipeAtATakeover", int.class);
+
+    assertThatThrownBy(() -> scenario.invoke(null, copies))
+        .cause()
+        .hasMessageContaining(DURABLE.name());
+  }
+
+  /** Hardly a seed has a stale reader at an entry that a takeover has dropped. */
+  @Test
+  void readingByAStaleManifestIsCaught(@TempDir Path folder) throws Exception {
+    Edit stale =
+        new Edit(
+            STORAGE + "manifest/Manifests.java", "&& end <= Math.max(settled, open.first())", "");
+    Method scenario =
+        new PatchedClasses(List.of(stale), folder)
+            .loadClass(StaleManifestTest.class.getName())
+            .getMethod("readAnIndexThatWasUsedAgain");
+
+    assertThatThrownBy(() -> scenario.invoke(null)).cause().hasMessageContaining(DURABLE.name());
   }
 
   /** The scrubber nearly always finds such damage in time, so the seeds seldom show this bug. */

@@ -3,19 +3,45 @@ package dev.magpie.server.sim;
 import static dev.magpie.server.sim.Scenario.HOUR_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.Context;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node that has restarted is taken at its word when it says that its copies are whole. */
+/** How far a node that has restarted is taken at its word. */
 @Tag("slow")
 public class RestartedBookieTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void itReportsNoShortSegmentsOnlyOnceItsRotIsRepaired(long seed) {
     rotWhileDown(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void itsEmptyDiskAndAMemberThatMissedTheLastEntriesDoNotEndALog(int copies) {
+    wipeAtATakeover(copies);
+  }
+
+  /** All who still have the last entries are down. Also called by {@link PlantedBugsTest}. */
+  public static void wipeAtATakeover(int copies) {
+    Simulation world =
+        Scenario.settled(
+            1, Plan.of(3, 1000, 8000), new StoragePlan(copies, 1 << 20, HOUR_MS, HOUR_MS, copies));
+    List<StorageMachine> members = world.logs.machines;
+    members.get(0).disk.full.lastFor(1000);
+    world.scheduler.runFor(1000);
+    world.ownerOf(Context.groupLog(0)).crash();
+    members.subList(1, copies).forEach(member -> member.host.crash());
+    members.get(1).disk.wipe(false);
+    world.start(members.get(1).host);
+    world.scheduler.runFor(15_000);
+
+    world.hosts.forEach(world::start);
+    members.forEach(member -> world.start(member.host));
+    world.demandRecovery();
   }
 
   /** Also called across class loaders, by {@link PlantedBugsTest}. */

@@ -1,0 +1,38 @@
+package dev.magpie.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.cluster.Availability;
+import dev.magpie.server.cluster.Copies;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CopiesTest {
+  @ParameterizedTest
+  @CsvSource({"4, 4, 1, 3", "5, 5, 1, 4", "8, 4, 1, 3", "6, 6, 2, 4", "6, 6, 3, 3", "8, 8, 4, 4"})
+  void theDefaultIsFourOnFiveMachinesUnlessTheyLieInThreeZones(
+      int nodes, int machines, int zones, int copies) {
+    List<Member> members =
+        IntStream.range(0, nodes)
+            .mapToObj(
+                n ->
+                    new Member(
+                        "n" + n,
+                        "m" + n % machines,
+                        "z" + n % zones,
+                        Set.of(Role.STORAGE),
+                        "",
+                        "",
+                        "",
+                        Availability.READY))
+            .toList();
+
+    assertThat(Copies.among(members, Copies.AUTO)).isEqualTo(copies);
+    assertThat(Copies.among(members, 3)).isEqualTo(3);
+  }
+}
