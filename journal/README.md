@@ -72,7 +72,8 @@ Read these first:
 | [slow-disks](slow-disks.md) | What if two members of a segment are slow? | The writer compares each with the fastest, and rolls over to others. The log keeps its owner. |
 | [slow-machines](slow-machines.md) † | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. † Handicaps are now [planned all at once](overload.md). |
 | [overload](overload.md) † | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. † Overload [no longer moves logs](one-detector.md). |
-| [fair-shares](fair-shares.md) | Who is refused under overload? | Whoever holds the most, by dynamic thresholds for tokens and sources. A node works on only 6 MB a core. |
+| [fair-shares](fair-shares.md) † | Who is refused under overload? | Whoever holds the most, by dynamic thresholds for tokens and sources. † Batches now [wait for credit](flow-control.md). |
+| [flow-control](flow-control.md) | Why did a backlog slow Magpie down? | Batches were refused and sent again. Now they wait in their sockets for credit, oldest window first. |
 | [draining](draining.md) | When may a node's disk be erased? | When no manifest lists it, and each heeds the numbered drain. |
 
 ## Cost and scale

@@ -18,6 +18,8 @@ A request that does not fit is refused, however little its caller holds. The `Pa
 
 None has been tried. The newest unfinished request of a heavier caller could be refused in place of the lighter one's. That request may belong to another event loop.
 
+[Credit](flow-control.md) narrows it: a frame or a JSON body that shows its source, and comes at over 1.3 MB/s, no longer needs this room. Trace exports and slow uploads still do.
+
 ## Cost
 
 None.

@@ -75,3 +75,7 @@ A fourth attacked the pacing of frames, and found that [waiting requests filled 
 Twelve connections of one source sent frames in random pieces, with slow answers, refusals and hang-ups, and none was lost, doubled or reordered. A clean stop ends a connection whose frame waits with 503, and does not save that frame.
 Two Java clients with 60,000 events a second between them had none redated after all nodes had paused for 20 s, in one run on free cores and in one on a full core. By reading, the pause after a slow answer could still look like the end of a longer backlog.
 In the simulation, a steady flood of spans never kept a window from being sealed, though on the slowest processors its result came up to 7.1 s after its end, and the owner lost its log in most runs, in the one that was traced while it wrote its checkpoint. A crash between two steps lost and doubled no span.
+
+## Later
+
+[Credit](flow-control.md) has replaced the `Pacer`. That entry says where these tests went.

@@ -32,3 +32,7 @@ The room is compared by what waits at that moment. So a source with one very lar
 
 A tester who did not write the fix flooded a real node from three sources for 40 s. Of 18 million events none was lost or doubled, and the `Pacer` refused only the floods. But the build before the fix did the same, so the run does not show that the fix is needed.
 With either build, one of the light source's 36 to 38 requests got 429 from the limit on bodies that are still arriving. That is [a bug of its own](bug-arriving-floods-refuse-light-sender.md).
+
+## Later
+
+[Credit](flow-control.md) has replaced the `Pacer`. That entry says where these tests went.

@@ -28,3 +28,7 @@ A flood of bodies just under 512 KB has two at a time, and no longer one. A sour
 ## Review
 
 Someone else only read this fix, and found no bytes that stay charged after a turn. But it has blunted `LimitsTest.sourcesThatStandDeepInTheirBodiesDoNotWaitForEachOther`: by arithmetic, its 100 small bodies would now all be taken within its time limit even if they shared one window.
+
+## Later
+
+[Credit](flow-control.md) has replaced the `Pacer`. That entry says where these tests went.

@@ -29,3 +29,7 @@ A flood of exports that varies its resources' attributes gets a window for each,
 ## Review
 
 Someone else only read this fix. They found no valid batch whose source the finder misses, and no input that costs it more than one pass.
+
+## Later
+
+[Credit](flow-control.md) has replaced the `Pacer`. That entry says where these tests went.

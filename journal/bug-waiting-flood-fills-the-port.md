@@ -37,3 +37,7 @@ But that test holds 1.5 MB of bodies at once, which such a port could not, so th
 
 Another reader ran `ParsersTest` with its old buffer of 1 MB: `soIsOneThatCutsItsBodiesSmall` then gets the new 429, which is the stated cost. That number was unused before and is below any real node's, and with 64 MB no refusal can stand in for the pacing, so the test is as strict; so are `PacerTest` and `OpenApiTest`, by reading.
 The `Pacer` itself was only read, which left one suspicion about several floods at once. That was [shown and fixed later](bug-floods-fill-the-waiting-room.md).
+
+## Later
+
+[Credit](flow-control.md) has replaced the `Pacer`. That entry says where these tests went.

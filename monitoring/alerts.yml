@@ -161,11 +161,13 @@ groups:
           runbook: docs/operations.md#magpieslowacks
 
       - alert: MagpieOverloaded
-        expr: sum by (cluster, instance) (rate(magpie_refusals_total{status=~"429|503"}[2m])) > 1
+        expr: >
+          sum by (cluster, instance) (rate(magpie_refusals_total{status=~"429|503"}[2m])) > 1
+          or sum by (cluster, instance) (magpie_held_requests) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} keeps telling callers to try again."
+          summary: "{{ $labels.instance }} keeps callers waiting, or tells them to try again."
           runbook: docs/operations.md#magpieoverloaded
 
       - alert: MagpieSourceWastesSessions

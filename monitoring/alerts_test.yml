@@ -233,7 +233,18 @@ tests:
         eval_time: 17m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "n1 keeps telling callers to try again.", runbook: "docs/operations.md#magpieoverloaded"}
+            exp_annotations: {summary: "n1 keeps callers waiting, or tells them to try again.", runbook: "docs/operations.md#magpieoverloaded"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_held_requests{cluster="main",instance="n1"}', values: 0 40 40 0x7 900x9}
+    alert_rule_test:
+      - {alertname: MagpieOverloaded, eval_time: 10m}
+      - alertname: MagpieOverloaded
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {cluster: main, instance: n1, severity: warning}
+            exp_annotations: {summary: "n1 keeps callers waiting, or tells them to try again.", runbook: "docs/operations.md#magpieoverloaded"}
 
   - interval: 1m
     input_series:

@@ -27,7 +27,7 @@ class ServerLayoutTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            folders("ingest shard fold publish rollup retention placement takeover time"))
+            folders("credit ingest shard fold publish rollup retention placement takeover time"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(folders("api config metadata net node security storage"))

@@ -74,6 +74,7 @@ final class Sender implements Host.Guest, EventLoop.Client {
   private long clusterTimeAtLinkMs;
   private long sentMarkMs;
   private long progressAtMs;
+  private long oldestSettledAtMs;
   private long cutAtMs;
   private long retryAtMs = NEVER;
   private long wakeAtMs = NEVER;
@@ -189,6 +190,8 @@ final class Sender implements Host.Guest, EventLoop.Client {
     long nowMs = host.nowMs();
     if (reply instanceof Reply.Saved saved) {
       saved(link, saved, nowMs);
+    } else if (reply instanceof Reply.Held held) {
+      held(link, held, nowMs);
     } else if (reply instanceof Reply.Refused refused) {
       refused(link, refused, nowMs);
     } else if (reply instanceof Reply.Greeting greeting && route.greeted(link, greeting, nowMs)) {
@@ -255,7 +258,10 @@ final class Sender implements Host.Guest, EventLoop.Client {
   private long stuckAtMs() {
     return unsettled.isEmpty()
         ? NEVER
-        : Math.max(linkedAtMs, unsettled.firstEntry().getValue().firstSentMs) + STUCK_MS;
+        : Math.max(
+                Math.max(linkedAtMs, oldestSettledAtMs),
+                unsettled.firstEntry().getValue().firstSentMs)
+            + STUCK_MS;
   }
 
   private void moved(Reply.Greeting greeting, long nowMs) {
@@ -271,8 +277,7 @@ final class Sender implements Host.Guest, EventLoop.Client {
     }
     waiting.clear();
     waiting.addAll(unsettled.values());
-    // After more than a takeover, the nodes need their time for recovering, not for refusing.
-    retry(waitedMs(nowMs) > QUIET_MS ? 1 : RETRIES_PER_LINK, nowMs);
+    retry(RETRIES_PER_LINK, nowMs);
   }
 
   private void saved(Link link, Reply.Saved reply, long nowMs) {
@@ -289,12 +294,27 @@ final class Sender implements Host.Guest, EventLoop.Client {
     }
     progressAtMs = nowMs;
     if (current) {
-      if (nowMs < stuckAtMs()) {
-        route.confirmed();
-      }
-      route.hinted(reply.betterNode(), nowMs);
-      retry(overloaded ? RETRIES_PER_RECEIPT / 2 : RETRIES_PER_RECEIPT, nowMs);
+      nodeWorks(reply.betterNode(), nowMs);
     }
+  }
+
+  private void held(Link link, Reply.Held reply, long nowMs) {
+    if (link.equals(route.current())) {
+      if (waitedMs(nowMs) > QUIET_MS) {
+        Warnings.DELAYED.warn(
+            "{} holds its events. {} is overloaded", settings.source(), link.url());
+      }
+      progressAtMs = nowMs;
+      nodeWorks(reply.betterNode(), nowMs);
+    }
+  }
+
+  private void nodeWorks(@Nullable String betterNode, long nowMs) {
+    if (nowMs < stuckAtMs()) {
+      route.confirmed();
+    }
+    route.hinted(betterNode, nowMs);
+    retry(overloaded ? RETRIES_PER_RECEIPT / 2 : RETRIES_PER_RECEIPT, nowMs);
   }
 
   private void refused(Link link, Reply.Refused reply, long nowMs) {
@@ -440,6 +460,9 @@ final class Sender implements Host.Guest, EventLoop.Client {
   private void settle(SentBatch batch, Outcome outcome) {
     // Boxed first, so that nothing can fail between the two removals.
     Long sequence = batch.id().sequence();
+    if (sequence == settledBelow()) {
+      oldestSettledAtMs = host.nowMs();
+    }
     outbox.settle(batch, outcome);
     unsettled.remove(sequence);
     batch.settledMs = host.nowMs();

@@ -734,6 +734,37 @@ class SenderTest {
   }
 
   @Test
+  void aHeldClientStaysAndSendsNothingTwiceHoweverLongItsReceiptsTake() {
+    World world = new World();
+    world.load(1000);
+    world.a.heldEveryMs = 200;
+
+    for (long saveMs = 5000; saveMs <= 30_000; saveMs += 5000) {
+      world.a.saveMs = saveMs;
+      world.load(10_000);
+    }
+
+    assertThat(world.b.connections + world.c.connections).isZero();
+    assertThat(world.a.batches).isEqualTo(world.host.stored.size());
+  }
+
+  @Test
+  void beingHeldDoesNotKeepAClientAtANodeThatFallsSilent() {
+    World world = new World();
+    world.load(1000);
+    world.a.heldEveryMs = 200;
+    world.a.saveMs = 20_000;
+    world.load(15_000);
+    assertThat(world.sender.node()).contains("a");
+
+    world.a.state = State.PAUSED;
+    // Its least timeout, and the time to connect.
+    world.load(600 + 10);
+
+    assertThat(world.sender.node()).get().isNotEqualTo("a");
+  }
+
+  @Test
   void everyEventIsSavedOnceThroughRandomFaults() {
     for (int seed = 0; seed < 300; seed++) {
       SplittableRandom random = new SplittableRandom(seed);

@@ -33,6 +33,8 @@ final class SimulatedHost implements Host {
     long generation;
     long roundTripMs = 2;
     long saveMs = 15;
+    // If positive, it says this often that it holds a batch, until it has saved it.
+    long heldEveryMs;
     @Nullable String hint;
     Function<Batch, @Nullable Refusal> refuse = batch -> null;
     int connections;
@@ -171,6 +173,9 @@ final class SimulatedHost implements Host {
         return;
       }
       stored.putIfAbsent(sequence, new Stored(batch, nowMs + node.roundTripMs / 2));
+      for (long ms = node.heldEveryMs; ms > 0 && ms < node.saveMs; ms += node.heldEveryMs) {
+        reply(node.roundTripMs + ms, new Reply.Held(node.hint));
+      }
       Receipt receipt = new Receipt(batch.size(), List.of());
       reply(node.roundTripMs + node.saveMs, new Reply.Saved(sequence, receipt, node.hint));
     }

@@ -75,10 +75,7 @@ public final class Batch implements BatchHead {
     this.limits = limits;
     this.spans = SpanIds.NONE;
     ByteSource in = new ByteSource(bytes);
-    long version = in.unsigned();
-    if (version < VERSION || version > WATERMARKED_VERSION) {
-      throw ByteSource.malformed("unknown batch version");
-    }
+    long version = readVersion(in);
     id = new BatchId(in.name("source"), in.name("session"), in.unsigned());
     settledBelow = in.unsigned();
     if (settledBelow < 0 || settledBelow > id.sequence()) {
@@ -172,36 +169,60 @@ public final class Batch implements BatchHead {
     return new Batch(bytes, null, TokenLimits.NONE);
   }
 
-  /** What a frame says of itself before its events. Only the source's name has been checked. */
-  public record Preview(String source, int events) {}
+  /**
+   * What a frame says of itself before its events. Only the id has been checked.
+   *
+   * @param events 0 if the bytes at hand end before they show it
+   * @param firstMs the time of the first event, or the least long if there is none at hand
+   */
+  public record Head(BatchId id, long watermarkMs, int events, long firstMs) {}
 
   /**
-   * Reads a sender's frame as far as its first event, or throws a {@link Refusal}. A sender could
-   * list thousands of regions for a few bytes each, and they cost far more to parse, so that is
-   * refused here.
+   * Reads as much of a sender's frame as has come, up to its first event, or throws a {@link
+   * Refusal}. A sender could list thousands of regions for a few bytes each, and they cost far more
+   * to parse, so that is refused here.
    */
-  public static Preview preview(byte[] bytes) {
+  public static Head headOf(byte[] bytes) {
     ByteSource in = new ByteSource(bytes);
-    long version = in.unsigned();
-    String source = in.name("source");
-    in.skip(in.count());
-    // The sequence, what is settled, and one more number with each version.
-    for (long numbers = 1 + Math.min(version, WATERMARKED_VERSION); numbers > 0; numbers--) {
-      in.unsigned();
+    long version = readVersion(in);
+    BatchId id = new BatchId(in.name("source"), in.name("session"), in.unsigned());
+    in.unsigned();
+    if (version >= STAMPED_VERSION) {
+      in.signed();
     }
+    long watermarkMs = version >= WATERMARKED_VERSION ? in.signed() : NO_WATERMARK;
     long regions = in.unsigned();
     if (regions > MAX_LISTED_REGIONS) {
       throw Refusal.invalid("regions", "are more than any cluster allows");
     }
-    for (; regions > 0; regions--) {
-      in.skip(in.count());
+    int events = 0;
+    try {
+      for (; regions > 0; regions--) {
+        in.skip(in.count());
+      }
+      events = (int) Math.max(0, Math.min(MAX_EVENTS, in.unsigned()));
+      if (events > 0) {
+        in.skip(in.count());
+        in.unsigned();
+        return new Head(id, watermarkMs, events, in.signed());
+      }
+    } catch (Refusal cutShort) {
+      // The rest is yet to come, or else parsing will refuse it.
     }
-    return new Preview(source, Math.min(MAX_EVENTS, in.count()));
+    return new Head(id, watermarkMs, events, Long.MIN_VALUE);
+  }
+
+  private static long readVersion(ByteSource in) {
+    long version = in.unsigned();
+    if (version < VERSION || version > WATERMARKED_VERSION) {
+      throw ByteSource.malformed("unknown batch version");
+    }
+    return version;
   }
 
   /** As {@link #parse}, for bytes that a sender encoded. */
   public static Batch parseFrame(byte[] bytes) {
-    preview(bytes);
+    headOf(bytes);
     return parse(bytes);
   }
 

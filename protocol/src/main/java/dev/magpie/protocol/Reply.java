@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * greeting = 0 windowMs 0 timeMs clusterId nodes generation
  * saved    = 1 sequence 0 receipt [betterNode]
  * refused  = 2 sequence 0 status field detail [betterNode [withdrawnCount index* receipt]]
+ * held     = a saved for no sequence, with an empty receipt
  * receipt  = saved redatedCount (index windowStep)*
  * nodes    = count url*
  * </pre>
@@ -73,10 +74,22 @@ public sealed interface Reply {
       return endWith(betterNode, writeReceipt(receipt, out));
     }
 
-    private static Saved read(ByteSource in) {
+    private static Reply read(ByteSource in) {
       long sequence = in.signed();
       in.unsigned();
-      return new Saved(sequence, readReceipt(in, 0), readBetterNode(in));
+      Saved saved = new Saved(sequence, readReceipt(in, 0), readBetterNode(in));
+      return sequence == Frames.NO_SEQUENCE ? new Held(saved.betterNode) : saved;
+    }
+  }
+
+  /**
+   * The node has the client's batches in line, and their group is at work. It is written as a
+   * receipt for no batch, which any client takes for a sign of life.
+   */
+  record Held(@Nullable String betterNode) implements Reply {
+    @Override
+    public byte[] toBytes() {
+      return new Saved(Frames.NO_SEQUENCE, new Receipt(0, List.of()), betterNode).toBytes();
     }
   }
 

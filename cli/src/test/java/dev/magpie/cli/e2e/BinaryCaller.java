@@ -45,7 +45,8 @@ final class BinaryCaller implements AutoCloseable {
   }
 
   private Reply read() throws IOException {
-    return Reply.parse(in.readNBytes(in.readInt()));
+    Reply reply = Reply.parse(in.readNBytes(in.readInt()));
+    return reply instanceof Reply.Held ? read() : reply;
   }
 
   @Override

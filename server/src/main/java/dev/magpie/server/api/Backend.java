@@ -8,6 +8,7 @@ import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.credit.Credits;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.time.ClusterClock;
@@ -57,16 +58,8 @@ public interface Backend {
   /** Saves a batch, through whichever nodes own its shards. Answers within a few seconds. */
   CompletableFuture<Receipt> save(Batch batch);
 
-  /** Throws a {@link Refusal} if {@link #save} has no room now for such a batch. */
-  default void checkRoom(String token, String source, int bytes, int events) {}
-
-  /**
-   * Sets memory aside for batches that this one's sender will {@link #save} later, or throws a
-   * {@link Refusal}. Run the result once to give it back.
-   */
-  default Runnable reserve(Batch first, long bytes) {
-    return () -> {};
-  }
+  /** Whoever saves or withdraws a sender's batch must have credit for it from here. */
+  Credits credits();
 
   /** Ends a batch's chance of being saved, and tells which of its events already are. */
   CompletableFuture<Withdrawal> withdraw(Batch batch);

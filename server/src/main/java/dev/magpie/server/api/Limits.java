@@ -46,6 +46,11 @@ public record Limits(
     return new Limits((int) connections, replays, shares.portBuffer(), 60_000, 300_000, 5_000);
   }
 
+  /** How long an HTTP request waits for credit or a parser. It cannot be told that it is held. */
+  public long creditPatienceMs() {
+    return patienceMs / 12;
+  }
+
   /** For what all connections together keep between two reads. */
   public long heldBytes() {
     return Math.max(bufferBytes, MAX_BODY_BYTES);

@@ -15,7 +15,6 @@ import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
-import dev.magpie.server.runtime.Backlog;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
@@ -32,7 +31,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Saves clients' batches. It keeps nothing, so a retry may come through any node. Thread-safe. */
+/**
+ * Saves clients' batches. It keeps nothing, so a retry may come through any node. Its callers bound
+ * how much is under way, by asking for credit first. Thread-safe.
+ */
 public final class Ingest {
   /** Roughly what a piece takes on its way, beside its bytes. */
   private static final int PIECE_OVERHEAD_BYTES = 400;
@@ -46,20 +48,13 @@ public final class Ingest {
   private final OwnerRoutes routes;
   private final List<Courier> couriers;
   private final SizeCheck sizes;
-  private final InFlight inFlight;
   private volatile IngestNodes ingestNodes;
 
-  public Ingest(
-      Context context,
-      List<Loop> loops,
-      Groups groups,
-      RegionRegistry regions,
-      long maxUnansweredBytes) {
+  public Ingest(Context context, List<Loop> loops, Groups groups, RegionRegistry regions) {
     this.context = context;
     this.layout = context.layout();
     this.groups = groups;
     this.regions = regions;
-    this.inFlight = new InFlight(layout, loops.get(0), loops.size(), maxUnansweredBytes);
     this.routes = new OwnerRoutes(context, loops.get(0));
     this.sizes = new SizeCheck(context, routes);
     this.ingestNodes = IngestNodes.of(context.directory().view());
@@ -68,38 +63,12 @@ public final class Ingest {
             .mapToObj(group -> new Courier(context, routes, loops.get(group % loops.size()), group))
             .toList();
     context.peers().serve(Forward.class, forward -> forward.saveIn(groups));
-    groups.rollCall().serve(inFlight::heldAgoMs);
-  }
-
-  /** Throws the {@link Refusal} that such a batch would get, before it costs anything to parse. */
-  public void checkRoom(String token, String source, int bytes, int events) {
-    if (!inFlight.hasRoom(token, source, Backlog.weightOf(bytes, events))) {
-      throw tooMuch();
-    }
-  }
-
-  /** For batches that wait on this node before they are saved. The result gives the room back. */
-  public Runnable reserve(Batch first, long bytes) {
-    Runnable release = inFlight.tryReserve(first, bytes);
-    if (release == null) {
-      throw tooMuch();
-    }
-    return release;
-  }
-
-  private static Refusal tooMuch() {
-    return Refusal.overloaded("this node has too much to save");
   }
 
   /** Gives the receipt once every event is durable, or fails with a {@link Refusal}. */
   public CompletableFuture<Receipt> save(Batch sent) {
     Batch batch = withSecretDigest(sent);
     List<Piece> pieces = Piece.split(batch, layout);
-    InFlight.Ticket ticket = inFlight.tryAdd(batch, weightOf(batch, pieces));
-    if (ticket == null) {
-      pieces.forEach(piece -> groups.noteBackpressure(piece.group(), batch));
-      return CompletableFuture.failedFuture(tooMuch());
-    }
     CompletableFuture<Receipt> saved =
         regions.knowsAll(batch.regions())
             ? saveOrWithdraw(batch, pieces)
@@ -108,12 +77,9 @@ public final class Ingest {
     saved.whenComplete(
         (receipt, failure) -> {
           if (failure == null) {
-            inFlight.remove(ticket, null);
             answer.complete(receipt);
           } else {
-            Refusal refusal = Retry.asRefusal(failure);
-            inFlight.remove(ticket, refusal);
-            answer.completeExceptionally(refusal);
+            answer.completeExceptionally(Retry.asRefusal(failure));
           }
         });
     return answer;
@@ -171,20 +137,8 @@ public final class Ingest {
             });
   }
 
-  static long weightOf(Batch batch, List<Piece> pieces) {
-    long weight = batch.heapBytes() + (long) PIECE_OVERHEAD_BYTES * pieces.size();
-    if (pieces.size() > 1) {
-      for (Piece piece : pieces) {
-        weight += piece.batch().heapBytes();
-      }
-    }
-    return weight;
-  }
-
-  /**
-   * About the most that {@link #weightOf} can be for a batch of an export, without splitting it.
-   */
-  static long mostWeightOf(Batch batch, Layout layout) {
+  /** About the most memory that a batch takes on its way, with the pieces that it is cut into. */
+  public static long weightOf(Batch batch, Layout layout) {
     int rowStart = layout.rowStartOf(batch.id().source());
     int groups = layout.groupOf(rowStart + layout.columns() - 1) - layout.groupOf(rowStart) + 1;
     if (groups == 1) {
@@ -199,14 +153,7 @@ public final class Ingest {
 
   /** Makes sure that no more of the batch is ever saved, and tells what already is. */
   public CompletableFuture<Withdrawal> withdraw(Batch sent) {
-    Batch batch = withSecretDigest(sent);
-    InFlight.Ticket ticket = inFlight.tryAdd(batch, batch.heapBytes());
-    return ticket == null
-        ? CompletableFuture.failedFuture(tooMuch())
-        : withdrawPieces(batch)
-            .whenComplete(
-                (withdrawal, failure) ->
-                    inFlight.remove(ticket, failure == null ? null : Retry.asRefusal(failure)));
+    return withdrawPieces(withSecretDigest(sent));
   }
 
   private CompletableFuture<Withdrawal> withdrawPieces(Batch batch) {

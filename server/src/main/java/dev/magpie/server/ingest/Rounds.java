@@ -20,9 +20,6 @@ public final class Rounds {
   /** No more than the least that a group lets wait. A larger batch has a round to itself. */
   private static final long ROUND_BYTES = 512 << 10;
 
-  /** A source may take three eighths of the node's room, so a round needs this much to be free. */
-  static final long ROOM_BYTES = ROUND_BYTES * 8 / 3;
-
   private final Layout layout;
   private final Deque<Batch> waiting;
   private final Function<Batch, CompletableFuture<?>> save;
@@ -33,8 +30,11 @@ public final class Rounds {
     this.save = save;
   }
 
-  public boolean isOnlyOne() {
-    return waiting.size() <= 1 || waiting.stream().mapToLong(this::weightOf).sum() <= ROUND_BYTES;
+  /** About the most that the batches take at once: those that wait, and one round in pieces. */
+  public long heapBytes() {
+    long inPieces = waiting.stream().mapToLong(this::weightOf).sum();
+    long whole = waiting.stream().mapToLong(Batch::heapBytes).sum();
+    return Math.min(inPieces, whole + ROUND_BYTES);
   }
 
   /** After a round in which a batch has failed, the rest are not tried. */
@@ -51,8 +51,8 @@ public final class Rounds {
     return Futures.all(round);
   }
 
-  /** What the node may charge for it. A small batch weighs far more in pieces than whole. */
+  /** A small batch weighs far more in pieces than whole. */
   private long weightOf(Batch batch) {
-    return Backlog.weightOf(Ingest.mostWeightOf(batch, layout), batch.size());
+    return Backlog.weightOf(Ingest.weightOf(batch, layout), batch.size());
   }
 }

@@ -1,9 +1,12 @@
 package dev.magpie.server.node;
 
+import dev.magpie.protocol.BatchId;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.credit.Capacity;
+import dev.magpie.server.credit.Credits;
 import dev.magpie.server.fold.NodeFold;
 import dev.magpie.server.fold.SecondRound;
 import dev.magpie.server.ingest.Ingest;
@@ -53,6 +56,7 @@ public final class Core {
   private final ResultFeed feed;
   private final Groups groups;
   private final Ingest ingest;
+  private final Credits credits;
   private final AttributeDecider spanAttributes;
   private final Replays replays;
   private final Rollups rollups;
@@ -86,9 +90,11 @@ public final class Core {
     logs = Context.logsOf(context.layout());
     feed = new ResultFeed(context, control, resultsRetentionMs);
     groups = new Groups(context, control, feed::latest, feed::showsWatermarks);
-    // A node without shards has their share to spare.
-    long ingestBytes = context.heap().ingest() + (ownsShards ? 0 : context.heap().groups() / 2);
-    ingest = new Ingest(context, groupLoops, groups, regions, ingestBytes);
+    ingest = new Ingest(context, groupLoops, groups, regions);
+    Capacity capacity =
+        Capacity.of(context.heap(), ownsShards, groupLoops.size(), context.layout());
+    credits = new Credits(context.layout(), control, capacity, new CreditWindows());
+    groups.rollCall().serve(credits::heldAgoMs);
     spanAttributes = new AttributeDecider(context, groupLoops.get(0));
     replays = new Replays(context, control);
     rollups = new Rollups(context, rollupLoop, feed);
@@ -110,6 +116,10 @@ public final class Core {
 
   public Ingest ingest() {
     return ingest;
+  }
+
+  public Credits credits() {
+    return credits;
   }
 
   public AttributeDecider spanAttributes() {
@@ -243,5 +253,22 @@ public final class Core {
 
   private long groupsOn(Loop loop) {
     return groupTenures.stream().filter(tenure -> tenure.loop().equals(loop)).count();
+  }
+
+  private final class CreditWindows implements Credits.Windows {
+    @Override
+    public long oldest() {
+      return feed.latest() + 1;
+    }
+
+    @Override
+    public long current() {
+      return context.layout().windowOf(context.timeMs());
+    }
+
+    @Override
+    public void noteHeld(int group, BatchId batch) {
+      groups.noteBackpressure(group, batch);
+    }
   }
 }

@@ -13,6 +13,7 @@ import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.credit.Credits;
 import dev.magpie.server.metadata.Metadata;
 import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metrics.Acks;
@@ -96,13 +97,8 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public void checkRoom(String token, String source, int bytes, int events) {
-    coreAs(Role.INGEST).ingest().checkRoom(token, source, bytes, events);
-  }
-
-  @Override
-  public Runnable reserve(Batch first, long bytes) {
-    return coreAs(Role.INGEST).ingest().reserve(first, bytes);
+  public Credits credits() {
+    return coreAs(Role.INGEST).credits();
   }
 
   @Override
@@ -130,6 +126,11 @@ final class NodeBackend implements Backend {
     metrics.writeTo(page, partsIfJoined(), isWell());
     if (config.has(Role.INGEST)) {
       acks.writeTo(page);
+      Joined now = partsIfJoined();
+      page.gauge(
+          "held_requests",
+          "Senders' requests that wait for credit.",
+          now == null ? 0 : now.core().credits().waiting());
     }
     page.gauge("peer_connections", "Its connections to and from other nodes.", peers.connections());
   }

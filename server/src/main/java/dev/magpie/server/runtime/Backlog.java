@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * large one gets in only if its token has nothing waiting.
  */
 public final class Backlog {
-  /** A refused event keeps its place for about a thousand times as long as it took to read. */
-  public static final long REFUSAL_NANOS_PER_EVENT = 30_000;
-
   /** An event may take this much in a receipt, however few bytes it came in. */
   private static final int BYTES_PER_EVENT = 24;
 
@@ -38,20 +35,8 @@ public final class Backlog {
     return Math.max(bytes, (long) BYTES_PER_EVENT * events);
   }
 
-  public boolean hasRoom(String token, String source, long weight, long limit) {
-    return isCommon(weight, limit) || hasShare(token, source, weight, limit, 0);
-  }
-
   /** Null if the batch's sender has no room for it. */
   public @Nullable Place tryAdd(Batch batch, long batchBytes, long limit) {
-    return tryAdd(batch, batchBytes, limit, 0);
-  }
-
-  /**
-   * For a limit that is lower than memory demands. Until the real bytes reach {@code memoryLimit},
-   * a large batch also gets in if its source has nothing waiting.
-   */
-  public @Nullable Place tryAdd(Batch batch, long batchBytes, long limit, long memoryLimit) {
     String token = batch.label().token();
     String source = batch.id().source();
     long weight = weightOf(batchBytes, batch.size());
@@ -60,7 +45,7 @@ public final class Backlog {
       return new Place(token, source, weight, 0);
     }
     synchronized (this) {
-      if (!hasShare(token, source, weight, limit, memoryLimit)) {
+      if (!hasShare(token, source, weight, limit)) {
         return null;
       }
       Place place = new Place(token, source, weight, countedOf(weight, limit));
@@ -85,17 +70,13 @@ public final class Backlog {
     return bytes() + weight <= limit / COMMON_FRACTION;
   }
 
-  private synchronized boolean hasShare(
-      String token, String source, long weight, long limit, long memoryLimit) {
+  private synchronized boolean hasShare(String token, String source, long weight, long limit) {
     long free = limit - commonBytes.get() - share.total();
     if (share.heldBy(token) == 0) {
       return free > 0;
     }
     long counted = countedOf(weight, limit);
-    boolean fits =
-        counted == weight
-            || bytes() < limit
-            || (bytes() + weight <= memoryLimit && share.heldBy(token, source) == 0);
+    boolean fits = counted == weight || bytes() < limit;
     return fits && share.allows(token, source, counted, free);
   }
 

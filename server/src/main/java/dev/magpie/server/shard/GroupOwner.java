@@ -154,7 +154,7 @@ final class GroupOwner {
             PROOF_PAUSE_MS,
             () -> context.directory().isCurrent(tenure.log(), tenure.epoch()));
     this.published = published;
-    this.inbox = new Inbox(tenure, this::scheduleSave);
+    this.inbox = new Inbox(this::scheduleSave);
     this.lastAppendMs = loop.nowMs();
     loop.execute(this::start);
   }
@@ -714,7 +714,7 @@ final class GroupOwner {
       // Retries wait too: the entry that holds their first try may not be durable yet.
       tenure.afterAppends(
           () -> {
-            inbox.answered(unanswered.removeFirst(), beganMs);
+            inbox.answered(unanswered.removeFirst());
             answers.forEach(Runnable::run);
           });
       if (memoryFull) {

@@ -67,7 +67,7 @@ public final class Groups {
       int group, AttributeSchedule stored, long neededMs, long endMs, List<String> keys)
       implements Peers.Request<AttributeSchedule> {}
 
-  /** Tells an owner that another node had no room for one of its group's batches. */
+  /** Tells an owner that another node holds or has refused one of its group's batches. */
   @Peers.Named("shard.backpressure")
   public record Backpressure(int group, BatchId id) implements Peers.Request<Noted> {}
 
@@ -263,7 +263,7 @@ public final class Groups {
     long ownBytes = unansweredBytes.get(group);
     int bytes = batch.heapBytes();
     if (freeBytes <= 0 && Math.min(bytes, ownBytes) >= OWN_INBOX_BYTES) {
-      noteBackpressure(group, batch);
+      noteBackpressure(group, batch.id());
       return CompletableFuture.failedFuture(
           Refusal.overloaded("this node's shards have too much to save"));
     }
@@ -278,11 +278,11 @@ public final class Groups {
     return saved.whenComplete((dating, failure) -> addUnanswered(group, -bytes));
   }
 
-  /** Says that this node had no room for a batch, so that its window may wait for the retry. */
-  public void noteBackpressure(int group, Batch batch) {
+  /** Says that this node holds or has refused a batch, so that its window may wait for it. */
+  public void noteBackpressure(int group, BatchId batch) {
     GroupOwner owner = owners.get(group);
     if (owner != null) {
-      owner.noteBackpressure(batch.id());
+      owner.noteBackpressure(batch);
       return;
     }
     long toldMs = toldOfBackpressureMs.get(group);
@@ -290,7 +290,7 @@ public final class Groups {
         && toldOfBackpressureMs.compareAndSet(group, toldMs, loop.nowMs())) {
       // It is only a hint, so nothing depends on the answer.
       context.askOwner(
-          Context.groupLog(group), new Backpressure(group, batch.id()), BACKPRESSURE_PAUSE_MS);
+          Context.groupLog(group), new Backpressure(group, batch), BACKPRESSURE_PAUSE_MS);
     }
   }
 

@@ -3,9 +3,9 @@ package dev.magpie.server.api;
 import static dev.magpie.server.api.MemoryBackend.OTHER_NODE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import dev.magpie.protocol.Batch;
@@ -15,11 +15,13 @@ import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
+import dev.magpie.server.credit.TestCredits;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,6 +108,7 @@ class BinaryTest extends ServedApi {
 
   @Test
   void readingStopsWhileTooManyAreInFlight() throws Exception {
+    backend.credits = TestCredits.of(MemoryBackend.LAYOUT, TestCredits.ROOMY);
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver = batch -> slow;
     Socket socket = open();
@@ -124,6 +127,7 @@ class BinaryTest extends ServedApi {
 
   @Test
   void readingStopsWhileTooManyEventsAreInFlightAndForAWhileAfterTheyAreRefused() throws Exception {
+    backend.credits = TestCredits.of(MemoryBackend.LAYOUT, TestCredits.ROOMY);
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver = batch -> batch.id().sequence() == 0 ? slow : completedFuture(ONE);
     Socket socket = say(open(), frame(batch(0, Batch.MAX_EVENTS)));
@@ -157,6 +161,7 @@ class BinaryTest extends ServedApi {
   /** A result reaches its reader through a few such tasks, on the same threads. */
   @Test
   void aFloodOfTinyBatchesLetsOtherWorkIn() throws Exception {
+    backend.credits = TestCredits.of(MemoryBackend.LAYOUT, TestCredits.ROOMY);
     int sendersEach = 20;
     int batchesEach = 200;
     List<EventExecutor> threads = ImmutableList.copyOf(loops.group());
@@ -200,24 +205,22 @@ class BinaryTest extends ServedApi {
     assertThat(takenBeforeTheTask.join()).isLessThanOrEqualTo(Limits.MAX_IN_FLIGHT);
   }
 
-  /** The same flood in JSON is taken one body at a time, with 2.5 s for each. */
   @Test
-  void aSourceWithManyLargeFramesIsPaced() throws Exception {
-    assertPaced(30, 1, 4000);
+  void aSourceWithManyLargeFramesIsHeld() throws Exception {
+    assertHeld(30, 1, 4000);
   }
 
   @Test
-  void soIsOneThatCutsThemSmall() throws Exception {
-    assertPaced(4, 40, 100);
+  void aSourceWithManySmallFramesIsHeld() throws Exception {
+    assertHeld(4, 40, 100);
   }
 
-  /** Each connection brings a little more than a source's first window. */
-  private void assertPaced(int connections, int framesEach, int events) throws Exception {
+  /** Each connection brings a little more than a source's share of the credit. */
+  private void assertHeld(int connections, int framesEach, int events) throws Exception {
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver = batch -> batch.id().source().equals("a") ? slow : completedFuture(ONE);
     List<Socket> flood = new ArrayList<>();
     List<CompletableFuture<?>> writes = new ArrayList<>();
-    long beganNanos = System.nanoTime();
     for (int i = 0; i < connections; i++) {
       ByteArrayOutputStream frames = new ByteArrayOutputStream();
       for (int j = 0; j < framesEach; j++) {
@@ -227,12 +230,11 @@ class BinaryTest extends ServedApi {
       writes.add(sayMeanwhile(flood.get(i), frames.toByteArray()));
     }
     int taken = settled(backend.received::size);
-    long turnsBegun = 1 + NANOSECONDS.toMillis(System.nanoTime() - beganNanos) / 2500;
     Batch light = Batch.of(new BatchId("light", "s", 0), List.of(new Event(0, "m", "r", 1)));
     assertThat(read(say(open(), frame(light.bytes())))).isInstanceOf(Reply.Saved.class);
     slow.complete(ONE);
 
-    assertThat((long) taken).isLessThanOrEqualTo(turnsBegun * framesEach);
+    assertThat(taken).isLessThanOrEqualTo(framesEach);
     for (int i = 0; i < connections * framesEach; i++) {
       assertThat(read(flood.get(i / framesEach))).isInstanceOf(Reply.Saved.class);
     }
@@ -241,15 +243,79 @@ class BinaryTest extends ServedApi {
 
   @Test
   void framesThatWaitLeaveRoomForAnotherSourceAtTheirAddress() throws Exception {
-    restartWith(new Limits(1000, 1, 16 << 20, LONG_MS, LONG_MS, LONG_MS));
+    restartWith(new Limits(1000, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
     backend.saver =
         batch -> batch.id().source().equals("a") ? new CompletableFuture<>() : completedFuture(ONE);
     byte[] heavy = withLongNames(0, 1500);
-    Reply refused = read(floodUntilAnswered(() -> say(open(), frame(heavy))));
-    assertThat(((Reply.Refused) refused).refusal().status()).isEqualTo(Refusal.OVERLOADED);
+    // Twenty times the port's buffer. Three of them fill the source's share.
+    for (int i = 0; i < 100; i++) {
+      sayMeanwhile(open(), frame(heavy));
+    }
+    await(() -> backend.credits.waiting() == 97);
 
     Batch light = Batch.of(new BatchId("b", "s", 0), Batch.parse(heavy).events());
     assertThat(read(say(open(), frame(light.bytes())))).isInstanceOf(Reply.Saved.class);
+  }
+
+  @Test
+  void aHeldClientIsToldSoWhileItsGroupAnswersAndLeavesTheLineWhenItHangsUp() throws Exception {
+    backend.saver =
+        batch -> batch.id().sequence() == 0 ? new CompletableFuture<>() : completedFuture(ONE);
+    say(open(), frame(withLongNames(0, 4000)));
+    backend.received.take();
+    Socket held = say(open(), frame(batch(1, 1)));
+    Socket other = open();
+    byte[] sameGroup = Batch.of(new BatchId(neighbourOf("a"), "s", 1), List.of()).bytes();
+
+    while (held.getInputStream().available() == 0) {
+      assertThat(read(say(other, frame(sameGroup)))).isInstanceOf(Reply.Saved.class);
+    }
+
+    assertThat(readAny(held)).isInstanceOf(Reply.Held.class);
+    assertThat(backend.credits.waiting()).isEqualTo(1);
+    held.close();
+    await(() -> backend.credits.waiting() == 0);
+  }
+
+  /** This node may be cut off from the group, and another may do better. */
+  @Test
+  void aHeldClientHearsNothingOnceItsGroupHasStalled() throws Exception {
+    backend.saver = batch -> new CompletableFuture<>();
+    say(open(), frame(withLongNames(0, 4000)));
+    backend.received.take();
+    Thread.sleep(600);
+
+    Socket held = say(open(), frame(batch(1, 1)));
+
+    held.setSoTimeout(500);
+    assertThatThrownBy(() -> readAny(held)).isInstanceOf(SocketTimeoutException.class);
+  }
+
+  @Test
+  void framesThatStallLoseTheirCreditAndAreSavedWhenTheyGoOn() throws Exception {
+    byte[] large = frame(withLongNames(0, 4000));
+    List<Socket> stalled = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      stalled.add(say(open(), Arrays.copyOf(large, 20_000)));
+    }
+    awaitQuietLoops();
+
+    assertThat(read(say(open(), large))).isInstanceOf(Reply.Saved.class);
+    await(() -> backend.credits.heldBytes() == 0 && backend.credits.waiting() == 0);
+    for (Socket socket : stalled) {
+      say(socket, Arrays.copyOfRange(large, 20_000, large.length));
+      assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
+    }
+    assertThat(backend.received).hasSize(4).allMatch(batch -> batch.size() == 4000);
+  }
+
+  private static String neighbourOf(String source) {
+    int rowStart = MemoryBackend.LAYOUT.rowStartOf(source);
+    return LongStream.range(0, 100)
+        .mapToObj(i -> source + i)
+        .filter(name -> MemoryBackend.LAYOUT.rowStartOf(name) == rowStart)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** They come in one piece with the opening, so all are read before the first has to wait. */
@@ -296,7 +362,13 @@ class BinaryTest extends ServedApi {
     return socket;
   }
 
+  /** The next reply that says more than that the client is held. */
   static Reply read(Socket socket) throws IOException {
+    Reply reply = readAny(socket);
+    return reply instanceof Reply.Held ? read(socket) : reply;
+  }
+
+  private static Reply readAny(Socket socket) throws IOException {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     return Reply.parse(in.readNBytes(in.readInt()));
   }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.DrainStatus;
 import dev.magpie.protocol.Receipt;
+import dev.magpie.server.credit.Capacity;
+import dev.magpie.server.credit.TestCredits;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -88,7 +90,9 @@ class LimitsTest extends ServedApi {
 
   @Test
   void largeBodiesShareABudgetThatSmallOnesDoNotNeed() throws Exception {
-    String large = batchJson(0, 10_000);
+    // Its source comes too late to ask for credit by, so it arrives in the port's buffer.
+    String large = " ".repeat(2000) + batchJson(0, 10_000);
+    backend.credits = TestCredits.of(MemoryBackend.LAYOUT, TestCredits.ROOMY);
     restartWith(new Limits(10, 1, large.length(), LONG_MS, LONG_MS, LONG_MS));
     Socket onlyAnnounces = connectAndSay(postHead(large.length()) + "{");
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
@@ -134,6 +138,7 @@ class LimitsTest extends ServedApi {
                 ? completedFuture(gate.join())
                 : gate;
     String large = batchJson(0, 2000);
+    backend.credits = TestCredits.of(MemoryBackend.LAYOUT, TestCredits.ROOMY);
     try {
       List<CompletableFuture<HttpResponse<String>>> answers = new ArrayList<>();
       for (int i = 0; i < 100; i++) {
@@ -179,7 +184,7 @@ class LimitsTest extends ServedApi {
     backend.saver =
         batch ->
             batch.id().source().equals("a") ? slow : completedFuture(new Receipt(1, List.of()));
-    String heavy = batchJson(0, 1) + " ".repeat(200_000);
+    String heavy = " ".repeat(200_000) + batchJson(0, 1);
     Socket refused = floodUntilAnswered(() -> connectAndSay(rawPost(heavy)));
     assertThat(readUntil(refused, "\r\n")).contains(" 429 ");
 
@@ -190,11 +195,57 @@ class LimitsTest extends ServedApi {
   }
 
   @Test
+  void bodiesThatShowTheirSourceWaitInTheirSocketsAndAreAllSaved() throws Exception {
+    restartWith(new Limits(1000, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    CompletableFuture<Receipt> slow = new CompletableFuture<>();
+    backend.saver = batch -> slow;
+    List<CompletableFuture<HttpResponse<String>>> answers = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      String body = batchJson(i, 1) + " ".repeat(600_000);
+      HttpRequest post = at("/v1/events").POST(BodyPublishers.ofString(body)).build();
+      answers.add(HTTP.sendAsync(post, BodyHandlers.ofString()));
+    }
+    await(() -> backend.credits.waiting() == answers.size() - 1);
+
+    slow.complete(new Receipt(1, List.of()));
+
+    assertThat(answers).allMatch(answer -> answer.join().statusCode() == 200);
+    assertThat(backend.credits.heldBytes()).isZero();
+  }
+
+  @Test
+  void aBodyThatHasWaitedTooLongInItsSocketGets429() throws Exception {
+    restartWith(new Limits(1000, 1, 64 << 20, 6000, LONG_MS, LONG_MS));
+    backend.saver = batch -> new CompletableFuture<>();
+    String body = batchJson(0, 1) + " ".repeat(600_000);
+    connectAndSay(rawPost(body));
+    backend.received.take();
+
+    Socket second = connectAndSay(postHead(body.length()) + body.substring(0, 5000));
+
+    assertThat(readUntil(second, "\r\n")).contains(" 429 ");
+  }
+
+  @Test
+  void aBodyThatStallsLosesItsCreditAndIsSavedWhenItGoesOn() throws Exception {
+    String body = batchJson(0, 1) + " ".repeat(600_000);
+    Socket stalled = connectAndSay(postHead(body.length()) + body.substring(0, 5000));
+    awaitQuietLoops();
+
+    assertThat(call("POST", "/v1/events", body).statusCode()).isEqualTo(200);
+    await(() -> backend.credits.heldBytes() == 0);
+    stalled.getOutputStream().write(body.substring(5000).getBytes(UTF_8));
+    assertThat(readUntil(stalled, "\r\n")).contains(" 200 ");
+  }
+
+  @Test
   void sourcesThatStandDeepInTheirBodiesDoNotWaitForEachOther() throws Exception {
     restartWith(new Limits(1000, 1, 64 << 20, LONG_MS, LONG_MS, LONG_MS));
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver = batch -> slow;
-    // So large that one window would let them in one at a time, for longer than this test may take.
+    // Enough for all of them, but not as one source.
+    backend.credits =
+        TestCredits.of(MemoryBackend.LAYOUT, new Capacity(1 << 30, 22 << 20, 8 << 20));
     int bodies = 40;
     for (int i = 0; i < bodies; i++) {
       String batch = batchJson(i, 1).replace("\"a\"", "\"source-" + i + "\"");

@@ -11,6 +11,8 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.credit.Credits;
+import dev.magpie.server.credit.TestCredits;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;
 import dev.magpie.server.rollup.Rollups;
@@ -23,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
@@ -43,7 +44,6 @@ final class MemoryBackend implements Backend, RegionRegistry {
 
   final BlockingQueue<Batch> received = new LinkedBlockingQueue<>();
   final BlockingQueue<String> givenUp = new LinkedBlockingQueue<>();
-  final AtomicLong reservedBytes = new AtomicLong();
   final AtomicInteger hintsAsked = new AtomicInteger();
   final AtomicInteger regionReads = new AtomicInteger();
   final AtomicInteger resultReads = new AtomicInteger();
@@ -62,6 +62,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
       };
   volatile LongFunction<byte[]> results = window -> resultOf(window).getBytes(UTF_8);
   volatile CompletableFuture<Void> confirmation = completedFuture(null);
+  volatile Credits credits = TestCredits.of(LAYOUT, TestCredits.SMALL);
   volatile boolean ready = true;
   volatile long timeMs;
   volatile long graceMs;
@@ -81,9 +82,8 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
-  public Runnable reserve(Batch first, long bytes) {
-    reservedBytes.addAndGet(bytes);
-    return () -> reservedBytes.addAndGet(-bytes);
+  public Credits credits() {
+    return credits;
   }
 
   @Override

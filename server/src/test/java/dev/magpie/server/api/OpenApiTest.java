@@ -2,7 +2,6 @@ package dev.magpie.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.api.routes.Pacer;
 import dev.magpie.server.api.routes.Routes;
 import dev.magpie.server.security.AuditLog;
 import io.swagger.v3.oas.models.Operation;
@@ -41,8 +40,7 @@ class OpenApiTest extends ServedApi {
                                         scopeOf(operation)))));
     assertThat(described)
         .containsExactlyInAnyOrderElementsOf(
-            Routes.of(backend, Runnable::run, ROOMY, Pacer.of(ROOMY), new AuditLog(), page -> {})
-                .list());
+            Routes.of(backend, Runnable::run, ROOMY, new AuditLog(), page -> {}).list());
   }
 
   private static String scopeOf(Operation operation) {

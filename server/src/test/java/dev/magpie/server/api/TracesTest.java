@@ -17,6 +17,8 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.AttributeSchedule;
+import dev.magpie.server.credit.Capacity;
+import dev.magpie.server.credit.TestCredits;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
 import dev.magpie.server.otlp.SpanAttributes;
@@ -158,7 +160,7 @@ class TracesTest extends ServedApi {
     AtomicLong mostReserved = new AtomicLong();
     backend.saver =
         batch -> {
-          mostReserved.accumulateAndGet(backend.reservedBytes.get(), Math::max);
+          mostReserved.accumulateAndGet(backend.credits.heldBytes(), Math::max);
           if (unanswered.addAndGet(batch.heapBytes()) > 2 << 20) {
             return failedFuture(Refusal.overloaded("too much to save"));
           }
@@ -179,7 +181,7 @@ class TracesTest extends ServedApi {
 
     assertThat(backend.received.stream().mapToInt(Batch::size).sum()).isEqualTo(60_000);
     assertThat(mostReserved).hasValueGreaterThan(6_000_000);
-    assertThat(backend.reservedBytes).hasValue(0);
+    assertThat(backend.credits.heldBytes()).isZero();
   }
 
   /** A Collector joins the exports that it gets, and an SDK may send it one of them twice. */
@@ -521,14 +523,13 @@ class TracesTest extends ServedApi {
   }
 
   @Test
-  void aSourceWithManyLargeExportsIsPacedAndKeepsOutNoOther() throws Exception {
+  void aSourceWithManyLargeExportsIsHeldAndKeepsOutNoOther() throws Exception {
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver =
         batch ->
             batch.id().source().equals("heavy") ? slow : completedFuture(new Receipt(1, List.of()));
     Span.Builder large = span(1, "acct").setName("x".repeat(600_000));
     int flood = 10;
-    long beganNanos = System.nanoTime();
     for (int i = 0; i < flood; i++) {
       byte[] body = export(resource("decoy-" + i, "eu"), resource("heavy", "eu", large));
       HTTP.sendAsync(
@@ -544,9 +545,8 @@ class TracesTest extends ServedApi {
 
     long taken =
         backend.received.stream().filter(batch -> batch.id().source().equals("heavy")).count();
-    long turnsBegun = 1 + Duration.ofNanos(System.nanoTime() - beganNanos).toMillis() / 2500;
     slow.complete(new Receipt(1, List.of()));
-    assertThat(taken).isLessThanOrEqualTo(turnsBegun);
+    assertThat(taken).isLessThanOrEqualTo(1);
   }
 
   /** They come from one address, as through a proxy. */
@@ -554,6 +554,8 @@ class TracesTest extends ServedApi {
   void servicesWithoutASourceDoNotWaitForEachOthersExports() throws Exception {
     CompletableFuture<Receipt> groupThatIsDown = new CompletableFuture<>();
     backend.saver = batch -> groupThatIsDown;
+    // Enough for all of them, but not as one source.
+    backend.credits = TestCredits.of(MemoryBackend.LAYOUT, new Capacity(1 << 30, 7 << 20, 8 << 20));
     Span.Builder large = span(1, "acct").setName("x".repeat(600_000));
     int services = 10;
     for (int i = 0; i < services; i++) {

@@ -1,24 +1,24 @@
 package dev.magpie.server.ingest;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.Spans;
+import dev.magpie.server.credit.Capacity;
+import dev.magpie.server.credit.Claim;
+import dev.magpie.server.credit.Credit;
+import dev.magpie.server.credit.Credits;
+import dev.magpie.server.credit.TestCredits;
 import dev.magpie.server.runtime.HeapShares;
-import dev.magpie.server.runtime.IdleLoop;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,51 +26,50 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RoundsTest {
   private final Queue<Runnable> answers = new ArrayDeque<>();
 
+  private long inPiecesBytes;
+  private long mostInPiecesBytes;
+
   /** With a spread of 1, each entry is cut into a piece for each of 16 groups. */
   @ParameterizedTest
-  @CsvSource({"105,16,4096,1", "105,1,4096,1", "512,1,500,30", "2048,1,3000,30", "105,1,4,5000"})
+  @CsvSource({
+    "105,16,4096,1",
+    "105,1,4096,1",
+    "512,1,500,30",
+    "2048,1,3000,30",
+    "105,1,4,5000",
+    "105,16,10000,1"
+  })
   void anExportOfManyEntriesFitsAnIdleNode(long heapMb, int spread, int entries, int spans) {
     Layout layout = Layout.of(10_000, 256, spread);
-    InFlight inFlight = idleNode(layout, heapMb);
+    Credits credits =
+        TestCredits.of(layout, Capacity.of(new HeapShares(heapMb << 20), true, 2, layout));
     List<Batch> batches = Collections.nCopies(entries, entryOf(spans));
-    requireNonNull(inFlight.tryReserve(batches.get(0), bytesOf(batches)));
+    Rounds rounds = new Rounds(layout, batches, batch -> save(batch, layout));
+    Credit credit = credits.ask(new Claim("fleet", "api-17", null, 1, 0), 0, Credits.NO_DEADLINE);
+    credit.cover(rounds.heapBytes(), entries * spans);
 
-    CompletableFuture<Void> saved =
-        new Rounds(layout, batches, batch -> save(batch, layout, inFlight)).run();
+    CompletableFuture<Void> saved = rounds.run();
     while (!answers.isEmpty()) {
       answers.remove().run();
     }
 
     assertThat(saved).isCompleted();
+    assertThat(mostInPiecesBytes).isLessThanOrEqualTo(512 << 10);
+    assertThat(credits.heldBytes()).isGreaterThanOrEqualTo(bytesOf(batches));
   }
 
-  @Test
-  void anExportThatWouldLeaveNoRoomToSaveItIsTooLarge() {
-    InFlight inFlight = idleNode(Layout.of(10_000, 256, 16), 105);
-    List<Batch> batches = Collections.nCopies(10_000, entryOf(1));
-
-    assertThatThrownBy(() -> inFlight.tryReserve(batches.get(0), bytesOf(batches)))
-        .isInstanceOfSatisfying(
-            Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(Refusal.TOO_LARGE));
-  }
-
-  private CompletableFuture<?> save(Batch batch, Layout layout, InFlight inFlight) {
-    InFlight.Ticket ticket =
-        inFlight.tryAdd(batch, Ingest.weightOf(batch, Piece.split(batch, layout)));
-    if (ticket == null) {
-      return CompletableFuture.failedFuture(Refusal.overloaded("no room"));
-    }
+  private CompletableFuture<?> save(Batch batch, Layout layout) {
+    long bytes =
+        Piece.split(batch, layout).stream().mapToLong(piece -> piece.batch().heapBytes()).sum();
+    inPiecesBytes += bytes;
+    mostInPiecesBytes = Math.max(mostInPiecesBytes, inPiecesBytes);
     CompletableFuture<?> saved = new CompletableFuture<>();
     answers.add(
         () -> {
-          inFlight.remove(ticket, null);
+          inPiecesBytes -= bytes;
           saved.complete(null);
         });
     return saved;
-  }
-
-  private static InFlight idleNode(Layout layout, long heapMb) {
-    return new InFlight(layout, new IdleLoop(() -> 0), 2, new HeapShares(heapMb << 20).ingest());
   }
 
   private static long bytesOf(List<Batch> batches) {

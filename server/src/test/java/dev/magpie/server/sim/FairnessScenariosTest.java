@@ -49,6 +49,13 @@ class FairnessScenariosTest {
       world.scheduler.runFor(200);
     }
 
+    if (floodToken == null && sources > 1) {
+      // Without a token to tell them apart, it waits behind the older batches of the others.
+      while (flood.size() < 30 * (40_000 / events)) {
+        world.scheduler.runFor(10);
+      }
+      world.scheduler.runFor(200);
+    }
     assertThat(modest).hasSize(30).containsOnly(200);
     assertThat(flood).contains(200, 429);
   }
@@ -65,7 +72,7 @@ class FairnessScenariosTest {
             .sentWith(token == null ? BatchLabel.NO_TOKEN : token, TokenLimits.NONE);
     world.calls.ask(
         host,
-        core -> core.ingest().save(batch),
+        core -> Port.save(host, core, batch, Port.PATIENCE_MS),
         receipt -> statuses.add(200),
         refusal -> statuses.add(refusal.status()));
   }

@@ -64,6 +64,9 @@ final class Host {
   long groupsWorkedMs;
   // If positive, the threads of its groups get so little processor that they log only this much.
   long groupBytesPerMs;
+  // If positive, reading so many bytes of requests takes those threads' processor for a ms.
+  private long readBytesPerMs;
+  long receivedBytes;
   long cpuDelayMs;
   long logDelayMs;
   // Its writers get no more than one entry through in this time.
@@ -138,6 +141,22 @@ final class Host {
   void workTakes(long msPerEntryRead, long msPerFold) {
     this.msPerEntryRead = msPerEntryRead;
     this.msPerFold = msPerFold;
+  }
+
+  /** From now on reading a request and logging it each take one processor, at this speed. */
+  void hasCapacity(long bytesPerMs) {
+    readBytesPerMs = bytesPerMs;
+    groupBytesPerMs = bytesPerMs;
+  }
+
+  /** Reading costs the same whether or not the request is then saved. */
+  void receive(int bytes) {
+    long before = receivedBytes;
+    receivedBytes += bytes;
+    if (readBytesPerMs > 0) {
+      long ms = receivedBytes / readBytesPerMs - before / readBytesPerMs;
+      groupsHang.lastFor(Math.max(0, groupsHang.leftMs()) + ms);
+    }
   }
 
   /** How long until these entries are worked off. */

@@ -74,7 +74,7 @@ class RetryScenariosTest {
   }
 
   @Test
-  void aGroupWhoseLogIsAwayRefusesWhatItCannotHoldAndTakesItLater() {
+  void aGroupWhoseLogIsAwayLeavesWhatItCannotHoldWithTheSenderAndTakesItLater() {
     world.logs.down.lastFor(300);
     List<Batch> batches = new ArrayList<>();
     for (int sequence = 0; sequence < 12; sequence++) {
@@ -82,8 +82,9 @@ class RetryScenariosTest {
     }
     List<CompletableFuture<Integer>> answers =
         batches.stream().map(batch -> send(owner, batch)).toList();
-    assertThat(answers.get(11)).isCompletedWithValue(Refusal.OVERLOADED);
+    assertThat(requireNonNull(owner.core()).credits().waiting()).isPositive();
     world.scheduler.runFor(FRESH_MS);
+    assertThat(answers).allMatch(answer -> answer.getNow(0) == SAVED);
     assertThat(batches).allMatch(batch -> answerTo(batch) == SAVED);
     assertCompleteFor(world, 20_000, FRESH_MS);
   }
@@ -130,9 +131,7 @@ class RetryScenariosTest {
   }
 
   private static CompletableFuture<Integer> send(Host host, Batch batch) {
-    return requireNonNull(host.core())
-        .ingest()
-        .save(batch)
+    return Port.save(host, requireNonNull(host.core()), batch, Port.PATIENCE_MS)
         .handle((receipt, failure) -> failure == null ? SAVED : ((Refusal) failure).status());
   }
 }

@@ -8,6 +8,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.credit.Credits;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +46,7 @@ final class Source {
   private int buffered = Integer.MAX_VALUE;
   private long longestRetryMs = 2000;
   private boolean staysWithItsNode;
+  private boolean waitsWhileHeld;
   private Host node;
   private long strandedUntilMs;
   private Runnable lastAgain = () -> {};
@@ -104,6 +106,12 @@ final class Source {
     hosts = hosts.stream().filter(host -> !host.equals(failed)).toList();
     node = hosts.get(0);
     strandedUntilMs = scheduler.nowMs() + ms;
+  }
+
+  /** As a client of a node that stays alive, it sends a batch again only after a refusal. */
+  void waitWhileHeldAt(Host host) {
+    hosts = List.of(host);
+    waitsWhileHeld = true;
   }
 
   /** From now on its batches have watermarks that are this far behind its clock. */
@@ -176,8 +184,14 @@ final class Source {
       scheduler.after(strandedUntilMs - scheduler.nowMs(), () -> persist(batch));
     } else if (unanswered.containsKey(batch.id().sequence())) {
       attempt(batch);
-      scheduler.after(scheduler.between(10, longestRetryMs), () -> persist(batch));
+      if (!waitsWhileHeld) {
+        persistLater(batch);
+      }
     }
+  }
+
+  private void persistLater(Sent batch) {
+    scheduler.after(scheduler.between(10, longestRetryMs), () -> persist(batch));
   }
 
   private void attempt(Sent batch) {
@@ -196,7 +210,8 @@ final class Source {
     Host asked = staysWithItsNode && isNew ? node : scheduler.pick(hosts);
     calls.ask(
         asked,
-        core -> core.ingest().save(bytes),
+        core ->
+            Port.save(asked, core, bytes, waitsWhileHeld ? Credits.NO_DEADLINE : Port.PATIENCE_MS),
         receipt -> {
           node = asked;
           received(batch, receipt, wasSaved);
@@ -224,7 +239,7 @@ final class Source {
     }
     highestSaved = Math.max(highestSaved, sequence);
     unanswered.remove(sequence);
-    if (scheduler.chance(0.15)) {
+    if (!waitsWhileHeld && scheduler.chance(0.15)) {
       scheduler.after(scheduler.upTo(15_000), () -> attempt(batch));
     }
     if (reusesNumbers && scheduler.chance(0.15)) {
@@ -253,6 +268,9 @@ final class Source {
 
   private void refused(Sent batch, Refusal refusal, boolean someWasSaved) {
     if (refusal.retryable()) {
+      if (waitsWhileHeld) {
+        persistLater(batch);
+      }
       return;
     }
     long sequence = batch.id().sequence();

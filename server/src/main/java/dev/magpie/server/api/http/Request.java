@@ -3,6 +3,7 @@ package dev.magpie.server.api.http;
 import com.google.common.base.Utf8;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Limits;
+import dev.magpie.server.credit.Credit;
 import dev.magpie.server.security.Grant;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -18,7 +19,11 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP request that has arrived whole. The path is still percent-encoded. */
+/**
+ * An HTTP request that has arrived whole. The path is still percent-encoded.
+ *
+ * @param credit that its body was read with, if it was
+ */
 public record Request(
     String method,
     String path,
@@ -26,7 +31,11 @@ public record Request(
     HttpHeaders headers,
     byte[] body,
     Grant grant,
-    SocketAddress caller) {
+    SocketAddress caller,
+    @Nullable Credit credit) {
+  public Request with(Credit granted) {
+    return new Request(method, path, query, headers, body, grant, caller, granted);
+  }
 
   public static Request of(HttpRequest head, byte[] body, Grant grant, SocketAddress caller) {
     // A proxy may send the whole URL.
@@ -43,7 +52,8 @@ public record Request(
           head.headers(),
           body,
           grant,
-          caller);
+          caller,
+          null);
     } catch (IllegalArgumentException badEscape) {
       throw new Refusal(Refusal.INVALID, null, "the query is not percent-encoded");
     }

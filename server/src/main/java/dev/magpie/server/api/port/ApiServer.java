@@ -9,7 +9,6 @@ import dev.magpie.server.api.FairBudget;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.api.http.Router;
-import dev.magpie.server.api.routes.Pacer;
 import dev.magpie.server.api.routes.Routes;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.net.EventLoops;
@@ -43,7 +42,11 @@ public final class ApiServer implements AutoCloseable {
 
   /** What belongs to one event loop, which wakes once to tick all its connections. */
   private record OnLoop(
-      Set<Connection> connections, HeldBytes held, Handshakes handshakes, Turns turns) {}
+      Set<Connection> connections,
+      HeldBytes held,
+      Handshakes handshakes,
+      Turns turns,
+      Ticker ticker) {}
 
   private final Backend backend;
   private final Limits limits;
@@ -57,7 +60,6 @@ public final class ApiServer implements AutoCloseable {
   // Its queue has at most one job for each connection that holds a slot.
   private final ExecutorService workers;
   private final Router router;
-  private final Pacer pacer;
   private final ChannelGroup channels;
   private final Map<EventExecutor, OnLoop> byLoop = new HashMap<>();
   private final List<Future<?>> tickers = new ArrayList<>();
@@ -94,14 +96,16 @@ public final class ApiServer implements AutoCloseable {
             Math.min(4, Runtime.getRuntime().availableProcessors()),
             new DefaultThreadFactory("magpie-api", true));
     audit = security == null ? new AuditLog() : security.audit();
-    pacer = Pacer.of(limits);
-    router = Routes.of(backend, workers, limits, pacer, audit, this::describe);
+    router = Routes.of(backend, workers, limits, audit, this::describe);
     channels = new DefaultChannelGroup(loops.group().next(), true);
     List<EventExecutor> threads = new ArrayList<>();
     loops.group().forEach(threads::add);
     for (EventExecutor loop : threads) {
       HeldBytes held = new HeldBytes(limits.heldBytes() / threads.size());
-      byLoop.put(loop, new OnLoop(new HashSet<>(), held, new Handshakes(loop), new Turns(loop)));
+      byLoop.put(
+          loop,
+          new OnLoop(
+              new HashSet<>(), held, new Handshakes(loop), new Turns(loop), new Ticker(loop)));
     }
     listener = loops.listen(listen, this::accept);
     long tickMs = limits.patienceMs() / 20;
@@ -159,13 +163,15 @@ public final class ApiServer implements AutoCloseable {
     own.connections.add(connection);
     channels.add(channel);
     channel.closeFuture().addListener(gone -> own.connections.remove(connection));
-    channel.pipeline().addLast(connection, new ProtocolChooser(connection));
+    channel.pipeline().addLast(connection, new ProtocolChooser(connection, own.ticker));
   }
 
   private final class ProtocolChooser extends ChannelInboundHandlerAdapter {
     private final Connection connection;
+    private final Ticker ticker;
 
-    ProtocolChooser(Connection connection) {
+    ProtocolChooser(Connection connection, Ticker ticker) {
+      this.ticker = ticker;
       this.connection = connection;
     }
 
@@ -175,12 +181,20 @@ public final class ApiServer implements AutoCloseable {
       RequestBuffer buffer = new RequestBuffer(arrivingRequests, connection.gate()::caller);
       connection.add(buffer);
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
-        BinarySession session = new BinarySession(connection, backend, buffer, pacer);
+        BinarySession session = new BinarySession(connection, backend, buffer, ticker);
+        connection.readBy(session::readSize);
         connection.sliceBy(session::bytesToNextFrame);
         context.pipeline().addLast(session);
       } else {
         HttpSession session =
-            new HttpSession(connection, router, buffer, body -> new SlicedBody(body, largeAnswers));
+            new HttpSession(
+                connection,
+                router,
+                buffer,
+                body -> new SlicedBody(body, largeAnswers),
+                resume -> new CreditGate(connection.channel(), backend, buffer, ticker, resume),
+                limits.creditPatienceMs());
+        connection.readBy(session::readSize);
         connection.add(session);
         context.pipeline().addLast(session.decoder(), session.encoder(), session);
       }

@@ -52,6 +52,7 @@ final class Connection extends ChannelDuplexHandler {
   private final Turns turns;
   private final List<HeldBytes.Holder> holders = new ArrayList<>(4);
   private final Queue<ByteBuf> backlog = new ArrayDeque<>(2);
+  private final SizedReads reads = new SizedReads();
   private final CompletableFuture<Void> ended;
   private IntSupplier bytesToNextRequest = () -> SLICE_BYTES;
   private int requestsInTurn;
@@ -89,6 +90,7 @@ final class Connection extends ChannelDuplexHandler {
     this.unreadAnswers = unreadAnswers;
     charged = strangersAnswers;
     this.ended = ended;
+    channel.config().setRecvByteBufAllocator(reads);
     channel.closeFuture().addListener(gone -> endIfDone());
   }
 
@@ -153,6 +155,11 @@ final class Connection extends ChannelDuplexHandler {
   /** For a protocol that knows where its requests end, so that a slice completes at most one. */
   void sliceBy(IntSupplier bytesToNextRequest) {
     this.bytesToNextRequest = bytesToNextRequest;
+  }
+
+  /** For a protocol that leaves in the socket what it cannot take yet. */
+  void readBy(IntSupplier bytes) {
+    reads.sizeBy(bytes);
   }
 
   /** A request has arrived whole. */

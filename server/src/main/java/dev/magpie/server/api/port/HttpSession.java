@@ -10,7 +10,10 @@ import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.Router;
 import dev.magpie.server.api.http.StreamedBody;
+import dev.magpie.server.api.routes.JsonClaims;
 import dev.magpie.server.api.routes.Traces;
+import dev.magpie.server.credit.Claim;
+import dev.magpie.server.credit.Credit;
 import dev.magpie.server.security.Grant;
 import dev.magpie.server.security.Scope;
 import io.netty.buffer.ByteBuf;
@@ -39,6 +42,8 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +59,15 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   private final Router router;
   private final RequestBuffer body;
   private final UnaryOperator<StreamedBody> inSlices;
+  private final CreditGate gate;
+  private final long creditPatienceMs;
   private final RequestDecoder decoder = new RequestDecoder();
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
 
   private HttpRequest head = NO_REQUEST;
   private int bodyLimit;
+  // Whether the body may yet ask for credit by its beginning, and so wait in its socket.
+  private boolean mayAskEarly;
   private boolean idle = true;
   private boolean answering;
   private boolean lastRequest;
@@ -73,13 +82,21 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
       Connection connection,
       Router router,
       RequestBuffer body,
-      UnaryOperator<StreamedBody> inSlices) {
+      UnaryOperator<StreamedBody> inSlices,
+      Function<Consumer<@Nullable Refusal>, CreditGate> newGate,
+      long creditPatienceMs) {
+    this.gate = newGate.apply(this::resume);
+    this.creditPatienceMs = creditPatienceMs;
     this.inSlices = inSlices;
     this.connection = connection;
     this.channel = connection.channel();
     this.caller = channel.remoteAddress();
     this.router = router;
     this.body = body;
+  }
+
+  int readSize() {
+    return gate.readSize(mayAskEarly);
   }
 
   RequestDecoder decoder() {
@@ -113,19 +130,31 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   }
 
   private void takeRequests() {
-    while (!answering && !pipelined.isEmpty() && channel.isWritable()) {
+    while (!answering && !gate.isWaiting() && !pipelined.isEmpty() && channel.isWritable()) {
       HttpObject part = pipelined.remove();
       try {
         take(part);
       } catch (Refusal refusal) {
-        // The rest of the request is unread, so no other can follow it.
-        lastRequest = true;
-        answer(() -> CompletableFuture.failedFuture(refusal));
+        refuseUnread(refusal);
       } finally {
         ReferenceCountUtil.release(part);
       }
     }
-    connection.hold(answering || !pipelined.isEmpty());
+    connection.hold(answering || gate.isWaiting() || !pipelined.isEmpty());
+  }
+
+  /** The rest of the request is unread, so no other can follow it. */
+  private void refuseUnread(Refusal refusal) {
+    gate.cancel();
+    lastRequest = true;
+    answer(() -> CompletableFuture.failedFuture(refusal));
+  }
+
+  private void resume(@Nullable Refusal refusal) {
+    if (refusal != null) {
+      refuseUnread(refusal);
+    }
+    takeRequests();
   }
 
   private void take(HttpObject part) {
@@ -141,14 +170,42 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
       if (bytes.readableBytes() > bodyLimit - body.size()) {
         throw Request.tooLarge();
       }
-      body.append(bytes, bytes.readableBytes(), bodyLimit);
+      int count = bytes.readableBytes();
+      // A body that may have to wait takes no more room than it must.
+      body.append(bytes, count, mayAskEarly ? body.size() + count : bodyLimit);
+      if (mayAskEarly && body.size() >= CreditGate.HEAD_BYTES && body.size() < bodyLimit) {
+        askEarly();
+      }
     }
     if (part instanceof LastHttpContent) {
       connection.gate().checkNotRevoked();
       connection.tookRequest(false);
-      answer(
-          () -> router.answer(Request.of(head, body.toBytes(), connection.gate().grant(), caller)));
+      Credit credit = gate.take();
+      answer(() -> handle(credit));
     }
+  }
+
+  /** A body that does not show its source yet asks once it has arrived, as small ones do. */
+  private void askEarly() {
+    mayAskEarly = false;
+    Claim claim = JsonClaims.ofStart(requestSoFar(), bodyLimit);
+    if (claim != null) {
+      gate.ask(claim, bodyLimit, creditPatienceMs);
+    }
+  }
+
+  private Request requestSoFar() {
+    return Request.of(head, body.toBytes(), connection.gate().grant(), caller);
+  }
+
+  private CompletableFuture<Response> handle(@Nullable Credit credit) {
+    if (credit == null) {
+      return router.answer(requestSoFar());
+    }
+    // It may be refused before anyone has used the credit.
+    return CompletableFuture.completedFuture(credit)
+        .thenCompose(same -> router.answer(requestSoFar().with(credit)))
+        .whenComplete((response, failure) -> credit.cancel());
   }
 
   private void begin(HttpRequest request) {
@@ -167,6 +224,10 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
       throw Request.tooLarge();
     }
     bodyLimit = scope == null ? 0 : (int) length;
+    mayAskEarly =
+        scope == Scope.INGEST
+            && HttpUtil.isContentLengthSet(request)
+            && !bare.path().equals(Traces.PATH);
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
@@ -385,6 +446,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    gate.cancel();
     if (answering) {
       // A worker may still hold the body, which stays charged until it is answered.
       body.dropBytes();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a connection's requests, one at a time. Memory follows the bytes that really came, so
- * announcing a large request claims nothing.
+ * announcing a large request claims nothing, unless its credit pays for it.
  */
 final class RequestBuffer implements HeldBytes.Holder {
   /** Counted as held instead, so that large requests cannot shut out ordinary ones. */
@@ -24,7 +24,8 @@ final class RequestBuffer implements HeldBytes.Holder {
   private @Nullable Caller payer;
   private byte[] bytes = NONE;
   private int size;
-  private long charged;
+  private int charged;
+  private boolean prepaid;
 
   RequestBuffer(FairBudget budget, Supplier<Caller> caller) {
     this.caller = caller;
@@ -33,28 +34,48 @@ final class RequestBuffer implements HeldBytes.Holder {
 
   @Override
   public int heldBytes() {
-    return charged == 0 ? bytes.length : 0;
+    return charged == 0 && !prepaid ? bytes.length : 0;
   }
 
   int size() {
     return size;
   }
 
+  /** What it takes of the port's budget. */
+  int chargedBytes() {
+    return charged;
+  }
+
+  /** Makes room for the whole request, which its credit covers. */
+  void prepay(int length) {
+    prepaid = true;
+    bytes = Arrays.copyOf(bytes, length);
+  }
+
+  /** Keeps only what has come, and charges for that. */
+  void endPrepayment() {
+    prepaid = false;
+    resize(size);
+  }
+
   /** Takes {@code count} more bytes of a request that will not exceed {@code limit}. */
   void append(ByteBuf source, int count, int limit) {
     if (size + count > bytes.length) {
-      int capacity = Math.min(limit, Math.max(FREE_BYTES, 2 * (size + count)));
-      if (capacity > FREE_BYTES) {
-        payer = payer == null ? caller.get() : payer;
-        if (!budget.tryTake(payer, charged, capacity - charged)) {
-          throw Refusal.overloaded("this node is receiving too much at once");
-        }
-        charged = capacity;
-      }
-      bytes = Arrays.copyOf(bytes, capacity);
+      resize(Math.min(limit, Math.max(FREE_BYTES, 2 * (size + count))));
     }
     source.readBytes(bytes, size, count);
     size += count;
+  }
+
+  private void resize(int capacity) {
+    if (capacity > Math.max(FREE_BYTES, charged)) {
+      payer = payer == null ? caller.get() : payer;
+      if (!budget.tryTake(payer, charged, capacity - charged)) {
+        throw Refusal.overloaded("this node is receiving too much at once");
+      }
+      charged = capacity;
+    }
+    bytes = Arrays.copyOf(bytes, capacity);
   }
 
   /** The request so far. It stays charged until {@link #clear}. */
@@ -78,5 +99,6 @@ final class RequestBuffer implements HeldBytes.Holder {
   void dropBytes() {
     bytes = NONE;
     size = 0;
+    prepaid = false;
   }
 }

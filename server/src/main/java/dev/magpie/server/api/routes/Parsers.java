@@ -1,7 +1,5 @@
 package dev.magpie.server.api.routes;
 
-import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,12 +9,16 @@ import dev.magpie.server.api.FairBudget;
 import dev.magpie.server.api.FairBudget.Caller;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Request;
+import dev.magpie.server.credit.Claim;
+import dev.magpie.server.credit.Credit;
+import dev.magpie.server.credit.Credits;
 import dev.magpie.server.runtime.HeapShares;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * goes ahead of those whose callers had more waiting.
  */
 final class Parsers {
+  /** Parses a body and saves it, after it has made the credit cover what it has parsed. */
+  interface Work<T> {
+    CompletableFuture<T> on(byte[] content, Credit credit);
+  }
+
   private record Job(long turn, Runnable work) implements Runnable {
     @Override
     public void run() {
@@ -37,19 +44,18 @@ final class Parsers {
   /** Larger bodies are parsed here, since the event loops also carry the nodes' pings. */
   private static final int INLINE_BYTES = 64 << 10;
 
-  private static final int PREVIEW_BYTES = 1024;
-
   private final ThreadPoolExecutor threads;
   private final FairBudget places;
-  private final Pacer pacer;
+  private final Supplier<Credits> credits;
+  private final long patienceMs;
   private final long patienceNanos;
 
-  Parsers(Limits limits, Pacer pacer) {
+  Parsers(Limits limits, Supplier<Credits> credits) {
     int count =
         Math.min(HeapShares.ofThisProcess().parsers(), Runtime.getRuntime().availableProcessors());
     int placeCount = count + Math.max(16, limits.connections() / 8);
     places = new FairBudget(placeCount, 7);
-    this.pacer = pacer;
+    this.credits = credits;
     threads =
         new ThreadPoolExecutor(
             count,
@@ -60,77 +66,72 @@ final class Parsers {
             new DefaultThreadFactory("magpie-parse", true));
     // So that there is nothing to close.
     threads.allowCoreThreadTimeOut(true);
-    patienceNanos = MILLISECONDS.toNanos(limits.patienceMs() / 12);
+    patienceMs = limits.creditPatienceMs();
+    patienceNanos = MILLISECONDS.toNanos(patienceMs);
   }
 
-  /** Parses a batch in JSON, at the pace at which the action answers its sender. */
+  /** Parses a batch in JSON once it has credit, which it keeps until the action has answered. */
   <T> CompletableFuture<T> withBatch(
-      Request request, Function<Batch, CompletableFuture<T>> action) {
-    Function<byte[], CompletableFuture<T>> work = content -> action.apply(BatchJson.parse(content));
-    int bytes = request.body().length;
-    if (!request.gzipped() && bytes <= INLINE_BYTES) {
-      return paced(request, SourceFinder.find(request.body()), bytes, request.body(), work);
+      Request request, BiFunction<Batch, Credit, CompletableFuture<T>> action) {
+    Work<T> work = (content, credit) -> action.apply(BatchJson.parse(content), credit);
+    byte[] body = request.body();
+    byte[] atHand = !request.gzipped() && body.length <= INLINE_BYTES ? body : null;
+    if (request.credit() != null) {
+      return whenGranted(request, request.credit(), atHand, work);
     }
-    String source = SourceFinder.find(request.start(PREVIEW_BYTES));
-    return source != null
-        ? paced(request, source, request.gzipped() ? Pacer.FULL_BYTES : bytes, null, work)
-        : pacedBySource(request, SourceFinder::find, work);
+    Claim claim =
+        atHand != null
+            ? JsonClaims.ofContent(request, atHand)
+            : JsonClaims.ofStart(request, body.length);
+    return claim != null
+        ? whenGranted(request, ask(request, claim), atHand, work)
+        : withContent(request, content -> JsonClaims.ofContent(request, content), work);
   }
 
   /**
-   * Hands the content to the work on one of these threads. Its source is looked for first, which
-   * must be cheap, and it waits for that source's turn. Those without one share theirs.
+   * Hands the content to the work on one of these threads, once it has credit. It is skimmed for
+   * its claim first, which must be cheap.
    */
-  <T> CompletableFuture<T> pacedBySource(
-      Request request,
-      Function<byte[], @Nullable String> finder,
-      Function<byte[], CompletableFuture<T>> work) {
+  <T> CompletableFuture<T> withContent(
+      Request request, Function<byte[], Claim> skim, Work<T> work) {
     return run(
             request,
             () -> {
               byte[] content = request.content();
-              return paced(request, finder.apply(content), content.length, content, work);
+              return whenGranted(request, ask(request, skim.apply(content)), content, work);
             })
         .thenCompose(Function.identity());
+  }
+
+  private Credit ask(Request request, Claim claim) {
+    return credits.get().ask(claim, request.body().length, patienceMs);
   }
 
   /**
    * @param atHand the content, if this thread may work on it. It is not kept while the body waits
    */
-  private <T> CompletableFuture<T> paced(
-      Request request,
-      @Nullable String source,
-      int bytes,
-      byte @Nullable [] atHand,
-      Function<byte[], CompletableFuture<T>> work) {
-    Caller caller = Caller.of(request.grant().token(), request.caller());
-    CompletableFuture<Pacer.Turn> begun =
-        pacer.await(caller, requireNonNullElse(source, ""), bytes, request.body().length);
-    if (atHand != null && begun.isDone()) {
-      return begun.thenCompose(turn -> during(turn, () -> work.apply(atHand)));
+  private <T> CompletableFuture<T> whenGranted(
+      Request request, Credit credit, byte @Nullable [] atHand, Work<T> work) {
+    CompletableFuture<T> answer;
+    if (atHand != null && credit.granted().isDone()) {
+      answer = credit.granted().thenCompose(same -> work.on(atHand, credit));
+    } else {
+      // They have places of their own, or a flood of bodies whose source is still sought could
+      // keep them all out.
+      Caller caller = Caller.of(request.grant().token(), request.caller());
+      Caller credited = new Caller(caller.token(), caller.host() + " with credit");
+      answer =
+          credit
+              .granted()
+              .thenCompose(same -> run(credited, () -> work.on(contentOf(request, credit), credit)))
+              .thenCompose(Function.identity());
     }
-    // They have places of their own, or a flood of bodies whose source is still sought could keep
-    // them all out.
-    Caller paced = new Caller(caller.token(), caller.host() + " paced");
-    return begun.thenCompose(
-        turn ->
-            during(
-                turn,
-                () ->
-                    run(paced, () -> work.apply(contentOf(request, turn)))
-                        .thenCompose(Function.identity())));
+    return answer.whenComplete((value, failure) -> credit.answered(failure));
   }
 
-  private static <T> CompletableFuture<T> during(
-      Pacer.Turn turn, Supplier<CompletableFuture<T>> work) {
-    return completedFuture(turn)
-        .thenCompose(same -> work.get())
-        .whenComplete((answer, failure) -> turn.answered(failure));
-  }
-
-  private static byte[] contentOf(Request request, Pacer.Turn turn) {
+  private static byte[] contentOf(Request request, Credit credit) {
     byte[] content = request.content();
-    turn.weigh(content.length);
+    credit.resize(content.length);
     return content;
   }
 

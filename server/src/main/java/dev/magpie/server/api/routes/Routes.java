@@ -18,6 +18,7 @@ import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.Router;
 import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.ingest.Ingest;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanCounts;
 import dev.magpie.server.security.AuditLog;
@@ -59,14 +60,9 @@ public final class Routes {
 
   /** {@code port} adds the listener's own figures to a scrape. */
   public static Router of(
-      Backend backend,
-      Executor workers,
-      Limits limits,
-      Pacer pacer,
-      AuditLog audit,
-      Consumer<Page> port) {
+      Backend backend, Executor workers, Limits limits, AuditLog audit, Consumer<Page> port) {
     Routes routes = new Routes(backend, workers, audit);
-    routes.forSenders(new Parsers(limits, pacer));
+    routes.forSenders(new Parsers(limits, backend::credits));
     routes.forReaders(limits);
     routes.forOperators(new Scrapes(backend, workers, port.andThen(routes.spans::writeTo)));
     routes.forAnyone();
@@ -141,11 +137,18 @@ public final class Routes {
         "/assets/*/*", (request, version) -> completedFuture(dashboard.asset(request, version)));
   }
 
-  private static <T> Router.Handler withBatch(
+  private <T> Router.Handler withBatch(
       Parsers parsers, Function<Batch, CompletableFuture<T>> action) {
     return (request, none) -> {
       request.grant().checkRate();
-      return json(parsers.withBatch(request, batch -> action.apply(request.grant().admit(batch))));
+      return json(
+          parsers.withBatch(
+              request,
+              (sent, credit) -> {
+                Batch batch = request.grant().admit(sent);
+                credit.cover(Ingest.weightOf(batch, backend.layout()), batch.size());
+                return action.apply(batch);
+              }));
     };
   }
 

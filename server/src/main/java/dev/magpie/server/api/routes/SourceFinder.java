@@ -19,12 +19,15 @@ final class SourceFinder {
   /** With quotes, and with an escape for each byte. */
   private static final int LONGEST_NAME_BYTES = 2 + 6 * Names.MAX_BYTES;
 
-  private static final String KEY = "source";
-
   private SourceFinder() {}
 
   /** Null if these bytes, which may be only the start of the body, do not show it. */
   static @Nullable String find(byte[] json) {
+    return find(json, "source");
+  }
+
+  /** Likewise for another of the batch's names. */
+  static @Nullable String find(byte[] json, String key) {
     int depth = 0;
     boolean atValue = false;
     boolean atSource = false;
@@ -41,7 +44,7 @@ final class SourceFinder {
             return nameIn(json, start, at + 1);
           }
           if (depth == 1 && !atValue) {
-            atSource = at < json.length && spellsKey(json, start + 1, at);
+            atSource = at < json.length && spellsKey(json, start + 1, at, key);
           }
         }
         default -> {}
@@ -51,10 +54,10 @@ final class SourceFinder {
   }
 
   /** Each letter may be written as its code. A parser for each of many keys would be dear. */
-  private static boolean spellsKey(byte[] json, int from, int to) {
+  private static boolean spellsKey(byte[] json, int from, int to, String key) {
     int at = from;
-    for (int i = 0; i < KEY.length(); i++) {
-      char letter = KEY.charAt(i);
+    for (int i = 0; i < key.length(); i++) {
+      char letter = key.charAt(i);
       if (at < to && json[at] == letter) {
         at++;
       } else if (at + 6 <= to

@@ -7,10 +7,11 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
-import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
+import dev.magpie.server.credit.Claim;
+import dev.magpie.server.credit.Credit;
 import dev.magpie.server.ingest.Rounds;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** OpenTelemetry's OTLP/HTTP, for traces. */
 public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
-  static final String PATH = "/v1/traces";
+  public static final String PATH = "/v1/traces";
 
   private static final Pattern TARGET = Pattern.compile("(https?://[^/]*)?" + PATH + "(\\?.*)?");
 
@@ -46,35 +47,36 @@ public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
     request.grant().checkRate();
     Grant grant = request.grant();
     SocketAddress caller = request.caller();
-    return parsers.pacedBySource(
+    return parsers.withContent(
         request,
-        content -> MainSource.of(encoding, content, backend.proposeAttributes()),
-        content -> {
+        content -> claimOf(grant, encoding, content),
+        (content, credit) -> {
           Export export = Export.read(encoding, content, backend.proposeAttributes());
-          return saveAll(export, grant)
+          return saveAll(export, grant, credit)
               .thenApply(saved -> success(encoding, export.report(), caller));
         });
   }
 
-  private CompletableFuture<Void> saveAll(Export export, Grant grant) {
+  /** Exports without a source share one place. */
+  private Claim claimOf(Grant grant, Encoding encoding, byte[] content) {
+    String source =
+        requireNonNullElse(MainSource.of(encoding, content, backend.proposeAttributes()), "");
+    return new Claim(grant.token(), source, null, content.length, Claim.UNKNOWN_TIME);
+  }
+
+  private CompletableFuture<Void> saveAll(Export export, Grant grant, Credit credit) {
     // All are checked first, since 403 says that nothing is saved.
     List<Batch> batches = grant.admitAll(export.takeBatches());
     if (batches.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     long latestMs = batches.stream().mapToLong(Batch::latestMs).max().orElseThrow();
-    CompletableFuture<Void> confirmed = backend.confirmAttributes(export.attributes(), latestMs);
     Rounds rounds = new Rounds(backend.layout(), batches, batch -> save(batch, export));
-    if (confirmed.isDone() && rounds.isOnlyOne()) {
-      return confirmed.thenCompose(done -> rounds.run());
-    }
-    // A small body can inflate to many batches, which must be charged for while they wait.
-    long bytes =
-        Math.min(Limits.MAX_BODY_BYTES, batches.stream().mapToLong(Batch::heapBytes).sum());
-    Runnable release = backend.reserve(batches.get(0), bytes);
-    return confirmed
-        .thenCompose(done -> rounds.run())
-        .whenComplete((done, failure) -> release.run());
+    // A small body can inflate to many batches.
+    credit.cover(rounds.heapBytes(), batches.stream().mapToInt(Batch::size).sum());
+    return backend
+        .confirmAttributes(export.attributes(), latestMs)
+        .thenCompose(done -> rounds.run());
   }
 
   private CompletableFuture<?> save(Batch batch, Export export) {

@@ -3,12 +3,14 @@ package dev.magpie.server.api.routes;
 import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.Layout;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Request;
+import dev.magpie.server.credit.Credits;
+import dev.magpie.server.credit.TestCredits;
 import dev.magpie.server.security.Grant;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -29,10 +31,11 @@ class ParsersTest {
   private static final String REST = "\"session\":\"s\",\"sequence\":0,\"events\":[]";
   private static final Limits LIMITS = new Limits(200, 1, 64 << 20, 600_000, 1, 1);
 
-  private final Parsers parsers = new Parsers(LIMITS, Pacer.of(LIMITS));
+  private final Credits credits = TestCredits.of(Layout.of(10_000, 1, 1), TestCredits.SMALL);
+  private final Parsers parsers = new Parsers(LIMITS, () -> credits);
 
   @Test
-  void aFloodThatIsNotPacedLeavesRoomForASourceAtItsAddress() {
+  void aFloodWithoutCreditLeavesRoomForASourceAtItsAddress() {
     CompletableFuture<Boolean> gate = new CompletableFuture<>();
     String batch = "{\"source\":\"light\",\"session\":\"s\",\"sequence\":0,\"events\":[]}";
     CompletableFuture<String> light;
@@ -47,7 +50,7 @@ class ParsersTest {
       light =
           parsers.withBatch(
               requestWith(batch + " ".repeat(70_000)),
-              parsed -> completedFuture(parsed.id().source()));
+              (parsed, credit) -> completedFuture(parsed.id().source()));
     } finally {
       gate.complete(true);
     }
@@ -64,52 +67,50 @@ class ParsersTest {
         "PAD,PAD,\"\\u0073ource\":\"heavy\"",
         "\"decoy\":{\"source\":\"light-%d\"},PAD,\"source\":\"heavy\",PAD"
       })
-  void aSourceIsPacedHoweverItsBodiesHideIt(String fields) {
+  void aSourceIsHeldHoweverItsBodiesHideIt(String fields) {
     CompletableFuture<Boolean> answer = new CompletableFuture<>();
     AtomicInteger taken = new AtomicInteger();
     String pad = "\"pad\":\"" + "x".repeat(300_000) + "\"";
     int bodies = 12;
-    long beganNanos = System.nanoTime();
     for (int i = 0; i < bodies; i++) {
       parsers.withBatch(
           requestWith("{" + REST + "," + fields.formatted(i).replace("PAD", pad) + "}"),
-          batch -> {
+          (batch, credit) -> {
             taken.incrementAndGet();
             return answer;
           });
     }
     // Each of these is taken up after all bodies of the flood that were free to go.
     for (int i = 0; i < bodies; i++) {
-      parsers.withBatch(requestWith(modestBatch()), CompletableFuture::completedFuture).join();
+      parsers
+          .withBatch(requestWith(modestBatch()), (batch, credit) -> completedFuture(batch))
+          .join();
     }
 
     int count = taken.get();
-    long turnsBegun = 1 + NANOSECONDS.toMillis(System.nanoTime() - beganNanos) / 2500;
     answer.complete(true);
-    assertThat((long) count).isLessThanOrEqualTo(turnsBegun);
+    assertThat(count).isLessThanOrEqualTo(1);
   }
 
-  /** Each is small enough to be parsed at once, and nine fill a source's first window. */
+  /** Each is small enough to be parsed at once, and nine fill a source's share of the credit. */
   @Test
-  void soIsOneThatCutsItsBodiesSmall() {
+  void aSourceIsHeldThoughItCutsItsBodiesSmall() {
     CompletableFuture<Boolean> answer = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> answers = new ArrayList<>();
     AtomicInteger taken = new AtomicInteger();
-    long beganNanos = System.nanoTime();
     for (int i = 0; i < 25; i++) {
       answers.add(
           parsers.withBatch(
               requestWith("{\"source\":\"heavy\"," + REST + "}" + " ".repeat(60_000)),
-              batch -> {
+              (batch, credit) -> {
                 taken.incrementAndGet();
                 return answer;
               }));
     }
 
     int count = taken.get();
-    long turnsBegun = 1 + NANOSECONDS.toMillis(System.nanoTime() - beganNanos) / 2500;
     answer.complete(true);
-    assertThat((long) count).isLessThanOrEqualTo(9 * turnsBegun);
+    assertThat(count).isLessThanOrEqualTo(9);
     assertThat(answers).allMatch(CompletableFuture::join);
   }
 
@@ -121,13 +122,12 @@ class ParsersTest {
     for (int i = 0; i < 7; i++) {
       parsers.withBatch(
           requestWith(modestBatch()),
-          batch -> {
+          (batch, credit) -> {
             taken.countDown();
             return answer;
           });
     }
 
-    // One at a time, they would take 15 s.
     assertThat(awaitUninterruptibly(taken, Duration.ofSeconds(14))).isTrue();
     answer.complete(true);
   }
