@@ -66,6 +66,12 @@ a writer sends to three other machines in place of two, and the disks hold a thi
 A crash of all five at that load, from which one never returns, needed no operator in three runs of three, and every answer was right. The first result came 27, 30 and 36 s after its window's end, which
 was about the moment of the restart, and results were on time again after 30, 30 and 40 s. Five of those seconds are the fourth member's time. With three copies no result comes until an operator acts.
 
+## A damaged disk beside an absentee
+
+A tester who wrote none of this cut the power of five real nodes, kept one away, and flipped bytes on another. Every log waited for the absentee, although it went on if that disk was old or wiped instead.
+Recovery had counted the damaged member as a second one to wait for. But it is the one bad disk that is allowed, so the two others are honest, and one of them took whatever three had acknowledged.
+The log now goes on after the fourth member's five seconds. `FourCopiesTest` has that case, and the wait beside two damaged disks. The model has no damage, so it does not cover this.
+
 ## What remains
 
 - Three copies have all four bugs, by the proofs in their entries.

@@ -339,8 +339,7 @@ class PlantedBugsTest {
                 "if (silent.size() > 1) {")),
         arguments(
             4,
-            new Edit(
-                STORAGE + "fleet/Recovery.java", "awaited.size() == 1", "awaited.size() <= 2")),
+            new Edit(STORAGE + "fleet/Recovery.java", "silent.size() == 1", "silent.size() <= 2")),
         arguments(
             4,
             new Edit(

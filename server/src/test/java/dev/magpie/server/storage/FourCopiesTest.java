@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.storage.StorageCluster.Client;
 import dev.magpie.server.storage.manifest.Histories;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,29 @@ class FourCopiesTest extends FourCopiesFixture {
     cluster.start("a", "b", "c");
 
     assertTheLogGoesOnWithAllThatWasAcknowledged();
+  }
+
+  @Test
+  void afterACrashOfAllALogGoesOnWithoutOneMemberAndWithADamagedDisk() throws Exception {
+    acknowledgeTenWithoutCAndStopAll();
+    setAsideTheStoreOf("a");
+    cluster.start("a", "b", "c");
+
+    assertTheLogGoesOnWithAllThatWasAcknowledged();
+  }
+
+  @Test
+  void theFourthIsAwaitedBeyondItsTimeBesideTwoDamagedDisks() throws Exception {
+    acknowledgeTenWithoutCAndStopAll();
+    setAsideTheStoreOf("a");
+    setAsideTheStoreOf("b");
+    cluster.start("a", "b", "c");
+    Client next = cluster.client();
+
+    for (int tries = 0; tries < 5; tries++) {
+      assertThatThrownBy(next.store.takeOver(LOG, 2)::join)
+          .hasMessageContaining("waiting for storage node");
+    }
   }
 
   @Test
@@ -150,6 +175,12 @@ class FourCopiesTest extends FourCopiesFixture {
     cluster.node("b").snapshot();
     written.append(writer, 10);
     cluster.stop("a", "b", "d");
+  }
+
+  private void setAsideTheStoreOf(String node) throws Exception {
+    Path folder = cluster.node(node).disk.resolve("cluster-test");
+    Files.move(
+        folder.resolve("store"), Files.createDirectory(folder.resolve("damaged")).resolve("old"));
   }
 
   private void assertTheLogGoesOnWithAllThatWasAcknowledged() throws Exception {

@@ -12,7 +12,6 @@ import dev.magpie.server.storage.fleet.Fleet.End;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.WriteOffs;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -271,7 +270,7 @@ final class Recovery {
             .toList();
     List<String> silent = awaited.stream().filter(node -> !lacking.containsKey(node)).toList();
     if (!silent.isEmpty()) {
-      return unsure.size() < quorum && canDoWithout(awaited, lacking)
+      return unsure.size() < quorum && canDoWithout(silent, lacking)
           ? Optional.empty()
           : Optional.of(waitingFor(silent));
     }
@@ -289,14 +288,18 @@ final class Recovery {
   }
 
   /**
-   * Three of four members outvote one bad disk. If two of them have restarted, both may have lost
-   * the entry, which only the fourth could show. So it is given some time to start too.
+   * Three of four members outvote one bad disk, also if that is a damaged one. If two of them have
+   * restarted or are damaged, both may have lost the entry, which only the fourth could show. So it
+   * is given some time to start too.
    */
-  private boolean canDoWithout(List<String> awaited, Map<String, Knows> lacking) {
+  private boolean canDoWithout(List<String> silent, Map<String, Knows> lacking) {
+    long doubtful =
+        lacking.values().stream()
+            .filter(knows -> knows == Knows.MAY_HAVE_LOST_IT || knows == Knows.DAMAGED)
+            .count();
     return segment.hasSpare()
-        && awaited.size() == 1
-        && (Collections.frequency(lacking.values(), Knows.MAY_HAVE_LOST_IT) < 2
-            || hasHadItsTime.test(awaited.get(0)));
+        && silent.size() == 1
+        && (doubtful < 2 || hasHadItsTime.test(silent.get(0)));
   }
 
   private CompletableFuture<Void> copy(LedgerEntry entry) {
