@@ -27,7 +27,7 @@ All of this stood beside ZooKeeper, which is guarded against old and foreign dis
 5. A node does no work until it has read the floor and its time has reached it.
 
 That replaced two messages (the notice of a leap and its decision), the count of witnesses, the denied leap, the restoring of a timeline, the trust in a disk, and the second line of the file `time`.
-The file remains as a hint for the moment before a node has joined. No single file can move the time any more, so both suspicions about a drill's timeline went with the code.
+The file remains as a hint for the moment before a node has joined. Both suspicions about a drill's timeline went with the code.
 
 ## What failed
 
@@ -36,6 +36,9 @@ So the first version started as after an outage, from the voters' clocks and not
 
 **That gave wrong clocks a say that they must not have.** Seed 63 of `ExportScenariosTest` showed it at once. Two voters were suspended, so the time went back by 3.2 s to behind the floor. All clocks happened to be 73 s fast, and the time jumped to them.
 Hence the timeline in the document. The clocks count only if the floor lies on a timeline that the voters do not keep, which means that a leap or a start has already trusted them. Voters that have merely lost time go to the floor and no further.
+
+**We then believed that no single file could move the time.** A reviewer showed in the simulation that one could, as in 0.3.0. All crash, one voter has a drill's file that is ten minutes ahead, and the third starts over 3 s late.
+Of two remembered times the voters took the later, so that any quorum would find a leap. The floor now does that, so they take the earlier. If only one voter has a file at all, it is still believed, which takes two bad disks.
 
 ## What it costs
 

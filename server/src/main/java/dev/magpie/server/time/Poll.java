@@ -150,8 +150,8 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
   }
 
   /**
-   * The median of the times that the voters remember from before they started. Those that tell none
-   * count as later, so that any quorum finds a time that most voters had on their disks.
+   * The median of the times that the voters remember from before they started. Of two it is the
+   * earlier, since the later may be that of a restore drill. The floor has any leap.
    */
   OptionalLong rememberedMs() {
     List<Long> times =
@@ -162,7 +162,7 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
             .toList();
     return times.isEmpty()
         ? OptionalLong.empty()
-        : OptionalLong.of(times.get(Math.min(voters / 2, times.size() - 1)));
+        : OptionalLong.of(times.get(Math.max(0, Math.min(voters / 2, times.size() - 2))));
   }
 
   /**

@@ -216,6 +216,20 @@ class MissedLeapScenariosTest {
     assertThat(world.clocks.leadsMs()).hasSize(3).allMatch(ms -> Math.abs(ms) < 200);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {5000, 30_000})
+  void theDiskOfADrillMovesNothingWhileTheThirdVoterIsLate(long lateMs) {
+    world.hosts.forEach(Host::crash);
+    world.metadata.down.lastFor(lateMs);
+    world.hosts.get(0).rememberedMs = world.scheduler.timeOfDayMs() + 10 * LEAP_MS;
+    world.hosts.subList(0, 2).forEach(world::start);
+    world.scheduler.runFor(lateMs);
+    world.start(absent);
+    world.scheduler.runFor(20_000);
+
+    assertThat(world.clocks.leadsMs()).hasSize(3).allMatch(ms -> Math.abs(ms) < 200);
+  }
+
   @Test
   void aLeapThatTheMetadataNeverHeardOfMovesNothing() {
     Host alone = world.hosts.get(0);

@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 
 class RememberedTimeTest {
   @Test
-  void anyQuorumFindsATimeThatMostVotersHaveOnTheirDisks() {
-    assertThat(rememberedAmong(3, 10, 900)).hasValue(900);
-    assertThat(rememberedAmong(5, 10, 11, 900)).hasValue(900);
+  void theLatestTimeNeverCountsAlone() {
+    assertThat(rememberedAmong(3, 10, 900)).hasValue(10);
+    assertThat(rememberedAmong(5, 10, 11, 900)).hasValue(11);
     assertThat(rememberedAmong(5, 10, 11, 900, 901)).hasValue(900);
   }
 
