@@ -510,7 +510,8 @@ public final class ResultFeed {
   private CompletableFuture<Latest> confirmAsPublisher() {
     Tenure tenure = publisher;
     Refusal deposed = Refusal.unavailable("the publisher is changing");
-    if (tenure == null || tenure.hasEnded()) {
+    // Storage closes the writer when it finds that this machine has gone back within its epoch.
+    if (tenure == null || !tenure.canWrite()) {
       return CompletableFuture.failedFuture(deposed);
     }
     return context

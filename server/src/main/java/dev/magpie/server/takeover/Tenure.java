@@ -303,6 +303,12 @@ public final class Tenure {
     return endReason != null;
   }
 
+  /** Whether it could still append. A writer can fail while idle, which ends no tenure. */
+  public boolean canWrite() {
+    LogWriter taken = writer;
+    return taken != null && !taken.hasFailed() && !hasEnded();
+  }
+
   public boolean isServing() {
     return serving && !hasEnded();
   }
