@@ -16,7 +16,7 @@ public record Identity(String clusterId, String nodeId, int format) {
   // Every release reads this line, if only to refuse the folder, so its form never changes.
   private static final String FORMAT_MARK = "@format-";
   private static final Pattern LINE =
-      Pattern.compile("((\\S+) ([^@ ]+)" + FORMAT_MARK + "(\\d{1,9})) (\\w+)\n");
+      Pattern.compile("((\\S+) ([^@ ]+)(?:" + FORMAT_MARK + "(\\d{1,9}))?) (\\w+)\n");
 
   /** Call before anything else in the directory is read or written. */
   public static void checkFormat(Path dataDir) throws IOException, JoinRefused {
@@ -33,8 +33,9 @@ public record Identity(String clusterId, String nodeId, int format) {
     if (!parts.matches() || !checksumOf(parts.group(1)).equals(parts.group(5))) {
       return Optional.empty();
     }
-    return Optional.of(
-        new Identity(parts.group(2), parts.group(3), Integer.parseInt(parts.group(4))));
+    // The first format had no mark. Its folder must be refused too, and not taken for a new one.
+    int format = parts.group(4) == null ? 1 : Integer.parseInt(parts.group(4));
+    return Optional.of(new Identity(parts.group(2), parts.group(3), format));
   }
 
   static KeptFile fileIn(Path dataDir) {

@@ -696,6 +696,16 @@ class BranchTest {
     cluster.assertNothingLost(ALL);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "If the other voter's clock stood still too, neither can know that time has passed",
+      withExceptions = AssertionError.class)
+  void aMachineThatIsResumedBesideOneThatWasFrozenLosesNoWrite() throws Exception {
+    resumeV1FromASnapshotBesideTheLaggingV0();
+
+    cluster.assertNothingLost("v0", "v1");
+  }
+
   /** Among three, those two would be a quorum. All believe that they are proven. */
   @Test
   void aMachineThatIsResumedBesideOneThatWasFrozenLosesNoWriteAmongFive() throws Exception {

@@ -40,6 +40,15 @@ class FormatTest {
   }
 
   @Test
+  void theFolderOfTheFirstReleaseIsRefused(@TempDir Path data) throws Exception {
+    Files.writeString(
+        data.resolve("identity"), "035a52d4-e636-47d1-afad-38ffa0b015d3 n1 bc38682d\n");
+
+    assertThatThrownBy(() -> Identity.checkFormat(data))
+        .hasMessageContaining("has format 1, of an earlier release");
+  }
+
+  @Test
   void aClusterOfAnotherFormatIsRefusedWhateverElseItsCharterHolds() {
     assertThatThrownBy(() -> Charter.read("{\"format\":2,\"layout\":[]}".getBytes(UTF_8)))
         .hasMessageContaining("the cluster has format 2, of an earlier release");

@@ -47,6 +47,7 @@ final class LogChecker {
   /** Runs when an entry has been synced on a second host, with the log's name and its writer. */
   BiConsumer<String, Life> onSecondCopy = (log, writer) -> {};
 
+  private final int quorum;
   private final Scheduler scheduler;
   private final Model model;
   private final Map<String, Host> hosts = new HashMap<>();
@@ -54,7 +55,13 @@ final class LogChecker {
   private final SortedMap<String, Log> logs = new TreeMap<>();
   private final SortedMap<Long, Ledger> ledgers = new TreeMap<>();
 
-  LogChecker(Scheduler scheduler, Model model, List<Host> hosts, SimulatedDocuments documents) {
+  LogChecker(
+      Scheduler scheduler,
+      Model model,
+      List<Host> hosts,
+      SimulatedDocuments documents,
+      int copies) {
+    this.quorum = copies == 4 ? 3 : 2;
     this.scheduler = scheduler;
     this.model = model;
     hosts.forEach(host -> this.hosts.put(host.id, host));
@@ -274,7 +281,7 @@ final class LogChecker {
       }
     }
     scheduler.check(
-        machines.size() >= (segment.members().size() == 4 ? 3 : 2),
+        machines.size() >= quorum,
         Promise.DURABLE,
         () -> "entry %d of %s is synced on %s of %s".formatted(index, name, machines, segment));
   }

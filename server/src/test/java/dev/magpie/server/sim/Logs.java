@@ -75,7 +75,7 @@ final class Logs {
     down = new Spell(scheduler);
     flaky = new Spell(scheduler);
     documents = new SimulatedDocuments(scheduler, world.metadata);
-    checker = new LogChecker(scheduler, world.model, hosts, documents);
+    checker = new LogChecker(scheduler, world.model, hosts, documents, plan.copies());
     Duration replaceAfter = Duration.ofMillis(plan.replaceAfterMs());
     machines =
         hosts.stream()

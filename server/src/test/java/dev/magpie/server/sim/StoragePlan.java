@@ -32,9 +32,9 @@ record StoragePlan(
             dice.chance(0.15) ? dice.upTo(2000) : LogSettings.SEGMENT_BYTES,
             dice.pick(List.of(1000L, 2000L, 2000L, 5000L, Scenario.HOUR_MS)),
             dice.pick(List.of(500L, 3000L, 300_000L)));
-    return three.dedicatedNodes > 0 && dice.chance(0.4)
+    return (three.dedicatedNodes > 0 || nodes >= 4) && dice.chance(0.4)
         ? new StoragePlan(
-            dice.pick(List.of(4, 5)),
+            three.dedicatedNodes == 0 ? 0 : dice.pick(List.of(4, 5)),
             three.segmentBytes,
             three.segmentAgeMs,
             three.replaceAfterMs,

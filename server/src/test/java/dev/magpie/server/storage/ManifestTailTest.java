@@ -58,7 +58,7 @@ class ManifestTailTest extends OldMetadataFixture {
     loseASegmentThatOnlyDAndEHold();
     cluster.forgotten.addAll(List.of("d", "e"));
     cluster.start(ALL);
-    assertNoTakeover();
+    awaitTheWaitForDAndE();
 
     cluster.forgotten.clear();
     cluster.start("d", "e");
@@ -76,7 +76,7 @@ class ManifestTailTest extends OldMetadataFixture {
     loseTheFirstSegment();
     cluster.forgotten.addAll(List.of("d", "e"));
     cluster.start(ALL);
-    assertNoTakeover();
+    awaitTheWaitForDAndE();
 
     cluster.forgotten.clear();
     cluster.start("d", "e");
@@ -289,6 +289,13 @@ class ManifestTailTest extends OldMetadataFixture {
 
   private void assertThatTheLogWaitsForDAndEAndLosesNothing() throws Exception {
     cluster.start(ALL);
+    awaitTheWaitForDAndE();
+
+    cluster.start("d", "e");
+    assertNothingIsLost();
+  }
+
+  private void awaitTheWaitForDAndE() throws Exception {
     LedgerLogStore store = cluster.client().store;
     // On a busy machine, a try may fail for a slow member first.
     await(
@@ -299,9 +306,6 @@ class ManifestTailTest extends OldMetadataFixture {
               .toString()
               .matches(".*waiting for storage node (d or e|e or d).*");
         });
-
-    cluster.start("d", "e");
-    assertNothingIsLost();
   }
 
   private void loseTheFirstSegment() throws Exception {
