@@ -19,12 +19,22 @@ record TableStart(Dialect dialect, int linesBefore, String text) {
   static TableStart in(String head) {
     List<String> lines = List.of(head.split("(?<=\n)|(?<=\r)(?!\n)", MAX_TITLE_LINES + 1));
     String incomplete = null;
+    int firstRow = -1;
     for (int i = 0; i < Math.min(lines.size(), MAX_TITLE_LINES); i++) {
       String rest = String.join("", lines.subList(i, lines.size()));
       for (Dialect dialect : Dialect.ALL) {
         List<String> fields = dialect.firstFieldsOf(lines.get(i).isBlank() ? "" : rest);
         List<String> lacking = Columns.lackingIn(fields);
-        if (lacking.isEmpty()) {
+        if (firstRow < 0 && looksLikeData(fields)) {
+          firstRow = i;
+        }
+        if (lacking.isEmpty() && firstRow >= 0 && firstRow < i) {
+          throw new IllegalArgumentException(
+              incomplete != null
+                  ? incomplete
+                  : "line %d: this is no event, but looks too much like one to be a title of the header in line %d"
+                      .formatted(firstRow + 1, i + 1));
+        } else if (lacking.isEmpty()) {
           return new TableStart(dialect.quotingAs(fields), i, rest);
         } else if (Columns.WITHOUT_HEADER.isEvent(fields) && incomplete == null) {
           return new TableStart(dialect, 0, head);
@@ -43,5 +53,11 @@ record TableStart(Dialect dialect, int linesBefore, String text) {
     Cells.decoded("the file", head.contains("\0") ? Cells.UNDECODED : head);
     Comparator<Dialect> byFields = Comparator.comparing(each -> each.firstFieldsOf(head).size());
     return new TableStart(Dialect.ALL.stream().max(byFields).orElseThrow(), 0, head);
+  }
+
+  /** As the rows of a first file do that has other columns, where several files are joined. */
+  private static boolean looksLikeData(List<String> fields) {
+    return fields.stream().filter(field -> !field.isBlank()).count() >= EventCsv.COLUMNS.size()
+        && fields.stream().anyMatch(field -> field.matches("[\\d.]+"));
   }
 }
