@@ -31,6 +31,9 @@ Ignoring was chosen because the first case is the usual one, and it is reported 
 
 If an export ends between the two spans and only the inner has the merchant, the request is lost, and shows as `no_merchant`. Holding spans back until their parents come would need state that all nodes share.
 
+A later check measured the guess with the Java SDK 1.68, at 200 requests a second and an export each second. Of 2,000 requests, 37 counted under a connection's internal span.
+Under an internal span that ended 10 ms later 1,969 did, and as many where only the inner of two server spans had the merchant. So the guess got a reason of its own, `parent_missing`: as `nested`, a loss looked like a harmless duplicate.
+
 ## Tests
 
 `ExportTest` has the kinds of odd, nested and sampled spans, `TracesTest` the metrics, and `monitoring/alerts_test.yml` the alerts.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * the same request, as a web server and a framework do, and only the outermost span may count.
  *
  * <p>A span's ancestors end after it, and can come in a later export. So a span whose local parent
- * is not at hand is taken to be nested.
+ * is not at hand is left out too, but under a reason of its own, since that is a guess.
  */
 final class Nesting {
   /** It also ends a circle of parents. */
@@ -49,7 +49,7 @@ final class Nesting {
     for (int depth = 0; depth < MAX_DEPTH && below.mayHaveLocalParent(); depth++) {
       Span parent = parents.get(below);
       if (parent == null) {
-        span.nested |= below.hasLocalParent();
+        span.parentMissing = below.hasLocalParent();
         return;
       }
       // A process may call itself, which is a second request.
@@ -61,6 +61,7 @@ final class Nesting {
         // A handler sets its attributes on the current span, which is the innermost.
         parent.innerMerchant = parent.innerMerchant == null ? span.merchant : parent.innerMerchant;
         parent.innerRegion = parent.innerRegion == null ? span.region : parent.innerRegion;
+        parent.sampled |= span.sampled;
       }
       below = parent;
     }

@@ -160,6 +160,22 @@ class ExportTest {
   }
 
   @Test
+  void aSpanWhoseLocalParentIsMissingIsToldApartFromOneThatIsKnownToBeNested() {
+    Export export = read(span(3, "inner", under(2, LOCAL)), span(2, "outer", under(1, LOCAL)));
+
+    assertThat(omittedOf(export)).isEqualTo(Map.of(Omission.NESTED, 1, Omission.PARENT_MISSING, 1));
+    assertThat(export.report().message()).contains("not in this export", "is lost unless");
+  }
+
+  @Test
+  void aRequestIsSampledIfOnlyItsNestedSpanSaysSo() {
+    String rate = ", 'attributes': [{'key': 'SampleRate', 'value': {'intValue': 20}}]";
+
+    assertThat(read(span(2, "m", under(1, LOCAL) + rate), span(1, "m", "")).report().message())
+        .contains("1 sampled");
+  }
+
+  @Test
   void aProcessThatCallsItselfServesTwoRequests() {
     Export export =
         read(
