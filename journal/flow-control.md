@@ -32,6 +32,7 @@ A batch that carries the watermark which ends a window may hold only later event
 - **The first client left after 400 ms of silence whenever it was held,** however slow its receipts had been. A saturated node misses that now and then, so clients moved, sent everything again, and made it worse.
   That cost a quarter of the throughput under overload (below). On one cluster of three one-core nodes, offered 7 M events/s for 13 s, 2,000 such clients made 11,757 moves and 36,968 retries, and 2.8 M/s were saved.
   Clients of 0.3.0, run next on the same, by then warmer, nodes, made 1,744 moves and 2,149 retries, and 4.1 M/s were saved. So the client keeps the timeout of 0.3.0, which follows its receipts.
+- The simulated senders at first sent a batch again every 200 ms even while it was held, so its copies filled the line, and one case of `WatermarkScenariosTest` missed its time. Like the real client, they now wait while they would be told that they are held.
 - Reading 2 KB at a time from every new connection left input unread in the sockets of HTTP readers, so that closing one reset it. Only a connection that may have to wait reads so little.
 
 ## Measurements
@@ -66,6 +67,17 @@ The overload is 9 M events/s from 3,000 sources for 28 s, on three nodes of one 
 | Credit | 45.6, 40.6, 39.7, 30.1; 22% of a window redated | 1.64 | 0.95 | kept them waiting for 487 s |
 
 Credit gains nothing after a crash of all at this load. Under overload it was *worse*, which led to the change in the client. 9 M/s also proved to be only a little over these nodes' capacity, not twice it.
+
+**Overload again, with the final client.** Two clusters of three one-core nodes ran side by side, 15 s at 3 M events/s and then 20 s at 9 or 16 M. These are receipts in the last 13 s.
+
+| Offered | Credit, three runs (M/s) | 0.3.0 |
+|---|---|---|
+| 9 M/s | 5.51, 5.53, 4.50 | no figure |
+| 16 M/s | 5.06, 5.01, 4.53 | no figure |
+
+All three runs of 0.3.0 exceeded the 70 s that a run was allowed, for a reason that was not recorded; those with credit took 60 s. So the rate now holds when the offer rises from 9 to 16 M/s (91 to 100%).
+But 0.3.0 saved 8 M/s in two of the three runs above, on another host and with a longer warm-up, and credit has not been seen to reach that. **Its best rate on one-core nodes may be lower.**
+The suspects are the notices, the small reads while a group is congested, and a limit that stays low because a saturated node always answers slowly. None was measured.
 
 ## What is left
 
