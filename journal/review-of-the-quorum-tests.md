@@ -1,0 +1,48 @@
+# Are the changed tests as strict as those of 0.3.0?
+
+Four copies, five voters, the time's floor, reserved windows and flow control changed or deleted many tests. A reviewer who wrote none of it read the changes to existing tests and checkers from 3c945623 to a259e4f6.
+That took a quarter of an hour and was mostly reading. Of the deleted tests of the external stores, only the names were read.
+
+## What was weaker or wrong
+
+All of these are mended, in 7aa3fdb7 and 68193afe.
+
+| Where | What |
+|---|---|
+| `Poll.rememberedMs` | A bug, also in 0.3.0. One drill's file `time` moved the time for good if the third voter started over 3 s late. In the simulation all three nodes were then 598 s ahead. [The floor](time-floor.md) had been thought to end that. |
+| `FormatTest` | It had lost its sample of 0.1.0. That identity file then counted as damaged, so the folder passed the check of its format. |
+| `StoragePlan.random` | Only dedicated storage nodes got four copies, so no seed had one of four members on the writer's machine. With that forced, 476 seeds ran and none failed. |
+| `LogChecker`, `Rig.awaitWhole` | Each took the number of copies that it demanded from the product. |
+| `ManifestTailTest`, the two tests of forgotten nodes | They took any one failed takeover for the wait. They now await its reason, and pass. |
+| `BranchTest` | The expected failure of a resumed voter among three had gone, though the loss remains. Its heir shows only that two of five are no quorum. |
+
+One finding was wrong. The replies that the client of 0.3.0 reads seemed to have lost their check in `OldClientIT`, but `UpgradeIT` has it.
+
+## The other verdicts
+
+| Tests | Verdict |
+|---|---|
+| Leaps, `TimeFileTest`, `LastNodeTest`, `StrangersTimeTest` | As strict. What went, went with the leap in the files or with the external ZooKeeper. |
+| `FailureScenariosTest`, `NoQuorumReadsTest`, `DashboardIT` | As strict, now that results wait after a minute without voters, and reserved windows count as lost. The other scenarios that take the voters away for longer need no result after that minute. |
+| `GivenUpScenariosTest`, `PausedVoterScenariosTest`, `BadDiskTest` | Former expected failures, with unchanged bodies. |
+| The rest of `ManifestTailTest` | Its old setup is now refused, and a test asserts that. The others reach the same loss through full disks, and check every entry. |
+| `WitnessTest`, `FormerVotersTest` | Two expected failures became tests of stated behaviour. They are no fixes. `RestoredFoundersIT` has the callers' refusal. |
+| Tests that use `Rig.withThreeVoters`, and the audit | They keep the voters that they had. So the audit's runs never have five. |
+| `RollupIT`, the audit's views | `complete_only` also refuses a window that was cut short, and both directions are checked. |
+| `PacerTest`, `InFlightTest`, `InboxTest` | They went with their mechanisms, and `CreditsTest` has their scenarios. The bounds in `BinaryTest`, `ParsersTest` and `TracesTest` became tighter. |
+| `FairnessScenariosTest` | In one case the light sender's 200 ms count from the last answer to an older batch. It must still never be refused. |
+| `LimitsTest` | Two bodies now hide their source, to reach the port's buffer as before. New tests have the bodies that show it. |
+| `PlantedBugsTest` | Three bugs moved from the seeds to scenarios, each with a run without the bug. Nothing now shows that the seeds would find a read by a stale manifest. |
+| The seeds | Some that had three copies now have four, and no seeds were added. |
+| External stores | Gone with them. The drill of a backup stays. Its form under running nodes is gone, and `FormerVotersTest` still has that eviction. |
+| `scripts/models`, the torture, `verify`, the simulation's `Model` | They only gained checks. |
+
+## The code that was read
+
+`TimeFloor`, `ClusterClock`, `Reservation`, `Publisher` and `ResumeGuard` showed no other fault of safety. Nor did one reading of `Recovery`, `WriteBack`, `ProvenRead`, the changes to the writers and to repair, `LogVersions` and `Guard`.
+The new models and the code of flow control were not read.
+
+Two suspicions about the time were not shown:
+
+- A voter that is suspended while two of its polls wait for a silent voter may compare the second, stale one with a fresh floor. It would begin a new timeline there, and set all nodes back by up to two seconds.
+- A timeline that began at the floor is newer too, though no clock was trusted for it. A voter that misses it, and reads its floor, would give wrong clocks a say.
