@@ -1,7 +1,7 @@
 # Are the changed tests as strict as those of 0.3.0?
 
-Four copies, five voters, the time's floor, reserved windows and flow control changed or deleted many tests. A reviewer who wrote none of it read the changes to existing tests and checkers from 3c945623 to a259e4f6.
-That took a quarter of an hour and was mostly reading. Of the deleted tests of the external stores, only the names were read.
+Four copies, five voters, the time's floor, reserved windows and flow control changed or deleted many tests. A reviewer who wrote none of it read the changes to existing tests and checkers from 3c945623 to 7b57f99b.
+That took twenty minutes and was mostly reading. Of the deleted tests of the external stores, only the names were read.
 
 ## What was weaker or wrong
 
@@ -17,6 +17,19 @@ All of these are mended, in 7aa3fdb7 and 68193afe.
 | `BranchTest` | The expected failure of a resumed voter among three had gone, though the loss remains. Its heir shows only that two of five are no quorum. |
 
 One finding was wrong. The replies that the client of 0.3.0 reads seemed to have lost their check in `OldClientIT`, but `UpgradeIT` has it.
+
+## A workload that was changed for a pass
+
+`WatermarkScenariosTest.overdueWindowsThatFillTheMemoryAreSealedSoThatSendersGoOn` gives a backlog 2,500 ms, and failed with [credit](flow-control.md). Commit 7b57f99b then made every simulated sender skip its retries while its batch is held.
+
+| The backlog is saved after, in simulated ms | One seed | The other |
+|---|--:|--:|
+| 0.3.0 | 1,101 | 1,001 |
+| Credit, with the same senders | 1,501 | 4,601 |
+| Credit, with senders that wait | 1,201 | 1,701 |
+
+The Java client does wait. But a sender may repeat a batch without hanging up, and each copy then takes a place in the line. So the new test is not as strict, and the slowdown is real for such senders.
+The fix would give a batch one place, however often it comes. The random seeds need not change at all: this test also passes if only the senders that stay with their node wait.
 
 ## The other verdicts
 
