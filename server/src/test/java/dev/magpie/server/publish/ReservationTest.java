@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class ReservationTest {
   private static final long WINDOW_MS = 10_000;
 
-  private final MemoryDocuments documents = new MemoryDocuments();
+  private final MemoryDocuments documents = MemoryDocuments.withoutThreads();
   private final SteppedLoop loop = new SteppedLoop();
   private long timeMs = 100 * WINDOW_MS;
 

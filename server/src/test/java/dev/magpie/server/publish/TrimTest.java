@@ -69,7 +69,8 @@ class TrimTest {
             new HeapShares(2L << 30));
     SteppedLoop loop = new SteppedLoop();
     ResultFeed feed = new ResultFeed(context, loop, 3_600_000);
-    Publisher.start(context, new MemoryDocuments(), new Tenure(Context.RESULTS_LOG, 1, loop), feed);
+    Publisher.start(
+        context, MemoryDocuments.withoutThreads(), new Tenure(Context.RESULTS_LOG, 1, loop), feed);
 
     loop.runUntil(11 * 60_000);
 

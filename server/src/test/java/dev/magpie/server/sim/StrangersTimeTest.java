@@ -29,7 +29,7 @@ class StrangersTimeTest {
 
   private final Scheduler scheduler = new Scheduler(1, line -> {});
   private final Map<String, Node> nodes = new HashMap<>();
-  private final MemoryDocuments metadata = new MemoryDocuments();
+  private final MemoryDocuments metadata = MemoryDocuments.withoutThreads();
   private long commonErrorMs;
 
   @Test

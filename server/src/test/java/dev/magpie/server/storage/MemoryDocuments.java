@@ -9,10 +9,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** A metadata store that can be backed up, and put back even while nodes use it. */
 public final class MemoryDocuments implements Documents {
+  private final Executor writer;
   private Map<String, Document> documents = new HashMap<>();
+
+  public MemoryDocuments() {
+    this(new CompletableFuture<>().defaultExecutor());
+  }
+
+  private MemoryDocuments(Executor writer) {
+    this.writer = writer;
+  }
+
+  /** For a test with one thread: every future is complete at once. */
+  public static MemoryDocuments withoutThreads() {
+    return new MemoryDocuments(Runnable::run);
+  }
 
   synchronized Map<String, Document> backUp() {
     return Map.copyOf(documents);
@@ -47,7 +62,7 @@ public final class MemoryDocuments implements Documents {
 
   @Override
   public CompletableFuture<Boolean> write(String name, byte[] bytes, int version) {
-    return CompletableFuture.supplyAsync(() -> replace(name, bytes, version));
+    return CompletableFuture.supplyAsync(() -> replace(name, bytes, version), writer);
   }
 
   private synchronized boolean replace(String name, byte[] bytes, int version) {
