@@ -32,7 +32,9 @@ A batch that carries the watermark which ends a window may hold only later event
 - **The first client left after 400 ms of silence whenever it was held,** however slow its receipts had been. A saturated node misses that now and then, so clients moved, sent everything again, and made it worse.
   That cost a quarter of the throughput under overload (below). On one cluster of three one-core nodes, offered 7 M events/s for 13 s, 2,000 such clients made 11,757 moves and 36,968 retries, and 2.8 M/s were saved.
   Clients of 0.3.0, run next on the same, by then warmer, nodes, made 1,744 moves and 2,149 retries, and 4.1 M/s were saved. So the client keeps the timeout of 0.3.0, which follows its receipts.
-- The simulated senders at first sent a batch again every 200 ms even while it was held, so its copies filled the line, and one case of `WatermarkScenariosTest` missed its time. Like the real client, they now wait while they would be told that they are held.
+- The simulated senders send a batch again every 200 ms even while it is held. Its copies filled the line, and a backlog in `WatermarkScenariosTest` took 4.6 s, where 0.3.0 took 1.0 s and 2.5 s are allowed.
+  We first made those senders wait, as the Java client does. A reviewer refused that: any sender may repeat a batch, and a held socket is not read, so the node cannot even see that a try was abandoned.
+  A binary batch now has one place in a node's line, which its latest try takes over, and the test passes with its senders unchanged. An HTTP request shows no sequence number before it is parsed, so its copies still wait side by side, for five seconds at most.
 - Reading 2 KB at a time from every new connection left input unread in the sockets of HTTP readers, so that closing one reset it. Only a connection that may have to wait reads so little.
 
 ## Measurements

@@ -10,14 +10,26 @@ import org.jspecify.annotations.Nullable;
  * the request's place in line.
  *
  * @param id of its batch, if that is known, by which a window can tell whom it waits for
+ * @param hasSequence whether the id names the very batch, and not only its session
  * @param oldestMs the time of its first event, or {@link #UNKNOWN_TIME}
  */
-public record Claim(String token, String source, @Nullable BatchId id, long bytes, long oldestMs) {
+public record Claim(
+    String token,
+    String source,
+    @Nullable BatchId id,
+    boolean hasSequence,
+    long bytes,
+    long oldestMs) {
   /** Such a request may belong to the oldest open window, and is served as if it did. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
 
   /** A watermark that has passed a window's end by less than this may be the first to say so. */
   private static final long FRESH_WATERMARK_MS = 250;
+
+  /** For a request whose sequence number is not known yet. */
+  public Claim(String token, String source, @Nullable BatchId id, long bytes, long oldestMs) {
+    this(token, source, id, false, bytes, oldestMs);
+  }
 
   /** For a binary frame of this length. */
   public static Claim of(String token, Batch.Head head, int length) {
@@ -27,6 +39,7 @@ public record Claim(String token, String source, @Nullable BatchId id, long byte
       oldestMs = Math.min(oldestMs, head.watermarkMs() - FRESH_WATERMARK_MS);
     }
     BatchId id = head.id();
-    return new Claim(token, id.source(), id, Backlog.weightOf(length, head.events()), oldestMs);
+    return new Claim(
+        token, id.source(), id, true, Backlog.weightOf(length, head.events()), oldestMs);
   }
 }

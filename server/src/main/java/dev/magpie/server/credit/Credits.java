@@ -96,7 +96,8 @@ public final class Credits {
   }
 
   /**
-   * Puts a request in line. Whoever asks must end the credit, unless it is refused.
+   * Puts a request in line, in the place of any earlier try of its batch. Whoever asks must end the
+   * credit, unless it is refused.
    *
    * @param bufferedBytes what it takes of the port's buffer while it waits; 0 if it is in its
    *     socket
@@ -110,9 +111,14 @@ public final class Credits {
     long nowMs = loop.nowMs();
     Credit credit;
     synchronized (this) {
+      Credit earlier = queue.earlierTryOf(claim);
+      if (earlier != null) {
+        refuse(earlier, Refusal.unavailable("this batch has been sent again"));
+      }
+      long order = earlier == null ? nextOrder++ : earlier.order;
+      long askedMs = earlier == null ? nowMs : earlier.askedMs;
       credit =
-          new Credit(
-              this, claim, queue, window, nextOrder++, nowMs, nowMs + patienceMs, bufferedBytes);
+          new Credit(this, claim, queue, window, order, askedMs, nowMs + patienceMs, bufferedBytes);
       buffered.add(claim.token(), claim.source(), bufferedBytes);
       queue.enqueue(credit);
       serve(queue, credit);
@@ -207,8 +213,11 @@ public final class Credits {
   }
 
   private void refuse(Credit credit) {
+    refuse(credit, Refusal.overloaded("more is sent at once than the cluster can save"));
+  }
+
+  private void refuse(Credit credit, Refusal refusal) {
     leaveLine(credit);
-    Refusal refusal = Refusal.overloaded("more is sent at once than the cluster can save");
     outcomes.add(() -> credit.granted().completeExceptionally(refusal));
   }
 

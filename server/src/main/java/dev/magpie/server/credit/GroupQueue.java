@@ -3,8 +3,10 @@ package dev.magpie.server.credit;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.magpie.protocol.BatchId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,8 @@ final class GroupQueue {
   /** It exists only while it holds credit or waits for some, and so does a token. */
   private static final class Source {
     final NavigableSet<Credit> waiting = new TreeSet<>(OLDEST_FIRST);
+    // Those of them that name their very batch.
+    final Map<BatchId, Credit> byBatch = new HashMap<>();
     long heldBytes;
   }
 
@@ -84,6 +88,13 @@ final class GroupQueue {
 
   long heldBytes() {
     return heldBytes;
+  }
+
+  /** An earlier try of the same batch that is still waiting, if there is one. */
+  @Nullable Credit earlierTryOf(Claim claim) {
+    Token token = claim.hasSequence() && waiting() > 0 ? tokens.get(claim.token()) : null;
+    Source source = token == null ? null : token.sources.get(claim.source());
+    return source == null ? null : source.byBatch.get(claim.id());
   }
 
   void enqueue(Credit credit) {
@@ -141,6 +152,9 @@ final class GroupQueue {
     }
     if (waits ? source.waiting.add(credit) : source.waiting.remove(credit)) {
       waiting.addAndGet(waits ? 1 : -1);
+      if (credit.claim.hasSequence()) {
+        source.byBatch.compute(credit.claim.id(), (id, earlier) -> waits ? credit : null);
+      }
     }
     source.heldBytes += moreBytes;
     token.heldBytes += moreBytes;

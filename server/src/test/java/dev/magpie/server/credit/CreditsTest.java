@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,25 @@ class CreditsTest {
     answerAllAfter(10);
 
     assertThat(inOrder).isEqualTo(expected);
+  }
+
+  @Test
+  void aBatchThatIsSentAgainTakesThePlaceOfItsEarlierTry() {
+    fill(0);
+    String source = newSource(0);
+    List<Credit> tries =
+        Stream.of(0, 1, 0)
+            .map(sequence -> new BatchId(source, "s", sequence))
+            .map(id -> new Claim("", source, id, true, BATCH, LAYOUT.startOf(OLDEST)))
+            .map(claim -> credits.ask(claim, 0, Credits.NO_DEADLINE))
+            .toList();
+    assertThat(tries.get(0).granted()).isCompletedExceptionally();
+    assertThat(credits.waiting()).isEqualTo(2);
+
+    running.remove(0).answered(null);
+
+    assertThat(tries.get(2).granted()).isCompleted();
+    assertThat(tries.get(1).granted()).isNotDone();
   }
 
   @Test

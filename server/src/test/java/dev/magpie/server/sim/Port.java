@@ -7,21 +7,15 @@ import dev.magpie.server.credit.Credit;
 import dev.magpie.server.ingest.Ingest;
 import dev.magpie.server.node.Core;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** Does what a node's port does with a frame: it waits for credit, is read, and is saved. */
 final class Port {
-  /** As over HTTP. */
+  /** As over HTTP, for a sender that tries again whether or not it is held. */
   static final long PATIENCE_MS = 5000;
 
   private Port() {}
 
   static CompletableFuture<Receipt> save(Host host, Core core, Batch batch, long patienceMs) {
-    return save(host, core, batch, patienceMs, credit -> {});
-  }
-
-  static CompletableFuture<Receipt> save(
-      Host host, Core core, Batch batch, long patienceMs, Consumer<Credit> asked) {
     Batch.Head head =
         new Batch.Head(
             batch.id(),
@@ -30,7 +24,6 @@ final class Port {
             batch.size() == 0 ? Claim.UNKNOWN_TIME : batch.earliestMs());
     Claim claim = Claim.of(batch.label().token(), head, batch.wireBytes());
     Credit credit = core.credits().ask(claim, 0, patienceMs);
-    asked.accept(credit);
     return credit
         .granted()
         .thenCompose(

@@ -8,18 +8,13 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.credit.Credit;
 import dev.magpie.server.credit.Credits;
-import dev.magpie.server.node.Core;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -43,8 +38,6 @@ final class Source {
   private final long clockErrorMs;
   // By sequence, when each was made.
   private final NavigableMap<Long, Long> unanswered = new TreeMap<>();
-  // By sequence, whether the node of its last try is telling it that the batch is held.
-  private final Map<Long, BooleanSupplier> held = new HashMap<>();
   private long nextSequence;
   private long highestSaved = -1;
   private long settledBelow;
@@ -190,9 +183,7 @@ final class Source {
     if (scheduler.nowMs() < strandedUntilMs) {
       scheduler.after(strandedUntilMs - scheduler.nowMs(), () -> persist(batch));
     } else if (unanswered.containsKey(batch.id().sequence())) {
-      if (!held.getOrDefault(batch.id().sequence(), () -> false).getAsBoolean()) {
-        attempt(batch);
-      }
+      attempt(batch);
       if (!waitsWhileHeld) {
         persistLater(batch);
       }
@@ -220,30 +211,12 @@ final class Source {
     calls.ask(
         asked,
         core ->
-            Port.save(
-                asked,
-                core,
-                bytes,
-                waitsWhileHeld ? Credits.NO_DEADLINE : Port.PATIENCE_MS,
-                credit -> noteHeld(sequence, asked, core, credit)),
+            Port.save(asked, core, bytes, waitsWhileHeld ? Credits.NO_DEADLINE : Port.PATIENCE_MS),
         receipt -> {
           node = asked;
           received(batch, receipt, wasSaved);
         },
         refusal -> refused(batch, refusal, someWasSaved));
-  }
-
-  private void noteHeld(long sequence, Host host, Core core, Credit credit) {
-    held.remove(sequence);
-    if (!credit.granted().isDone()) {
-      held.put(
-          sequence,
-          () ->
-              core.equals(host.core())
-                  && !host.paused.isOn()
-                  && !credit.granted().isDone()
-                  && !credit.groupHasStalled());
-    }
   }
 
   private void received(Sent batch, Receipt receipt, boolean wasSaved) {
