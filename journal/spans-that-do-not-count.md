@@ -24,15 +24,19 @@ An alert on every ignored span would always fire, because most requests bring cl
 | Count only spans without a parent | Loses every request whose caller sends `traceparent`. |
 | Ignore each server span whose flags say that its parent is local | The first plan. But a handler sets `merchant.id` on the current span, which is the inner one. The outer would be rejected and the inner ignored, where 0.3.0 counted that request once. It also loses a server span under an internal one. |
 | Give both spans one fingerprint, made of the outer's id | The inner ends first, so its latency would win. It fails with a span in between, and changes the fingerprints that 0.3.0 saved. |
-| **Walk up the parents in the export, lend attributes outwards, and trust the flags where the chain breaks** | Chosen. |
+| Walk up the parents in the export, lend attributes outwards, and trust the flags where the chain breaks | Built first. It lost requests, as measured below. |
+| **The same, but count a span whose chain breaks** | Chosen. |
 
 A broken chain is a guess. The parent may be a server span in the next export, or an internal span that never ends. Counting would double every request of a processor that exports spans one by one, and ignoring loses every request in the second case.
-Ignoring was chosen because the first case is the usual one, and it is reported to the sender, in the log and by an alert.
+Ignoring was chosen at first, because the first case seemed the usual one, and it was reported to the sender, in the log and by an alert.
 
-If an export ends between the two spans and only the inner has the merchant, the request is lost, and shows as `no_merchant`. Holding spans back until their parents come would need state that all nodes share.
+If an export ends between the two spans and only the inner has the merchant, the request was then lost, and showed as `no_merchant`. Holding spans back until their parents come would need state that all nodes share.
 
 A later check measured the guess with the Java SDK 1.68, at 200 requests a second and an export each second. Of 2,000 requests, 37 counted under a connection's internal span.
-Under an internal span that ended 10 ms later 1,969 did, and as many where only the inner of two server spans had the merchant. So the guess got a reason of its own, `parent_missing`: as `nested`, a loss looked like a harmless duplicate.
+Under an internal span that ended 10 ms later 1,969 did, and as many where only the inner of two server spans had the merchant. 0.3.0 has no such rule, so these were new losses, in results that said `certain`.
+
+The first answer was a reason of its own, `parent_missing`, since as `nested` a loss looked like a harmless duplicate. But a warning is no fix, and the guess was dropped: a span is now left out only beside the server span that stands for it.
+What remains is an error that 0.3.0 had too. A request counts twice if its two spans come apart and both have a merchant. `TracesTest.nestedServerSpansInSeparateExportsCountOnce` is marked as expected to fail.
 
 ## Tests
 

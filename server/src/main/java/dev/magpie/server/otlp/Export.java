@@ -223,12 +223,6 @@ public final class Export {
           Omission.NESTED,
           "a server span lies within another of its process, and only the outermost is a request");
     }
-    if (span.parentMissing) {
-      throw new Unusable(
-          Omission.PARENT_MISSING,
-          "a server span has a parent in its own process that is not in this export. Its request"
-              + " is lost unless a server span around it counts, so start it without that parent");
-    }
     String fault = span.fault != null ? span.fault : resource.fault;
     if (fault != null) {
       throw new Unusable(Omission.MALFORMED, fault);

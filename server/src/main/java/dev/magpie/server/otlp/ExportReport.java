@@ -60,7 +60,7 @@ public final class ExportReport {
         (reason, some) -> {
           if (reason.isRejection()) {
             parts.add(some.spans + " rejected: " + some.detail);
-          } else if (reason == Omission.NESTED || reason == Omission.PARENT_MISSING) {
+          } else if (reason == Omission.NESTED) {
             parts.add(some.spans + " ignored: " + some.detail);
           } else if (reason == Omission.UNKNOWN_FIELDS) {
             parts.add(some.detail);

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the server spans that lie within another one of their process. Two libraries often trace
  * the same request, as a web server and a framework do, and only the outermost span may count.
  *
- * <p>A span's ancestors end after it, and can come in a later export. So a span whose local parent
- * is not at hand is left out too, but under a reason of its own, since that is a guess.
+ * <p>A span's ancestors end after it, and can come in a later export. A span whose parent is not at
+ * hand counts, since that parent may as well be a connection's span, and then nothing else would.
  */
 final class Nesting {
   /** It also ends a circle of parents. */
@@ -49,7 +49,6 @@ final class Nesting {
     for (int depth = 0; depth < MAX_DEPTH && below.mayHaveLocalParent(); depth++) {
       Span parent = parents.get(below);
       if (parent == null) {
-        span.parentMissing = below.hasLocalParent();
         return;
       }
       // A process may call itself, which is a second request.

@@ -21,8 +21,6 @@ public enum Omission {
   TOO_LARGE,
   /** It lies within another server span of its process, which stands for the request. */
   NESTED,
-  /** An ancestor in its process is not in the export. If none is a server, a request is lost. */
-  PARENT_MISSING,
   /** No span was found, but fields were that OTLP does not have. The export counts as one span. */
   UNKNOWN_FIELDS,
   NOT_SERVER;
@@ -39,7 +37,7 @@ public enum Omission {
 
   /** A rejected span told of a request, which is lost. The others are ignored. */
   public boolean isRejection() {
-    return this != NESTED && this != PARENT_MISSING && this != UNKNOWN_FIELDS && this != NOT_SERVER;
+    return this != NESTED && this != UNKNOWN_FIELDS && this != NOT_SERVER;
   }
 
   public String label() {

@@ -30,9 +30,6 @@ final class Span {
   /** Whether a server span around it stands for its request. Set by {@link Nesting}. */
   boolean nested;
 
-  /** Whether the export lacks an ancestor in its process. Set by {@link Nesting}. */
-  boolean parentMissing;
-
   /** Whether it states a sampling probability below 1. */
   boolean sampled;
 

@@ -160,11 +160,11 @@ class ExportTest {
   }
 
   @Test
-  void aSpanWhoseLocalParentIsMissingIsToldApartFromOneThatIsKnownToBeNested() {
+  void aSpanWhoseLocalParentIsNotInTheExportCounts() {
     Export export = read(span(3, "inner", under(2, LOCAL)), span(2, "outer", under(1, LOCAL)));
 
-    assertThat(omittedOf(export)).isEqualTo(Map.of(Omission.NESTED, 1, Omission.PARENT_MISSING, 1));
-    assertThat(export.report().message()).contains("not in this export", "is lost unless");
+    assertThat(merchantsOf(export)).containsExactly("outer");
+    assertThat(omittedOf(export)).isEqualTo(Map.of(Omission.NESTED, 1));
   }
 
   @Test
