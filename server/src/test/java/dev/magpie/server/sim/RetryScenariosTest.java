@@ -13,6 +13,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.shard.Groups;
 import java.util.ArrayList;
@@ -132,6 +133,8 @@ class RetryScenariosTest {
 
   private static CompletableFuture<Integer> send(Host host, Batch batch) {
     return Port.save(host, requireNonNull(host.core()), batch, Port.PATIENCE_MS)
-        .handle((receipt, failure) -> failure == null ? SAVED : ((Refusal) failure).status());
+        .handle(
+            (receipt, failure) ->
+                failure == null ? SAVED : ((Refusal) Loop.cause(failure)).status());
   }
 }
