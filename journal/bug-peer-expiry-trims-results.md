@@ -23,7 +23,7 @@ None.
 
 ## Test
 
-`TrimTest.thePublisherTrimsByTheLogAndNotByAPeersWord`.
+`PublisherTest.thePublisherTrimsByTheLogAndNotByAPeersWord`.
 
 ## Review
 

@@ -22,27 +22,65 @@ import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.storage.MemoryDocuments;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-class TrimTest {
+class PublisherTest {
   private static final long LATEST = 99;
+
+  private final List<Long> trims = new ArrayList<>();
+  private final Map<Object, Object> handlers = new HashMap<>();
+  private final SteppedLoop loop = new SteppedLoop();
+  private boolean writerClosed;
 
   /** The log says that 5 results have expired, and whoever the feed follows says that 90 have. */
   @Test
-  @SuppressWarnings("NullAway")
   void thePublisherTrimsByTheLogAndNotByAPeersWord() {
-    List<Long> trims = new ArrayList<>();
+    ResultFeed feed = startPublisher();
+
+    loop.runUntil(11 * 60_000);
+
+    assertThat(feed.oldestKept()).isEqualTo(90);
+    assertThat(trims).last().isEqualTo(5L);
+    assertThat(feed.summariesTrimmableBelow()).isEqualTo(5);
+  }
+
+  /** As when its storage finds that the machine was resumed from a snapshot. */
+  @Test
+  void aPublisherWhoseWriterIsClosedConfirmsNoLatestResult() {
+    startPublisher();
+    loop.runUntil(1000);
+    assertThat(confirm()).isCompleted();
+
+    writerClosed = true;
+
+    assertThat(confirm()).isCompletedExceptionally();
+  }
+
+  @SuppressWarnings({"unchecked", "NullAway"})
+  private CompletableFuture<?> confirm() {
+    var handler = (Function<Object, CompletableFuture<?>>) handlers.get(ResultFeed.Confirm.class);
+    CompletableFuture<?> answer = handler.apply(new ResultFeed.Confirm(false));
+    loop.runUntil(loop.nowMs() + 100);
+    return answer;
+  }
+
+  @SuppressWarnings("NullAway")
+  private ResultFeed startPublisher() {
     Peers peers =
         Reflection.newProxy(
             Peers.class,
             (proxy, method, arguments) ->
-                completedFuture(
-                    new ResultFeed.Latest(LATEST, null, new Expired(90, 90), Map.of())));
+                method.getName().equals("serve")
+                    ? handlers.put(arguments[0], arguments[1])
+                    : completedFuture(
+                        new ResultFeed.Latest(LATEST, null, new Expired(90, 90), Map.of())));
     Member self = new Member("n", "m", null, Set.of(Role.SHARD), "", "n:1", "", Availability.READY);
     ClusterView view =
         new ClusterView(
@@ -62,25 +100,19 @@ class TrimTest {
             new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000),
             0,
             directory,
-            logs(trims),
+            logs(),
             peers,
             () -> layout.endOf(LATEST),
             Runnable::run,
             new HeapShares(2L << 30));
-    SteppedLoop loop = new SteppedLoop();
     ResultFeed feed = new ResultFeed(context, loop, 3_600_000);
     Publisher.start(
         context, MemoryDocuments.withoutThreads(), new Tenure(Context.RESULTS_LOG, 1, loop), feed);
-
-    loop.runUntil(11 * 60_000);
-
-    assertThat(feed.oldestKept()).isEqualTo(90);
-    assertThat(trims).last().isEqualTo(5L);
-    assertThat(feed.summariesTrimmableBelow()).isEqualTo(5);
+    return feed;
   }
 
   @SuppressWarnings("NullAway")
-  private static LogStore logs(List<Long> trims) {
+  private LogStore logs() {
     LogWriter writer =
         Reflection.newProxy(
             LogWriter.class,
@@ -89,6 +121,7 @@ class TrimTest {
                   case "start" -> LATEST + 1;
                   case "copies" -> 3;
                   case "hasRoom" -> true;
+                  case "hasFailed" -> writerClosed;
                   default -> method.getReturnType() == boolean.class ? false : null;
                 });
     ResultEntry.Head head = new ResultEntry.Head(Stamp.NONE, new Expired(5, 5));
