@@ -84,6 +84,9 @@ The log now goes on after the fourth member's five seconds. `FourCopiesTest` has
 A fifth of the simulation's seeds now keep four copies. "Ending a log while a member is silent" was then first caught at seed 689, and neither its twin for four members nor "reading by a stale manifest"
 within several hundred. Bugs that are found so rarely would pass or fail by chance after any change, so those now have scenarios of their own, in `RestartedBookieTest` and `StaleManifestTest`.
 
+The first scenario for four members still caught its two bugs by chance, and missed both after other changes. With two members down, a hasty takeover also waits for the entry *before* the missing one, and for its write-back.
+So "two denials end the log" now meets two members that answer last, and is caught. "Do without two silent members" is hidden by those other waits whenever the members stay down, so it is no longer planted in the simulation. The model has it, as `TWO_ANSWERS`.
+
 Two bugs were also planted under the torture of five real nodes. It caught "a takeover never does without the fourth member", as a cluster that did not recover from `lost-and-crash`.
 One run with `old-disk-and-absentee` did not catch "one restarted member's denial ends the log". We did not trace why. The other members may have produced each entry first, or the marks may have shown the loss and made the takeover ask again.
 So for safety the model, the simulation and the tests on real bookies are the sharper checks.

@@ -12,7 +12,6 @@ import static dev.magpie.server.sim.Promise.SEALED_ON_TIME;
 import static dev.magpie.server.sim.Promise.TRUE_RECEIPT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.magpie.server.sim.PatchedClasses.Edit;
 import java.lang.reflect.Method;
@@ -25,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -329,39 +327,36 @@ class PlantedBugsTest {
         .containsAnyOf(bug.breaks().stream().map(Promise::name).toArray(String[]::new));
   }
 
-  static Stream<Arguments> hastyTakeovers() {
-    return Stream.of(
-        arguments(
-            3,
-            new Edit(
-                STORAGE + "fleet/Recovery.java",
-                "if (!silent.isEmpty()) {",
-                "if (silent.size() > 1) {")),
-        arguments(
-            4,
-            new Edit(STORAGE + "fleet/Recovery.java", "silent.size() == 1", "silent.size() <= 2")),
-        arguments(
-            4,
-            new Edit(
-                STORAGE + "fleet/Poll.java",
-                "return count(Knows.NEVER_HAD_IT) >= needed",
-                "return count(Knows.NEVER_HAD_IT) + count(Knows.MAY_HAVE_LOST_IT) >= needed"
-                    + " || count(Knows.NEVER_HAD_IT) >= needed")));
-  }
-
   /** Only one seed in several hundred has the faults that it takes. */
-  @ParameterizedTest
-  @MethodSource("hastyTakeovers")
-  void endingALogWhileTooManyMembersAreSilentIsCaught(int copies, Edit hasty, @TempDir Path folder)
-      throws Exception {
+  @Test
+  void endingALogOfThreeWhileAMemberIsSilentIsCaught(@TempDir Path folder) throws Exception {
+    Edit hasty =
+        new Edit(
+            STORAGE + "fleet/Recovery.java",
+            "if (!silent.isEmpty()) {",
+            "if (silent.size() > 1) {");
     Method scenario =
         new PatchedClasses(List.of(hasty), folder)
             .loadClass(RestartedBookieTest.class.getName())
             .getMethod("wipeAtATakeover", int.class);
 
-    assertThatThrownBy(() -> scenario.invoke(null, copies))
-        .cause()
-        .hasMessageContaining(DURABLE.name());
+    assertThatThrownBy(() -> scenario.invoke(null, 3)).cause().hasMessageContaining(DURABLE.name());
+  }
+
+  @Test
+  void endingALogOfFourOnTwoDenialsIsCaught(@TempDir Path folder) throws Exception {
+    Edit hasty =
+        new Edit(
+            STORAGE + "fleet/Poll.java",
+            "return count(Knows.NEVER_HAD_IT) >= needed",
+            "return count(Knows.NEVER_HAD_IT) + count(Knows.MAY_HAVE_LOST_IT) >= needed"
+                + " || count(Knows.NEVER_HAD_IT) >= needed");
+    Method scenario =
+        new PatchedClasses(List.of(hasty), folder)
+            .loadClass(RestartedBookieTest.class.getName())
+            .getMethod("wipeBesideTwoSlowMembers");
+
+    assertThatThrownBy(() -> scenario.invoke(null)).cause().hasMessageContaining(DURABLE.name());
   }
 
   /** Hardly a seed has a stale reader at an entry that a takeover has dropped. */

@@ -7,6 +7,7 @@ import dev.magpie.server.Context;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,6 +24,37 @@ public class RestartedBookieTest {
   @ValueSource(ints = {3, 4})
   void itsEmptyDiskAndAMemberThatMissedTheLastEntriesDoNotEndALog(int copies) {
     wipeAtATakeover(copies);
+  }
+
+  @Test
+  void twoOfFourDoNotEndALogByAnsweringFirst() {
+    wipeBesideTwoSlowMembers();
+  }
+
+  /** Those who still have the last entries answer last. Also called by {@link PlantedBugsTest}. */
+  public static void wipeBesideTwoSlowMembers() {
+    Simulation world =
+        Scenario.settled(
+            1, Plan.of(3, 1000, 8000), new StoragePlan(4, 1 << 20, HOUR_MS, HOUR_MS, 4));
+    List<StorageMachine> members = world.logs.machines;
+    members.get(0).disk.full.lastFor(2000);
+    world.scheduler.runFor(2000);
+    world.hosts.forEach(Host::crash);
+    members.get(1).host.crash();
+    members.get(1).disk.wipe(false);
+    world.start(members.get(1).host);
+    world.scheduler.runFor(1000);
+    for (Host host : world.hosts) {
+      for (StorageMachine slow : members.subList(2, 4)) {
+        Network.Link link = world.network.link(host, slow.host);
+        link.delayMs = 300;
+        link.poor.lastFor(10_000);
+      }
+    }
+
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(10_000);
+    world.demandRecovery();
   }
 
   /** All who still have the last entries are down. Also called by {@link PlantedBugsTest}. */
