@@ -23,8 +23,12 @@ final class Interruptions {
   /** An interruption that goes on is noted again at least this often. */
   private static final long JOIN_MS = 200;
 
-  /** While the disks are full, windows go on closing, so the group forgets who is waiting. */
-  private record Interruption(long beganMs, long endedMs, boolean diskFull) {}
+  /**
+   * @param owedForGood nobody will say that it is made up for. Either the disks were full, so that
+   *     windows went on closing and the group forgot who was waiting, or it held up senders without
+   *     watermarks, who may back off for longer than the group remembers them
+   */
+  private record Interruption(long beganMs, long endedMs, boolean owedForGood) {}
 
   private final Layout layout;
   private final Deque<Interruption> known = new ArrayDeque<>();
@@ -58,7 +62,7 @@ final class Interruptions {
           new Interruption(
               Math.min(last.beganMs, next.beganMs),
               Math.max(last.endedMs, next.endedMs),
-              last.diskFull || next.diskFull));
+              last.owedForGood || next.owedForGood));
     } else if (next.beganMs < next.endedMs) {
       known.add(next);
     }
@@ -73,12 +77,17 @@ final class Interruptions {
   RangeSet<Long> cutShort(
       Range<Long> closing, long oldestAllowed, long graceMs, List<Laggard> laggards) {
     known.removeIf(one -> layout.windowOf(one.endedMs) < closing.lowerEndpoint());
+    if (laggards.stream().anyMatch(laggard -> !laggard.marked())) {
+      List<Interruption> all = List.copyOf(known);
+      known.clear();
+      all.forEach(one -> known.add(new Interruption(one.beganMs, one.endedMs, true)));
+    }
     RangeSet<Long> cut = TreeRangeSet.create();
     for (Interruption one : known) {
       long first = layout.windowOf(one.beganMs - graceMs);
       long end = layout.windowOf(one.endedMs) + 1;
       boolean isLong = one.endedMs - one.beganMs > ORDINARY_MS;
-      long owedFrom = isLong && one.diskFull ? first : end;
+      long owedFrom = isLong && one.owedForGood ? first : end;
       for (Laggard laggard : laggards) {
         if (laggard.marked() ? laggard.sentBeforeMs() < one.endedMs : isLong) {
           owedFrom = Math.min(owedFrom, laggard.from());

@@ -113,6 +113,19 @@ class CutShortScenariosTest {
     assertNoneIsCutShort(2 * WINDOW_MS);
   }
 
+  @Test
+  void everyWindowOfAnOutageIsMarkedThoughItsSendersBackOffUntilTheyAreForgotten() {
+    addSenders(3, false);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(1000);
+    world.hosts.forEach(host -> host.paused.lastFor(2 * WINDOW_MS + 2000));
+    fleet.senders.forEach(sender -> sender.dead = true);
+
+    assertThat(results(5 * WINDOW_MS + 5000))
+        .extracting(WindowResult::cutShort)
+        .containsExactly(true, true, true, false, false);
+  }
+
   private void assertRangesList(List<WindowResult> results) {
     List<Long> marked =
         results.stream().filter(WindowResult::cutShort).map(WindowResult::window).toList();
