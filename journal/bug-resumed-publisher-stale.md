@@ -15,7 +15,10 @@ Its storage noticed the resume within a second and closed its writers. But the p
 
 ## Fix
 
-A publisher whose writer is closed now confirms nothing (`Tenure.canWrite`). What remains is the time until its storage notices, which takes one mark, and so about a second. A publisher without the role `storage` notices only at its next append.
+A publisher whose writer is closed now confirms nothing, and ends its tenure. We first did only the former. The tester then saw results stop for over three minutes, in one of about 35 resumes:
+the publisher waited for parts that the groups had dropped, so it never came to the append that would have failed.
+
+What remains is the time until its storage notices, which takes one mark. The tester saw that in three resumes of eight, for about a second. A publisher without the role `storage` notices only at its next append.
 A hypervisor that [tells the machine](vmclock.md) ends it for the other nodes, whose questions then halt it.
 
 A whole fix is possible with four copies, and is not built: the proof must also ask three members whether they hold an entry beyond the writer's end. That needs a read which does not fence and which tells "none" from a failure, and `latest` would then get 503 while the results log is out of reach.
@@ -23,4 +26,4 @@ Recording each window in the metadata before it is shown would do too, but would
 
 ## Test
 
-`PublisherTest.aPublisherWhoseWriterIsClosedConfirmsNoLatestResult` has the part that is fixed. The rest has no test, since the simulation cannot resume a machine.
+`PublisherTest` has the two parts that are fixed. The rest has no test, since the simulation cannot resume a machine.

@@ -168,6 +168,11 @@ public final class Publisher {
   }
 
   private void tick() {
+    if (!tenure.canWrite()) {
+      // It might wait for parts or for the disks, and so never come to the append that would fail.
+      tenure.end("its writer has failed");
+      return;
+    }
     reservation.keepAhead();
     followOutages();
     long unpublished = context.firstWindow() + tenure.nextIndex();

@@ -303,7 +303,7 @@ public final class Tenure {
     return endReason != null;
   }
 
-  /** Whether it could still append. A writer can fail while idle, which ends no tenure. */
+  /** Whether it could still append. A writer can fail while it is idle. */
   public boolean canWrite() {
     LogWriter taken = writer;
     return taken != null && !taken.hasFailed() && !hasEnded();

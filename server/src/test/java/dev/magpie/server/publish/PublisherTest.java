@@ -37,6 +37,7 @@ class PublisherTest {
   private final List<Long> trims = new ArrayList<>();
   private final Map<Object, Object> handlers = new HashMap<>();
   private final SteppedLoop loop = new SteppedLoop();
+  private final Tenure tenure = new Tenure(Context.RESULTS_LOG, 1, loop);
   private boolean writerClosed;
 
   /** The log says that 5 results have expired, and whoever the feed follows says that 90 have. */
@@ -61,6 +62,18 @@ class PublisherTest {
     writerClosed = true;
 
     assertThat(confirm()).isCompletedExceptionally();
+  }
+
+  @Test
+  void aPublisherWhoseWriterIsClosedEndsItsTenureThoughItHasNothingToAppend() {
+    startPublisher();
+    loop.runUntil(1000);
+    assertThat(tenure.isServing()).isTrue();
+
+    writerClosed = true;
+    loop.runUntil(1100);
+
+    assertThat(tenure.hasEnded()).isTrue();
   }
 
   @SuppressWarnings({"unchecked", "NullAway"})
@@ -106,8 +119,7 @@ class PublisherTest {
             Runnable::run,
             new HeapShares(2L << 30));
     ResultFeed feed = new ResultFeed(context, loop, 3_600_000);
-    Publisher.start(
-        context, MemoryDocuments.withoutThreads(), new Tenure(Context.RESULTS_LOG, 1, loop), feed);
+    Publisher.start(context, MemoryDocuments.withoutThreads(), tenure, feed);
     return feed;
   }
 
