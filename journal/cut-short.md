@@ -55,3 +55,12 @@ So the marks fell on just the windows that lacked events. One healthy window at 
 - Events that a client dropped, or that a sender without watermarks sent late in a healthy cluster.
 - A sender that has been silent for two windows is no longer awaited, so later windows are not marked for it, even if Magpie's backpressure keeps it silent.
 - With senders that have no watermarks it errs the other way: after an outage of over 3 s their windows are marked even if every event came.
+
+## What a second tester found
+
+Three kinds of window lacked events and had no mark, all with senders that have no watermarks ([the record](../audit/checks/2027-01-08-edges.md)).
+
+- **Exporters backed off for 25 s after a pause of 20 s.** The group forgot them after two windows, so the outage's last window was not marked. An interruption now remembers that it held such senders up, and `CutShortScenariosTest` has the case.
+  A window that begins after the outage is still not marked, since nothing tells those senders from ones that have stopped.
+- **A group answered one exporter with 429 for lack of memory,** and windows held none of its spans. This is open. Treating every such refusal as an interruption would let one small sender mark every window. It needs the refused events counted once each, and held against the 1%.
+- **The first senders of an idle cluster began during an outage of 12 s.** This is open. Marking every window of every outage would mend it, and would also mark groups that never have a sender.
