@@ -59,3 +59,22 @@ Two suspicions about the time were not shown:
 
 - A voter that is suspended while two of its polls wait for a silent voter may compare the second, stale one with a fresh floor. It would begin a new timeline there, and set all nodes back by up to two seconds.
 - A timeline that began at the floor is newer too, though no clock was trusted for it. A voter that misses it, and reads its floor, would give wrong clocks a say.
+
+## The last fixes
+
+Another reviewer, who wrote none of them, read 95a76c5f to cbf99294, and 579423cd and a259e4f6. Nothing was run, so no finding below has been reproduced.
+
+| Test | Verdict |
+|---|---|
+| The simulated `Source` and `Port`, `WatermarkScenariosTest` | As strict again: they are the same as before 7b57f99b. But they join HTTP's copies side by side with a binary frame's sequence number. A real binary connection has one frame in line at a time, and HTTP gets no single place. So the slowdown above remains over HTTP, as [the journal](flow-control.md) says, and no test shows it. |
+| `TracesTest`'s nested span | Weaker, and truthfully stated in the README and the docs. Its body is unchanged and now expected to fail. A new test keeps the check of the parent and flags in protobuf. `ExportTest` asserts the new rule exactly. |
+| `PlantedBugsTest`'s hasty takeovers | Weaker by one of three bugs, and [truthfully stated](four-copies.md). `TWO_ANSWERS` checks the design only, so nothing shows that a test would catch `silent.size() <= 2` in `Recovery`. The other two are still planted, each with a run without the bug. |
+| `TrimTest`, now `PublisherTest` | As strict. Its new test of a confirmation asks before the next tick, so the end of the tenure does not hide it. |
+| `RetryScenariosTest`, the users of `MemoryDocuments.withoutThreads` | As strict. No assertion changed. |
+
+`Credits`, `GroupQueue`, `Interruptions`, `Publisher.tick` and `Nesting` showed no new loss or wrong answer beyond that double count. These were found:
+
+- **`TableStart` still passes over rows without a word** if they have under five fields. In `time_ms,merchant,region,latency_us`, `1,m,r,7`, then a whole header, the first file is taken for titles, though its header was noted as incomplete. The docs say that it is refused.
+- **"About a second" for a resumed publisher holds only with the role `storage`.** [Its journal](bug-resumed-publisher-stale.md) says that others notice only at their next append. The README and the guarantees leave that out.
+- The try that asks last takes a batch's place, and need not be the one that was sent last. A copy from an abandoned connection can so end the live one, which costs a reconnection. `Claim` still says that a lie changes only the liar's place, though it can now displace a batch of the same token.
+- Server spans over 32 levels apart count twice even in one export. Only the audit's record has such a case, and the docs do not name the limit.
