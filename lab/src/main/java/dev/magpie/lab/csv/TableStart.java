@@ -12,6 +12,9 @@ import java.util.List;
 record TableStart(Dialect dialect, int linesBefore, String text) {
   private static final int MAX_TITLE_LINES = 100;
 
+  /** A title may have two, as in "Exported,2027". */
+  private static final int LEAST_DATA_FIELDS = 3;
+
   /**
    * Only a header shows that the lines above it are titles. Without one, or if an event comes
    * first, the table begins at the top, so that no damaged row is passed over as a title.
@@ -57,7 +60,7 @@ record TableStart(Dialect dialect, int linesBefore, String text) {
 
   /** As the rows of a first file do that has other columns, where several files are joined. */
   private static boolean looksLikeData(List<String> fields) {
-    return fields.stream().filter(field -> !field.isBlank()).count() >= EventCsv.COLUMNS.size()
+    return fields.stream().filter(field -> !field.isBlank()).count() >= LEAST_DATA_FIELDS
         && fields.stream().anyMatch(field -> field.matches("[\\d.]+"));
   }
 }

@@ -120,6 +120,7 @@ class EventCsvTest {
         "Title//time_ms;host;merchant;region;latency_ms/1;s;m;r;7 | line 3: the header lacks source and latency_us",
         "time_ms,source,merchant,region,latency_ms/1,s,m,r,7/HEADER/2,s,m,r,7 | line 1: the header lacks latency_us",
         "ts,host,shop,zone,took,status/1,s,m,r,7,200/HEADER/2,s,m,r,7 | line 2: this is no event",
+        "time_ms,merchant,region,latency_us/1,m,r,7/HEADER/2,s,m,r,7 | line 1: the header lacks source",
         "1,s,m,r,7.5/HEADER/2,s,m,r,7 | line 1: this is no event",
         "HEADER,Region/1,s,m,r,7,q | line 1: the header has the column region twice",
         "time_ms,source,region,latency_us,merchant,note/1,s,r,7,Acme, Inc, | line 2: expected 6 fields, found 7",

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a request says of itself before it is parsed. None of it need be true: a lie only changes
- * the request's place in line.
+ * places in line, and only among the requests of its own token.
  *
  * @param id of its batch, if that is known, by which a window can tell whom it waits for
  * @param hasSequence whether the id names the very batch, and not only its session
