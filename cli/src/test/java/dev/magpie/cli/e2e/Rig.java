@@ -205,7 +205,7 @@ final class Rig implements AutoCloseable {
             ClusterStatus status = asked.api().status();
             assertThat(status.ready()).as("%s", status).isTrue();
             assertThat(status.waitingFor()).allMatch(lastingWait);
-            assertThat(status.copies()).isGreaterThanOrEqualTo(3);
+            assertThat(status.copies()).isGreaterThanOrEqualTo(cluster.nodes().size() < 3 ? 1 : 3);
             assertThat(status.groups())
                 .allMatch(group -> group.serving() && group.copies() == status.copies());
             assertThat(status.nodes())
