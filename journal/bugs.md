@@ -35,6 +35,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Partly fixed
 
+- [A resumed node took old answers for those to its new requests](bug-resumed-forwarder-false-receipts.md)
 - [A publisher that is resumed from a snapshot names an old result as the latest](bug-resumed-publisher-stale.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)

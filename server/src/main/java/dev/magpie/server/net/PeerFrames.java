@@ -19,6 +19,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * frame = length:4 HEARTBEAT [answererLength:2 answerer]
  *       | length:4 REQUEST id:8 nameLength:2 name clusterLength:2 cluster askerLength:2 asker CBOR
  *       | length:4 (REPLY | REFUSED | FAILED) id:8 CBOR
+ * id    = number:4 checksum:4  the checksum is of the rest of the request
  * name  = format "/" type     the type is that of {@link Peers.Named}
  * </pre>
  *
@@ -76,12 +78,25 @@ final class PeerFrames {
   }
 
   static ByteBuf request(
-      long id, int format, @Nullable String clusterId, String asker, Peers.Request<?> request) {
-    ByteBuf frame = begin(REQUEST, id);
+      int number, int format, @Nullable String clusterId, String asker, Peers.Request<?> request) {
+    ByteBuf frame = begin(REQUEST, (long) number << Integer.SIZE);
+    int rest = frame.writerIndex();
     writeName(frame, format + "/" + typeOf(request.getClass()));
     writeName(frame, clusterId == null || request.crossesClusters() ? ANY_CLUSTER : clusterId);
     writeName(frame, asker);
-    return finish(frame, request);
+    finish(frame, request);
+    CRC32C checksum = new CRC32C();
+    checksum.update(frame.nioBuffer(rest, frame.writerIndex() - rest));
+    return frame.setInt(rest - Integer.BYTES, (int) checksum.getValue());
+  }
+
+  /** Of a whole frame that is no heartbeat. */
+  static long idOf(ByteBuf frame) {
+    return frame.getLong(Integer.BYTES + 1);
+  }
+
+  static int numberIn(long id) {
+    return (int) (id >> Integer.SIZE);
   }
 
   static ByteBuf answer(byte kind, long id, @Nullable Object body) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final String ECONNREFUSED = "error(-111)";
 
-  private record Call<R>(Class<R> type, CompletableFuture<R> reply) {
+  private record Call<R>(long id, Class<R> type, CompletableFuture<R> reply) {
     void complete(ByteBuf body) throws IOException {
       reply.complete(PeerFrames.readBody(body, type));
     }
@@ -50,8 +51,8 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final String address;
   private final EventLoop loop;
-  private final Map<Long, Call<?>> calls = new ConcurrentHashMap<>();
-  private final AtomicLong lastId = new AtomicLong();
+  private final Map<Integer, Call<?>> calls = new ConcurrentHashMap<>();
+  private final AtomicInteger lastNumber = new AtomicInteger();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final CompletableFuture<NoAnswer> broken = new CompletableFuture<>();
   private final CompletableFuture<Void> misnamed = new CompletableFuture<>();
@@ -143,11 +144,11 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     if (queuedBytes.get() > PeerFrames.MAX_QUEUED_BYTES) {
       throw new NoAnswer(address, "too much already waits to be sent");
     }
-    long id = lastId.incrementAndGet();
-    ByteBuf frame = PeerFrames.request(id, format, clusterId, asker, request);
+    int number = lastNumber.incrementAndGet();
+    ByteBuf frame = PeerFrames.request(number, format, clusterId, asker, request);
     queuedBytes.addAndGet(frame.readableBytes());
-    calls.put(id, new Call<>(request.replyType(), reply));
-    reply.whenComplete((value, failure) -> calls.remove(id));
+    calls.put(number, new Call<>(PeerFrames.idOf(frame), request.replyType(), reply));
+    reply.whenComplete((value, failure) -> calls.remove(number));
     loop.execute(() -> write(frame));
   }
 
@@ -192,8 +193,14 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       }
       return;
     }
-    Call<?> call = calls.get(frame.readLong());
+    long id = frame.readLong();
+    Call<?> call = calls.get(PeerFrames.numberIn(id));
     if (call == null) {
+      return;
+    }
+    if (call.id() != id) {
+      // A machine that is resumed from a snapshot gives its next numbers to other requests.
+      breakOff("it answers a request that this node has forgotten");
       return;
     }
     try {

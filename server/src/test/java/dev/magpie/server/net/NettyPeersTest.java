@@ -11,6 +11,9 @@ import dev.magpie.protocol.Version;
 import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.ThreadLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -215,6 +218,29 @@ class NettyPeersTest {
         try (Socket small = mute.accept()) {
           assertThat(small.getInputStream().readNBytes(5)[4]).isEqualTo(PeerFrames.REQUEST);
         }
+      }
+    }
+  }
+
+  /** As after a resume from a snapshot, when the other node answers what it had got before. */
+  @Test
+  void theAnswerToAnotherRequestWithTheSameNumberIsNotBelieved() throws Exception {
+    try (ServerSocket other = new ServerSocket(port, 8, LOOPBACK)) {
+      CompletableFuture<Parcel> call = asker.ask(address, Echo.of(1), LONG_MS);
+      try (Socket socket = other.accept()) {
+        byte[] head = socket.getInputStream().readNBytes(Integer.BYTES + 1 + Long.BYTES);
+        int number = PeerFrames.numberIn(PeerFrames.idOf(Unpooled.wrappedBuffer(head)));
+        Echo forgotten = Echo.of(2);
+        ByteBuf request =
+            PeerFrames.request(
+                number, Version.RELEASE.newestFormat(), null, addressOf(askerPort), forgotten);
+        ByteBuf answer =
+            PeerFrames.answer(PeerFrames.REPLY, PeerFrames.idOf(request), forgotten.parcel());
+        socket.getOutputStream().write(ByteBufUtil.getBytes(answer));
+        request.release();
+        answer.release();
+
+        assertThat(failureOf(call)).hasMessageContaining("has forgotten");
       }
     }
   }

@@ -1,0 +1,30 @@
+# A resumed node took old answers for those to its new requests
+
+Status: partly fixed.
+
+## How it showed
+
+A tester who wrote none of the code resumed real nodes with CRIU, sockets and all, among five with four copies and five voters. In one of 50 resumes the Java client counted 17 events as saved that were in no replay.
+The resumed node had owned no log, and had only forwarded to an owner that was paused. A run that aimed at this lost four batches that had got 200, in one round of three. 0.3.0 has the same code.
+
+## Cause
+
+An answer was matched to its request by a counter, which went back with the memory. The forgotten requests still lay in the paused owner's socket. The node gave their numbers to new batches, whose bytes TCP dropped as duplicates.
+The owner then woke and answered the old requests, and the node handed those answers out as receipts for the new ones.
+
+The quorums' proofs assume that an answer is to the question that was asked. A connection that outlives a resume breaks that, if the other end has not answered anything since the snapshot.
+
+## Fix
+
+A request's id now holds a CRC32C of the request beside the counter, and the asker closes a connection whose answer has the right number and another checksum. The answerer echoes the id as before.
+A random id would not do, since its generator goes back too. The cost is one pass of CRC32C over each request, which was not measured.
+
+## What remains
+
+BookKeeper's client matches an acknowledgement by ledger and entry id, and ZooKeeper's by a counter. So a storage node or a voter that was paused from the snapshot until after the resume could likewise answer the forgotten request, and the answer would count for other bytes.
+That is by reading, and was not shown. The models do not have it. A bookie's answer has no field for a checksum, so a fix needs a change to that protocol or a second question.
+TLS should break such a connection, since the records no longer fit, but that was not tried. A hypervisor that [tells the machine](vmclock.md) prevents it, because the node halts before it sends.
+
+## Test
+
+`NettyPeersTest.theAnswerToAnotherRequestWithTheSameNumberIsNotBelieved`.
