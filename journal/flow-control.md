@@ -78,8 +78,65 @@ Credit gains nothing after a crash of all at this load. Under overload it was *w
 | 16 M/s | 5.06, 5.01, 4.53 | no figure |
 
 All three runs of 0.3.0 exceeded the 70 s that a run was allowed, for a reason that was not recorded; those with credit took 60 s. So the rate now holds when the offer rises from 9 to 16 M/s (91 to 100%).
-But 0.3.0 saved 8 M/s in two of the three runs above, on another host and with a longer warm-up, and credit has not been seen to reach that. **Its best rate on one-core nodes may be lower.**
-The suspects are the notices, the small reads while a group is congested, and a limit that stays low because a saturated node always answers slowly. None was measured.
+But 0.3.0 saved 8 M/s in two of the three runs above, on another host and with a longer warm-up, and credit has not been seen to reach that. So we feared that its best rate on one-core nodes was lower.
+The suspects were the notices, the small reads while a group is congested, and a limit that stays low because a saturated node always answers slowly. The next section shows that the fear was wrong.
+
+## Is credit slower on saturated nodes?
+
+No. The 8 and the 5.5 M/s with the final client came from different hosts and methods, and the same code saves anything from 3 to 7.8 M/s, depending on what else the host does. Nothing was changed.
+
+These runs compare 0.3.0 (3c945623) with 14df2175, each with its own client, on an AMD EPYC with 32 virtual cores. So they include the other changes since 0.3.0, but not the later "Give a batch one place in the line for credit".
+A cluster is three nodes of one core, with five more cores for `magpie load` and its 3,000 sources. Each rate has a new load process, which is killed at the end, and the first rate is a warm-up at 3 M/s.
+Figures are millions of events a second that the *clients* count as saved, so a retry counts once. They leave out each rate's first 5 s. Published answers were not checked.
+The script, `trials/saturate.py`, and the switches for the variants are on the branch `flow2-trials`.
+
+**The best rate.** Two clusters ran side by side, and then swapped cores. Each rate lasted 20 s, but 9 M/s lasted 25 s and 14 M/s 30 s. In brackets are the millions of events that were pending at the end. The host was quiet.
+
+| Offered | 0.3.0, first | Credit, first | 0.3.0, second | Credit, second |
+|--:|--:|--:|--:|--:|
+| 4 | 3.99 (1) | 4.00 (1) | 4.20 (1) | 4.08 (1) |
+| 5 | 4.72 (6) | 4.84 (4) | 4.97 (2) | 4.99 (2) |
+| 6 | 6.20 (3) | 6.36 (2) | 6.12 (2) | 5.99 (2) |
+| 7 | 6.25 (15) | 7.24 (12) | 6.80 (8) | 6.97 (3) |
+| 9 | 5.37 (56) | 7.29 (30) | 6.54 (65) | 7.82 (41) |
+| 14 | 6.22 (79) | 7.40 (102) | 6.14 (113) | 7.11 (94) |
+
+0.3.0 kept up with 6 M/s, and credit with 7, though with a backlog in its first run. At the highest offer credit saved 100 and 91% of its best rate at any offer. The generator fell behind there, and really offered only 9 to 11 M/s.
+
+**A long overload.** The versions ran in turn, in the order of the table. Each run had four clusters, one for each rate, whose cores changed from pair to pair. The load lasted 65 s, and these are its last 40 s.
+
+| Run | Offered 6 | 7.5 | 9 | 16 | The host kept the processors waiting for |
+|---|--:|--:|--:|--:|--:|
+| 0.3.0 | 1.05 | 0.50 | 0.89 | 0.39 | 1,285 s |
+| Credit | 3.14 | 3.12 | 3.04 | 3.05 | 514 s |
+| 0.3.0 | 2.44 | 2.31 | 2.41 | 2.55 | 182 s |
+| Credit | 5.41 | 4.23 | 5.52 | 5.26 | 1 s |
+| 0.3.0 | 3.73 | 3.04 | 3.28 | 3.23 | 0 s |
+| Credit | 5.67 | 6.25 | 6.16 | 6.02 | 2 s |
+
+Only the last three rows are fit to compare. With 16 M/s asked for, the generator made about 11.5, which is twice what credit saved, and credit kept 95 and 96% of its best rate. The senders' buffers overflowed in all these runs, and dropped events.
+0.3.0 starts at 4 to 5 M/s and sinks to 3 as the backlog grows, so a short run flatters it. Its profile shows why: the port's thread takes 42 to 46% of a node and the groups 22 to 24%, against 24 to 27% and 31 to 39% with credit.
+
+One cluster with credit, offered 7.5 M/s, saved only 0.8 M/s for one span of 5 s, without a takeover or a refusal. The cause is unknown. The kernel came under pressure for TCP memory once in each run with credit and never with 0.3.0,
+since held batches wait in sockets and twelve nodes and their senders shared one kernel. That is a suspect, and was not followed up.
+
+**The suspects.** Four clusters ran side by side, twice, with 20 s at each rate and 25 s at the last, during which the first two rows of each round were profiled.
+
+| Round | Variant | Offered 6 | 8 | 16 | Takeovers |
+|---|---|--:|--:|--:|--:|
+| 1 | 0.3.0 | 3.53 | 4.00 | 3.92 | 3 |
+| 1 | Credit | 4.02 | 4.12 | 4.64 | 0 |
+| 1 | A fixed limit of 4 MB | 2.83 | 3.94 | 4.45 | 6 |
+| 1 | No notices | 3.45 | 4.12 | 5.03 | 2 |
+| 2 | 0.3.0 | 4.96 | 5.04 | 4.75 | 0 |
+| 2 | Credit | 5.73 | 6.43 | 4.38 | 0 |
+| 2 | No small reads | 5.49 | 6.01 | 4.94 | 0 |
+| 2 | All three | 5.21 | 5.63 | 5.37 | 0 |
+
+No variant wins at every rate, and one run of each cannot show a gain of a tenth. Each was better than plain credit at 16 M/s, except the fixed limit, and none was better at 6 or 8. The fixed limit brought refusals back.
+In round 2 credit kept only 68% of its best rate at 16 M/s. That is the one miss of the goal of 90%, and the one case in which 0.3.0 saved clearly more. The longer runs did not repeat it.
+
+The profiles bound what is left to gain. Sending takes 6 to 8% of a node with credit and 3 to 5% in 0.3.0, the ticker 1 to 2%, and the package `credit` 1 to 2%. So the notices cost about 5% at most, and only while senders are held.
 
 ## What is left
 
