@@ -88,7 +88,7 @@ No. The 8 and the 5.5 M/s with the final client came from different hosts and me
 These runs compare 0.3.0 (3c945623) with 14df2175, each with its own client, on an AMD EPYC with 32 virtual cores. So they include the other changes since 0.3.0, but not the later "Give a batch one place in the line for credit".
 A cluster is three nodes of one core, with five more cores for `magpie load` and its 3,000 sources. Each rate has a new load process, which is killed at the end, and the first rate is a warm-up at 3 M/s.
 Figures are millions of events a second that the *clients* count as saved, so a retry counts once. They leave out each rate's first 5 s. Published answers were not checked.
-The script, `trials/saturate.py`, and the switches for the variants are on the branch `flow2-trials`.
+The script, `trials/saturate.py`, and the switches for the variants are in [a patch](flow-control-trials.patch) for commit 14df2175.
 
 **The best rate.** Two clusters ran side by side, and then swapped cores. Each rate lasted 20 s, but 9 M/s lasted 25 s and 14 M/s 30 s. In brackets are the millions of events that were pending at the end. The host was quiet.
 
