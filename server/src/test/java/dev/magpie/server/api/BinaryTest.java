@@ -249,7 +249,7 @@ class BinaryTest extends ServedApi {
     byte[] heavy = withLongNames(0, 1500);
     // Twenty times the port's buffer. Three of them fill the source's share.
     for (int i = 0; i < 100; i++) {
-      sayMeanwhile(open(), frame(heavy));
+      sayMeanwhile(open(), frame(withLongNames(i, 1500)));
     }
     await(() -> backend.credits.waiting() == 97);
 
@@ -293,17 +293,19 @@ class BinaryTest extends ServedApi {
 
   @Test
   void framesThatStallLoseTheirCreditAndAreSavedWhenTheyGoOn() throws Exception {
-    byte[] large = frame(withLongNames(0, 4000));
+    List<byte[]> large =
+        LongStream.range(0, 4).mapToObj(i -> frame(withLongNames(i, 4000))).toList();
     List<Socket> stalled = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
-      stalled.add(say(open(), Arrays.copyOf(large, 20_000)));
+      stalled.add(say(open(), Arrays.copyOf(large.get(i), 20_000)));
     }
     awaitQuietLoops();
 
-    assertThat(read(say(open(), large))).isInstanceOf(Reply.Saved.class);
+    assertThat(read(say(open(), large.get(3)))).isInstanceOf(Reply.Saved.class);
     await(() -> backend.credits.heldBytes() == 0 && backend.credits.waiting() == 0);
-    for (Socket socket : stalled) {
-      say(socket, Arrays.copyOfRange(large, 20_000, large.length));
+    for (int i = 0; i < 3; i++) {
+      Socket socket = stalled.get(i);
+      say(socket, Arrays.copyOfRange(large.get(i), 20_000, large.get(i).length));
       assertThat(read(socket)).isInstanceOf(Reply.Saved.class);
     }
     assertThat(backend.received).hasSize(4).allMatch(batch -> batch.size() == 4000);

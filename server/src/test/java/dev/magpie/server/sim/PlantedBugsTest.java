@@ -213,13 +213,6 @@ class PlantedBugsTest {
                 "return count(Knows.NEVER_HAD_IT) >= needed",
                 "return count(Knows.NEVER_HAD_IT) + count(Knows.MAY_HAVE_LOST_IT) >= needed")),
         new Bug(
-            "taking appends after a restart has lost the fence",
-            List.of(DURABLE),
-            new Edit(
-                STORAGE + "bookie/BookieGuard.java", "if (!isTrusted(ledger)) {", "if (false) {"),
-            new Edit(
-                STORAGE + "LedgerWriter.java", "copy.dropped |= copy.health.refuses(ledger);", "")),
-        new Bug(
             "ending a log on the word of one member",
             List.of(DURABLE),
             new Edit(STORAGE + "fleet/Poll.java", "- quorum + 1;", "- quorum;")),
@@ -341,6 +334,23 @@ class PlantedBugsTest {
             .getMethod("wipeAtATakeover", int.class);
 
     assertThatThrownBy(() -> scenario.invoke(null, 3)).cause().hasMessageContaining(DURABLE.name());
+  }
+
+  /** The seeds show it once in several hundred, or less. */
+  @Test
+  void takingAppendsAfterARestartHasLostTheFenceIsCaught(@TempDir Path folder) throws Exception {
+    List<Edit> trusting =
+        List.of(
+            new Edit(
+                STORAGE + "bookie/BookieGuard.java", "if (!isTrusted(ledger)) {", "if (false) {"),
+            new Edit(
+                STORAGE + "LedgerWriter.java", "copy.dropped |= copy.health.refuses(ledger);", ""));
+    Method scenario =
+        new PatchedClasses(trusting, folder)
+            .loadClass(RestartedBookieTest.class.getName())
+            .getMethod("wakeADeposedWriterAfterItsMembersHaveRestarted");
+
+    assertThatThrownBy(() -> scenario.invoke(null)).cause().hasMessageContaining(DURABLE.name());
   }
 
   @Test

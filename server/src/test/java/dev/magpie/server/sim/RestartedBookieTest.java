@@ -31,6 +31,30 @@ public class RestartedBookieTest {
     wipeBesideTwoSlowMembers();
   }
 
+  @Test
+  void itTakesNoAppendsFromAWriterWhoseFenceItHasForgotten() {
+    wakeADeposedWriterAfterItsMembersHaveRestarted();
+  }
+
+  /** Nobody else tells the writer that it is deposed. Also called by {@link PlantedBugsTest}. */
+  public static void wakeADeposedWriterAfterItsMembersHaveRestarted() {
+    Simulation world =
+        Scenario.settled(1, Plan.of(3, 1000, 8000), new StoragePlan(3, 1 << 20, HOUR_MS, HOUR_MS));
+    Host deposed = world.ownerOf(Context.groupLog(0));
+    deposed.paused.lastFor(6000);
+    deposed.noDirectory.lastFor(15_000);
+    world.cutFromPeers(deposed, 15_000);
+    world.scheduler.runFor(4000);
+    assertThat(world.ownerOf(Context.groupLog(0))).isNotEqualTo(deposed);
+    for (StorageMachine member : world.logs.machines) {
+      member.host.crash();
+      world.start(member.host);
+    }
+
+    world.scheduler.runFor(11_000);
+    world.demandRecovery();
+  }
+
   /** Those who still have the last entries answer last. Also called by {@link PlantedBugsTest}. */
   public static void wipeBesideTwoSlowMembers() {
     Simulation world =
