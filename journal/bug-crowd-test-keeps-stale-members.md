@@ -30,3 +30,9 @@ That one.
 Someone who did not write the change read a first replacement, which allowed any move. That reader found the old test wrong and the replacement less strict, and proposed the present rule, but has not seen it.
 The reader also named another possible cause, which nobody has reproduced: `Health` hangs up only on nodes that it has probed since, so a request that comes just after that could leave a connection open.
 The present form passed twelve runs, in ten of which a link was held for 0.9 to 3 s. It looks every 10 ms, so on a starved machine it could miss a short spell of unfitness.
+
+## It failed again
+
+In a full run at d8a60954 the writer had moved from a, b, e to b, c, d and was connected to just those, but the test had seen no member unfit. That fits the gap named above: a silence of just over a second makes a member unfit for only a moment.
+We could not reproduce it, in 24 runs side by side and in 60 with the whole process stopped for 1.2 s again and again, so the cause is again an inference.
+The test now also measures the silence itself, which it cannot miss. It allows a move once a member has not been seen answering for 850 ms, which is the second less the 150 ms for which an answer counts as fresh.

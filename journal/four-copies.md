@@ -87,6 +87,8 @@ within several hundred. Bugs that are found so rarely would pass or fail by chan
 The first scenario for four members still caught its two bugs by chance, and missed both after other changes. With two members down, a hasty takeover also waits for the entry *before* the missing one, and for its write-back.
 So "two denials end the log" now meets two members that answer last, and is caught. "Do without two silent members" is hidden by those other waits whenever the members stay down, so it is no longer planted in the simulation. The model has it, as `TWO_ANSWERS`.
 
+"Taking appends after a restart has lost the fence" was caught at seed 293, and after the next changes not within some ten minutes of seeds. It has a scenario too now. "No scrubbing" is next, at seed 344.
+
 Two bugs were also planted under the torture of five real nodes. It caught "a takeover never does without the fourth member", as a cluster that did not recover from `lost-and-crash`.
 One run with `old-disk-and-absentee` did not catch "one restarted member's denial ends the log". We did not trace why. The other members may have produced each entry first, or the marks may have shown the loss and made the takeover ask again.
 So for safety the model, the simulation and the tests on real bookies are the sharper checks.

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.log.LogWriter;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.storage.StorageCluster.Client;
+import dev.magpie.server.storage.fleet.Health;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
@@ -16,6 +20,12 @@ import org.junit.jupiter.api.Test;
 /** Storage in a cluster that is too large for every node to probe every bookie. */
 @Tag("slow")
 class CrowdTest extends StorageFixture {
+  /**
+   * A member is down after a second of silence, which may end before the test looks. It counts as
+   * having just answered for the first 150 ms of that.
+   */
+  private static final long SILENCE_MS = 850;
+
   private final Written written = new Written(LOG, 2000);
 
   @Test
@@ -32,10 +42,17 @@ class CrowdTest extends StorageFixture {
     assertThat(connected(idle)).isEmpty();
     // On a busy machine a member can fall silent, and the writer then rightly moves to another.
     AtomicBoolean mayMove = new AtomicBoolean();
+    Map<String, Long> answeringAt = new HashMap<>();
     await(
         () -> {
-          if (!first.stream().allMatch(node -> client.store.health().of(node).isFit())) {
-            mayMove.set(true);
+          for (String node : first) {
+            Health.State state = client.store.health().of(node);
+            long seenAt = answeringAt.computeIfAbsent(node, never -> System.nanoTime());
+            if (!state.isFit() || Futures.millisSince(seenAt) > SILENCE_MS) {
+              mayMove.set(true);
+            } else if (state.hasJustAnswered()) {
+              answeringAt.put(node, System.nanoTime());
+            }
           }
           return connected(client).equals(mayMove.get() ? membersOf(client) : first);
         },
