@@ -78,3 +78,24 @@ Another reviewer, who wrote none of them, read 95a76c5f to cbf99294, and 579423c
 - **"About a second" for a resumed publisher holds only with the role `storage`.** [Its journal](bug-resumed-publisher-stale.md) says that others notice only at their next append. The README and the guarantees leave that out.
 - The try that asks last takes a batch's place, and need not be the one that was sent last. A copy from an abandoned connection can so end the live one, which costs a reconnection. `Claim` still says that a lie changes only the liar's place, though it can now displace a batch of the same token.
 - Server spans over 32 levels apart count twice even in one export. Only the audit's record has such a case, and the docs do not name the limit.
+
+## The fixes after those
+
+A third reviewer, who wrote none of them, read the Java changes from b87b3956 to 92166b3d. Nothing was run, so no finding below has been reproduced.
+
+| Test | Verdict |
+|---|---|
+| `BinaryTest` | As strict. The old tests used one batch to stand for many, which became wrong when a batch got one place in line. Sizes and assertions are unchanged, and `CreditsTest` has the repeated batch. |
+| `Rig.awaitWhole` | It was wrong to demand three copies of a single node. With three or more nodes it is unchanged. Only the commit recorded this. |
+| `PlantedBugsTest`'s lost fence | The same edits must break the same promise, and the scenario also runs without them. But the old test was slow, not wrong, and nothing now shows that the seeds find this bug. [The journal](four-copies.md) states the move and the miss truthfully. |
+| `CrowdTest` | Slightly weaker, which [its journal](bug-crowd-test-keeps-stale-members.md) does not say. A stall of 850 ms in the test's own thread now excuses any move, even an earlier one. So does a probe that is unanswered for somewhat less than the product's second. That the old test was wrong is an inference, as stated. "Cannot miss" says too much, since a silence that began before the first look counts only from that look. |
+
+The checksum's offsets, its sign and the counter's overflow are right. It has two limits that [its journal](bug-resumed-forwarder-false-receipts.md) leaves out:
+
+- **The answerer never checks it.** If the forgotten bytes end within a frame, TCP joins that frame's start to the resumed node's later bytes. If the mixture parses, it is carried out, so a `Forward` could save mixed events. The asker would refuse the answer, but too late.
+- Requests with equal bytes, such as two of `ResultFeed.Confirm`, have equal checksums. So an old answer can still pass for a fresh one.
+
+The docs name only a *paused* storage node or voter as the remaining danger. One whose answer is held up by a cut link seems to do the same.
+
+**`TableStart` still passes over some rows without a word**: those with under three filled fields, or with no plain number. `time_ms,latency_us`, `1,7`, then a whole header loses the row, though the first header was noted as incomplete.
+Refusing whenever a line with text follows an incomplete header would cover that case. The lower threshold also refuses a title such as `Report,Q1,2027`, with a clear message.
