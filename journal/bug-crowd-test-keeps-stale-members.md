@@ -34,5 +34,6 @@ The present form passed twelve runs, in ten of which a link was held for 0.9 to 
 ## It failed again
 
 In a full run at d8a60954 the writer had moved from a, b, e to b, c, d and was connected to just those, but the test had seen no member unfit. That fits the gap named above: a silence of just over a second makes a member unfit for only a moment.
-We could not reproduce it, in 24 runs side by side and in 60 with the whole process stopped for 1.2 s again and again, so the cause is again an inference.
-The test now also measures the silence itself, which it cannot miss. It allows a move once a member has not been seen answering for 850 ms, which is the second less the 150 ms for which an answer counts as fresh.
+It did not show in 24 runs side by side, nor in 60 with the whole process stopped for 1.2 s again and again. With twelve at a time on one core, one run moved without the test seeing a reason, and every roll-over there had an unfit member. That the full run had this cause is again an inference.
+The test now also measures the silence itself. It allows a move once a member has not been seen answering for 850 ms, which is the second less the 150 ms for which an answer counts as fresh.
+That is slightly weaker, as its reviewer noted: a stall of the test's own thread for so long now excuses any move. Nor does it cover a member that was unfit before the test began to look.

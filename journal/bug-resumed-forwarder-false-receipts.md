@@ -22,9 +22,13 @@ A random id would not do, since its generator goes back too. The cost is one pas
 ## What remains
 
 BookKeeper's client matches an acknowledgement by ledger and entry id, and ZooKeeper's by a counter. So a storage node or a voter that was paused from the snapshot until after the resume could likewise answer the forgotten request, and the answer would count for other bytes.
-That is by reading, and was not shown. The models do not have it. A bookie's answer has no field for a checksum, so a fix needs a change to that protocol or a second question.
+A link that is cut for that time should do the same. That is by reading, and was not shown. The models do not have it. A bookie's answer has no field for a checksum, so a fix needs a change to that protocol or a second question.
 TLS should break such a connection, since the records no longer fit, but that was not tried. A hypervisor that [tells the machine](vmclock.md) prevents it, because the node halts before it sends.
 
+Among the nodes' own messages, two requests with the same bytes still look alike, and the answerer does not verify the checksum of a frame that is spliced from old and new bytes.
+
 ## Test
+
+The tester's aimed run then lost nothing in six resumes. It had lost batches in one of three, so that is weak evidence.
 
 `NettyPeersTest.theAnswerToAnotherRequestWithTheSameNumberIsNotBelieved`.

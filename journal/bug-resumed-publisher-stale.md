@@ -18,6 +18,8 @@ Its storage noticed the resume within a second and closed its writers. But the p
 A publisher whose writer is closed now confirms nothing, and ends its tenure. We first did only the former. The tester then saw results stop for over three minutes, in one of about 35 resumes:
 the publisher waited for parts that the groups had dropped, so it never came to the append that would have failed.
 
+With both, the tester's reproduction of the hang went on in four resumes of four, each time through the new end of the tenure.
+
 What remains is the time until its storage notices, which takes one mark. The tester saw that in three resumes of eight, for about a second. A publisher without the role `storage` notices only at its next append.
 A hypervisor that [tells the machine](vmclock.md) ends it for the other nodes, whose questions then halt it.
 

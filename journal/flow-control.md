@@ -155,3 +155,18 @@ The profiles bound what is left to gain. Sending takes 6 to 8% of a node with cr
 | A light sender beside 40 floods without tokens is answered within 200 ms (`FairnessScenariosTest`) | It is never refused, and is answered once the older batches are. The other five cases are unchanged. |
 
 `SurgeScenariosTest` gives a simulated node a processor that reading and logging both take. `BinaryTest` and `LimitsTest` have the senders that stall, and `SenderTest` the held client.
+
+## Together with four copies and five voters
+
+Commit d8a60954 against 0.3.0, in turn on an idle AMD EPYC with 32 cores, each with its own client and its defaults. Five nodes had two cores each, and there were 6,000 sources. Every answer of the runs that ended was right, and none was partial.
+
+| | 0.3.0 | d8a60954 |
+|---|---|---|
+| 3 M events/s for 30 s, after 20 s of warm-up: CPU-seconds a million events | 0.83, 0.83, 0.86 | 0.97, 0.90, 0.89 |
+| The same: the worst result, s | 0.28, 0.22, 0.28 | 0.35, 0.26, 0.32 |
+| The same load, and a crash of all from which one never returns: the worst result, s | not run; it waits for an operator | 29.5, 30.5, 26.1 |
+| 12 M events/s, five windows, one pause and one power cut: the worst result, s | over the 150 s of a run, on a busy host; 10.3; 5.9 | 4.6, 8.0, 10.4 |
+| The same: most redated in a window | no figure; 4.6%; 0.04% | 0.006%, 0.07%, 0.66% |
+
+**The gain that credit showed by itself at 12 M events/s is not seen here.** Its worst results were 2.5 to 5.0 s with three copies and its first client. The steady load also costs about 9% more CPU than 0.3.0.
+We did not trace either. The fourth copy, the two further voters and the client's longer timeout while it is held are the differences to try one at a time.
