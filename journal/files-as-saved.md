@@ -11,15 +11,17 @@ The rule now: a file gives the result of a clean one, or a message that names th
 | Question | Chosen | Rejected |
 |---|---|---|
 | An unclosed quote | FastCSV 4.3 can refuse it, which 4.1 could not | A marker line after the file's end |
-| Two stray quotes, which are valid CSV and swallow the rows between | Refuse an ignored field with a line that reads as an event | Refusing all fields of several lines: notes have them |
+| Two stray quotes, which are valid CSV and swallow the rows between | Refuse a record that would be several events without them | Refusing all fields of several lines: notes have them. Checking only ignored fields, as we first did: a name can hide two or three rows, and a pair on adjacent lines was missed in any column |
 | The separator | The one under which a line is the header, or an event | Counting characters, which names can mislead |
-| Titles | Skipped only above a header | Skipping until a row parses: a damaged first row would vanish |
+| Titles | Skipped only above a header, and only without a field that is a number | Skipping until a row parses: a damaged first row would vanish. Allowing a number among two fields, as we first did for `Exported,2027`: the cut row `eu,8265` looks the same, and vanished |
 | Spaces around names | Dropped outside quotes, and both writers quote such names | Always dropping them: a replay would not fold to its own result |
 | Rows that are short | Refused | Reading them if the five fields are there: a cut file would give `82` for `8265` |
 | `8.000`, `8,265` | Refused: thousands, or decimals | Going by the separator |
 | `1.799E+12` | Refused, since digits are lost. `8.265E+03` has all of its own, and is read | |
 | Seconds for milliseconds | A warning. Ten digits are also a valid time in 1970 | Scaling them |
 | UTF-16, Windows-1252 | Refused, with the remedy | FastCSV's detection of marks. It decodes bad bytes to U+FFFD, which is a valid name, so `Café` and `Cafè` would silently merge |
+
+The check for stray quotes has a price. A sender can choose a name that is the end of one row and the start of the next, and `fold` then refuses that line of the replay. The two files have the same bytes, so no rule tells them apart.
 
 The header's names are compared by their letters and digits. That at first made a UTF-16 header match, zero bytes and all, and the message then blamed line 2's number.
 

@@ -164,32 +164,12 @@ public final class EventCsv {
         columns = Columns.of(fields);
         return null;
       }
-      if (swallowsRows(fields)) {
+      if (StrayQuotes.swallowRows(fields, columns, start.dialect())) {
         throw new IllegalArgumentException(
             "a quote is not closed until a later line, so this field would swallow events");
       }
       warnOfUnit(row.event().timeMs(), record);
       return row;
-    }
-
-    /** A name may hold anything, but it is too short to hide much. */
-    private boolean swallowsRows(List<String> fields) {
-      for (int i = 0; i < fields.size(); i++) {
-        String field = fields.get(i);
-        if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-            && columns.isIgnored(i)
-            && holdsRows(field)) {
-          return true;
-        }
-      }
-      return false;
-    }
-
-    private boolean holdsRows(String field) {
-      return field
-          .lines()
-          .skip(1)
-          .anyMatch(line -> columns.isEvent(start.dialect().firstFieldsOf(line)));
     }
 
     /** Between 2001 and 2286, a time has ten digits in seconds, and sixteen in microseconds. */

@@ -1,5 +1,6 @@
 package dev.magpie.lab.csv;
 
+import dev.magpie.protocol.Timestamps;
 import java.util.Comparator;
 import java.util.List;
 
@@ -11,9 +12,6 @@ import java.util.List;
  */
 record TableStart(Dialect dialect, int linesBefore, String text) {
   private static final int MAX_TITLE_LINES = 100;
-
-  /** A title may have two, as in "Exported,2027". */
-  private static final int LEAST_DATA_FIELDS = 3;
 
   /**
    * Only a header shows that the lines above it are titles. Without one, or if an event comes
@@ -35,7 +33,7 @@ record TableStart(Dialect dialect, int linesBefore, String text) {
           throw new IllegalArgumentException(
               incomplete != null
                   ? incomplete
-                  : "line %d: this is no event, but looks too much like one to be a title of the header in line %d"
+                  : "line %d: this is no event, but has a number or a time as a damaged one would. If it is a title of the header in line %d, delete it"
                       .formatted(firstRow + 1, i + 1));
         } else if (lacking.isEmpty()) {
           return new TableStart(dialect.quotingAs(fields), i, rest);
@@ -58,9 +56,9 @@ record TableStart(Dialect dialect, int linesBefore, String text) {
     return new TableStart(Dialect.ALL.stream().max(byFields).orElseThrow(), 0, head);
   }
 
-  /** As the rows of a first file do that has other columns, where several files are joined. */
+  /** As a row does that was cut at either end, or belongs to a joined file with other columns. */
   private static boolean looksLikeData(List<String> fields) {
-    return fields.stream().filter(field -> !field.isBlank()).count() >= LEAST_DATA_FIELDS
-        && fields.stream().anyMatch(field -> field.matches("[\\d.]+"));
+    return fields.stream().anyMatch(field -> field.matches("-?\\d[\\d.]*([eE]\\+?\\d+)?"))
+        || (Columns.filledWidth(fields) > 1 && Timestamps.beginsWithDate(fields.get(0)));
   }
 }
