@@ -228,6 +228,7 @@ class VerifyCommandTest {
             0,
             0,
             0,
+            0,
             List.of(),
             0,
             List.of()));

@@ -90,8 +90,16 @@ public final class MagpieClient implements AutoCloseable {
     return batchInterval.plusMillis(Rhythm.slackMs(batchInterval.toMillis()));
   }
 
-  /** Records a request that ended just now. See {@link #record(long, String, String, long)}. */
+  /** Records a request that succeeded just now. */
   public boolean record(String merchant, String region, long latencyUs) {
+    return record(merchant, region, latencyUs, false);
+  }
+
+  /**
+   * Records a request that ended just now. See {@link #record(long, String, String, long,
+   * boolean)}.
+   */
+  public boolean record(String merchant, String region, long latencyUs, boolean failed) {
     long timeMs;
     try {
       timeMs = clock.millis();
@@ -100,13 +108,18 @@ public final class MagpieClient implements AutoCloseable {
       warnOfDrop(failure);
       return false;
     }
-    return record(timeMs, merchant, region, latencyUs);
+    return record(timeMs, merchant, region, latencyUs, failed);
   }
 
   public boolean record(@Nullable Event event) {
     return event == null
-        ? add(0, null, null, 0)
-        : add(event.timeMs(), event.merchant(), event.region(), event.latencyUs());
+        ? add(0, null, null, 0, false)
+        : add(event.timeMs(), event.merchant(), event.region(), event.latencyUs(), event.failed());
+  }
+
+  /** Records a request that succeeded. */
+  public boolean record(long timeMs, String merchant, String region, long latencyUs) {
+    return record(timeMs, merchant, region, latencyUs, false);
   }
 
   /**
@@ -115,15 +128,20 @@ public final class MagpieClient implements AutoCloseable {
    * @return false if the event will not be sent: it is invalid, the buffer or the heap is full, or
    *     the client is closed
    */
-  public boolean record(long timeMs, String merchant, String region, long latencyUs) {
-    return add(timeMs, merchant, region, latencyUs);
+  public boolean record(
+      long timeMs, String merchant, String region, long latencyUs, boolean failed) {
+    return add(timeMs, merchant, region, latencyUs, failed);
   }
 
   private boolean add(
-      long timeMs, @Nullable String merchant, @Nullable String region, long latencyUs) {
+      long timeMs,
+      @Nullable String merchant,
+      @Nullable String region,
+      long latencyUs,
+      boolean failed) {
     Outbox.Admission admission;
     try {
-      admission = outbox.add(timeMs, merchant, region, latencyUs);
+      admission = outbox.add(timeMs, merchant, region, latencyUs, failed);
     } catch (Refusal bad) {
       Warnings.INVALID.warn("{} drops an event: {}", settings.source(), bad.detail());
       return false;

@@ -64,10 +64,17 @@ final class Outbox {
     }
 
     /** Returns the bytes that the event added. */
-    int add(long timeMs, byte[] merchant, int offset, int length, String region, long latencyUs) {
+    int add(
+        long timeMs,
+        byte[] merchant,
+        int offset,
+        int length,
+        String region,
+        long latencyUs,
+        boolean failed) {
       int eventBytes = events.eventBytes();
       int regions = events.regionCount();
-      events.add(timeMs, merchant, offset, length, region, latencyUs);
+      events.add(timeMs, merchant, offset, length, region, latencyUs, failed);
       earliestMs = Math.min(earliestMs, timeMs);
       int added = events.eventBytes() - eventBytes;
       if (events.regionCount() > regions) {
@@ -112,10 +119,14 @@ final class Outbox {
    * field, and as dropped if it throws anything else.
    */
   synchronized Admission add(
-      long timeMs, @Nullable String merchant, @Nullable String region, long latencyUs) {
+      long timeMs,
+      @Nullable String merchant,
+      @Nullable String region,
+      long latencyUs,
+      boolean failed) {
     Draft draft;
     try {
-      draft = append(timeMs, merchant, region, latencyUs);
+      draft = append(timeMs, merchant, region, latencyUs, failed);
     } catch (Refusal bad) {
       invalid++;
       throw bad;
@@ -144,7 +155,11 @@ final class Outbox {
 
   /** Returns the draft that took the event, or null if there is no room. */
   private @Nullable Draft append(
-      long timeMs, @Nullable String merchant, @Nullable String region, long latencyUs) {
+      long timeMs,
+      @Nullable String merchant,
+      @Nullable String region,
+      long latencyUs,
+      boolean failed) {
     if (merchant == null || region == null) {
       throw Refusal.invalid(merchant == null ? "merchant" : "region", "must not be null");
     }
@@ -161,7 +176,7 @@ final class Outbox {
     }
     Draft draft = open != null ? open : (spare == null ? new Draft() : spare).start(accepted);
     spare = open == null ? null : spare;
-    int added = draft.add(timeMs, name, 0, length, region, latencyUs);
+    int added = draft.add(timeMs, name, 0, length, region, latencyUs, failed);
     if (open == null) {
       drafts.add(draft);
       open = draft;
@@ -331,7 +346,8 @@ final class Outbox {
               event.merchantOffset(),
               event.merchantLength(),
               event.region(),
-              event.latencyUs());
+              event.latencyUs(),
+              event.failed());
     }
     return parts.stream().filter(part -> part.events.size() > 0).toList();
   }

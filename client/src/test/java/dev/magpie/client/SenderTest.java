@@ -59,7 +59,7 @@ class SenderTest {
     }
 
     void record(long timeMs, String region) {
-      if (outbox.add(timeMs, "m", region, recorded++) == Outbox.Admission.STRAGGLER) {
+      if (outbox.add(timeMs, "m", region, recorded++, false) == Outbox.Admission.STRAGGLER) {
         sender.straggled();
       }
     }

@@ -439,7 +439,9 @@ public final class Batch implements BatchHead {
   public List<Event> events() {
     List<Event> events = new ArrayList<>(size);
     for (Cursor event = cursor(); event.next(); ) {
-      events.add(new Event(event.timeMs, event.merchant(), event.region(), event.latencyUs));
+      events.add(
+          new Event(
+              event.timeMs, event.merchant(), event.region(), event.latencyUs, event.failed()));
     }
     return events;
   }
@@ -530,6 +532,10 @@ public final class Batch implements BatchHead {
 
     public long latencyUs() {
       return latencyUs;
+    }
+
+    public boolean failed() {
+      return (flagsOf(index) & EventFlags.FAILED) != 0;
     }
   }
 }

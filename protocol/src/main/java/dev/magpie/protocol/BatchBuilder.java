@@ -20,17 +20,40 @@ public final class BatchBuilder {
   private final Map<String, Integer> furtherRegions = new HashMap<>();
   // By event, up to at least the last that has any.
   private byte[] flags = NO_FLAGS;
+  private boolean flagged;
   private int size;
   private long previousTimeMs;
 
   public void add(Event event) {
     byte[] merchant = event.merchant().getBytes(UTF_8);
-    add(event.timeMs(), merchant, 0, merchant.length, event.region(), event.latencyUs());
+    add(
+        event.timeMs(),
+        merchant,
+        0,
+        merchant.length,
+        event.region(),
+        event.latencyUs(),
+        event.failed());
+  }
+
+  /** Adds an event that did not fail. */
+  public void add(
+      long timeMs, byte[] merchant, int offset, int length, String region, long latencyUs) {
+    add(timeMs, merchant, offset, length, region, latencyUs, false);
   }
 
   /** Adds an event whose fields the caller has checked. If it throws, nothing is added. */
   public void add(
-      long timeMs, byte[] merchant, int offset, int length, String region, long latencyUs) {
+      long timeMs,
+      byte[] merchant,
+      int offset,
+      int length,
+      String region,
+      long latencyUs,
+      boolean failed) {
+    if (failed) {
+      reserveFlags(size + 1);
+    }
     int regionIndex = indexOf(region);
     int bytesBefore = events.size();
     try {
@@ -47,14 +70,20 @@ public final class BatchBuilder {
     }
     previousTimeMs = timeMs;
     size++;
+    flagLast(failed ? EventFlags.FAILED : 0);
   }
 
-  /** Sets the {@link EventFlags} of the event that was added last. */
+  /** Adds {@link EventFlags} to the event that was added last. */
   public void flagLast(int eventFlags) {
     if (eventFlags != 0) {
-      flags = flags.length < size ? Arrays.copyOf(flags, 2 * size) : flags;
-      flags[size - 1] = (byte) eventFlags;
+      reserveFlags(size);
+      flags[size - 1] |= (byte) eventFlags;
+      flagged = true;
     }
+  }
+
+  private void reserveFlags(int count) {
+    flags = flags.length < count ? Arrays.copyOf(flags, 2 * count) : flags;
   }
 
   /** For a new region, the index that it will get. */
@@ -87,7 +116,7 @@ public final class BatchBuilder {
 
   /** The bytes that the events take so far, without the batch's names and regions. */
   public int eventBytes() {
-    return events.size();
+    return events.size() + (flagged ? size : 0);
   }
 
   public int regionCount() {
@@ -100,6 +129,7 @@ public final class BatchBuilder {
     regions.clear();
     furtherRegions.clear();
     flags = NO_FLAGS;
+    flagged = false;
     size = 0;
     previousTimeMs = 0;
   }
@@ -133,6 +163,6 @@ public final class BatchBuilder {
     out.unsigned(regions.size());
     regions.forEach(out::text);
     out.unsigned(size).raw(events);
-    return (flags.length == 0 ? out : out.sized(Arrays.copyOf(flags, size))).toBytes();
+    return (flagged ? out.sized(Arrays.copyOf(flags, size)) : out).toBytes();
   }
 }

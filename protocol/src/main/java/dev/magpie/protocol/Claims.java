@@ -19,6 +19,8 @@ public interface Claims {
   /** The spans that state a sampling probability below 1. With any, no merchant is certain. */
   long sampledEvents();
 
+  long failedEvents();
+
   List<WindowResult.Merchant> topMerchants();
 
   long unlistedUpper();

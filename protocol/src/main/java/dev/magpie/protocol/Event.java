@@ -1,7 +1,7 @@
 package dev.magpie.protocol;
 
 /** One request. Building one with a bad field throws a {@link Refusal} that names the field. */
-public record Event(long timeMs, String merchant, String region, long latencyUs) {
+public record Event(long timeMs, String merchant, String region, long latencyUs, boolean failed) {
   /** Latencies lie below this. */
   public static final long LATENCY_LIMIT_US = 1L << 40;
 
@@ -12,6 +12,11 @@ public record Event(long timeMs, String merchant, String region, long latencyUs)
     checkNumbers(timeMs, latencyUs);
     Names.check("merchant", merchant);
     Names.check("region", region);
+  }
+
+  /** A request that did not fail. */
+  public Event(long timeMs, String merchant, String region, long latencyUs) {
+    this(timeMs, merchant, region, latencyUs, false);
   }
 
   public static void checkNumbers(long timeMs, long latencyUs) {

@@ -8,7 +8,10 @@ public final class EventFlags {
   /** It is a span that states a sampling probability below 1, and so stands for more requests. */
   public static final int SAMPLED = 1;
 
-  static final int ALL = SAMPLED;
+  /** The request failed. */
+  public static final int FAILED = 2;
+
+  static final int ALL = SAMPLED | FAILED;
 
   private EventFlags() {}
 }

@@ -22,6 +22,7 @@ public record Rollup(
     long events,
     long redatedEvents,
     long sampledEvents,
+    long failedEvents,
     List<WindowResult.Merchant> topMerchants,
     long unlistedUpper,
     List<WindowResult.Region> regions)

@@ -33,5 +33,6 @@ public record Series(
       long events,
       long redatedEvents,
       long sampledEvents,
+      long failedEvents,
       List<WindowResult.Region> regions) {}
 }

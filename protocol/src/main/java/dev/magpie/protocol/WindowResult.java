@@ -24,6 +24,7 @@ public record WindowResult(
     long events,
     long redatedEvents,
     long sampledEvents,
+    long failedEvents,
     @Nullable Sources sources,
     List<Merchant> topMerchants,
     long unlistedUpper,
@@ -85,7 +86,13 @@ public record WindowResult(
   /** {@code certain} proves that fewer than 100 other merchants have a larger true count. */
   public record Merchant(String merchant, long count, long lower, long upper, boolean certain) {}
 
-  public record Region(String region, long events, List<Percentile> percentiles) {}
+  public record Region(
+      String region, long events, long failedEvents, List<Percentile> percentiles) {
+    /** One in which nothing failed. */
+    public Region(String region, long events, List<Percentile> percentiles) {
+      this(region, events, 0, percentiles);
+    }
+  }
 
   /** The ceil(q·n)-th smallest latency lies in {@code [lowerUs, upperUs]}. */
   public record Percentile(double q, long valueUs, long lowerUs, long upperUs) {}

@@ -40,7 +40,8 @@ public final class RangeSummary {
   private static final int LACKS_SHARDS = 1;
   private static final int LOST = 2;
 
-  // Version 1, that of 0.3, does not say which windows were cut short, or what was sampled.
+  // Version 1, that of 0.3, does not say which windows were cut short, or what was sampled or
+  // failed.
   private static final Envelope ENVELOPE = new Envelope('R', 2, 1);
   private static final Envelope LATENCIES = new Envelope('r', 1);
 
@@ -71,6 +72,7 @@ public final class RangeSummary {
   private final long events;
   private final long redated;
   private final long sampled;
+  private final Failures failures;
   // The most folds between a window and this range.
   private final int folds;
   private final byte[] counters;
@@ -84,6 +86,7 @@ public final class RangeSummary {
       long events,
       long redated,
       long sampled,
+      Failures failures,
       int folds,
       byte[] counters,
       byte[] latencies) {
@@ -94,6 +97,7 @@ public final class RangeSummary {
     this.events = events;
     this.redated = redated;
     this.sampled = sampled;
+    this.failures = failures;
     this.folds = folds;
     this.counters = counters;
     this.latencies = latencies;
@@ -107,7 +111,16 @@ public final class RangeSummary {
     List<Gap> gaps =
         missing.length == 0 ? List.of() : List.of(new Gap(window, window, ShardSet.of(missing)));
     return encode(
-        window, window, gaps, List.of(), redated, 0, 0, root.counters(), root.latencies());
+        window,
+        window,
+        gaps,
+        List.of(),
+        redated,
+        0,
+        Failures.NONE,
+        0,
+        root.counters(),
+        root.latencies());
   }
 
   /** A window that was published without any of its shards. */
@@ -148,6 +161,7 @@ public final class RangeSummary {
         List.copyOf(cutShort),
         parts.stream().mapToLong(part -> part.redated).sum(),
         parts.stream().mapToLong(part -> part.sampled).sum(),
+        Failures.sum(parts.stream().map(part -> part.failures).toList()),
         below + 1,
         execute(
             settings.counterShape().plan(weights),
@@ -193,15 +207,16 @@ public final class RangeSummary {
         events,
         redated,
         sampled,
+        failures,
         folds,
         counters,
         latencies);
   }
 
-  /** The same, with so many of its events noted as sampled spans. */
-  public RangeSummary withSampled(long spans) {
+  /** The same, with so many of its events noted as sampled spans, and as failed. */
+  public RangeSummary withFlagged(long spans, Failures failed) {
     return new RangeSummary(
-        from, to, gaps, cutShort, events, redated, spans, folds, counters, latencies);
+        from, to, gaps, cutShort, events, redated, spans, failed, folds, counters, latencies);
   }
 
   public long from() {
@@ -237,6 +252,10 @@ public final class RangeSummary {
     return sampled;
   }
 
+  public Failures failures() {
+    return failures;
+  }
+
   /** The ε of the rank guarantee, for the regions that have kept their GK summaries. */
   public double rankError() {
     return rankErrorAfter(folds);
@@ -270,6 +289,7 @@ public final class RangeSummary {
         events,
         redated,
         sampled,
+        failures,
         folds,
         counters,
         LATENCIES.wrap(latencies().withoutRanks()::writeTo));
@@ -295,7 +315,12 @@ public final class RangeSummary {
 
   /** About what this holds on the heap. */
   public long heapBytes() {
-    return 200L + counters.length + latencies.length + 128L * gaps.size() + 40L * cutShort.size();
+    return 200L
+        + failures.heapBytes()
+        + counters.length
+        + latencies.length
+        + 128L * gaps.size()
+        + 40L * cutShort.size();
   }
 
   @Override
@@ -341,7 +366,16 @@ public final class RangeSummary {
   private static RangeSummary empty(FoldSettings settings, Gap gap) {
     Contribution none = new ShardRecorder(settings, 0).seal(gap.from);
     return encode(
-        gap.from, gap.to, List.of(gap), List.of(), 0, 0, 0, none.counters(), none.latencies());
+        gap.from,
+        gap.to,
+        List.of(gap),
+        List.of(),
+        0,
+        0,
+        Failures.NONE,
+        0,
+        none.counters(),
+        none.latencies());
   }
 
   private static RangeSummary encode(
@@ -351,6 +385,7 @@ public final class RangeSummary {
       List<Run> cutShort,
       long redated,
       long sampled,
+      Failures failures,
       int folds,
       CounterSummary counters,
       RegionLatencies latencies) {
@@ -365,6 +400,7 @@ public final class RangeSummary {
         counters.total(),
         redated,
         sampled,
+        failures,
         folds,
         counters.toBytes(),
         LATENCIES.wrap(latencies::writeTo));
@@ -413,6 +449,7 @@ public final class RangeSummary {
     out.writeVarint(events);
     out.writeVarint(redated);
     out.writeVarint(sampled);
+    failures.writeTo(out);
     out.writeVarint(folds);
     for (byte[] summary : List.of(counters, latencies)) {
       out.writeVarint(summary.length);
@@ -458,6 +495,7 @@ public final class RangeSummary {
         events,
         in.readLong("the number of redated events", 0, events),
         version > 1 ? in.readLong("the number of sampled events", 0, events) : 0,
+        version > 1 ? Failures.readFrom(in) : Failures.NONE,
         in.readInt("the number of folds", 0, MAX_FOLDS),
         in.readBytes(in.readCount("the counts' length", 1)),
         in.readBytes(in.readCount("the latencies' length", 1)));

@@ -26,6 +26,7 @@ public final class ExactTally {
   private final NameCounts merchants = new NameCounts();
   private final Map<String, Latencies> regions = new HashMap<>();
   private final Set<String> sources = new HashSet<>();
+  private final Map<String, Long> failed = new HashMap<>();
   private @Nullable Batch lastBatch;
   private long events;
   private long redatedEvents;
@@ -54,11 +55,22 @@ public final class ExactTally {
         event.latencyUs(),
         redated);
     sampledEvents += (batch.flagsOf(event.index()) & EventFlags.SAMPLED) == 0 ? 0 : 1;
+    if (event.failed()) {
+      addFailure(event.region());
+    }
   }
 
   public void add(Event event, boolean redated) {
     byte[] merchant = event.merchant().getBytes(UTF_8);
     add(merchant, 0, merchant.length, event.region(), event.latencyUs(), redated);
+    if (event.failed()) {
+      addFailure(event.region());
+    }
+  }
+
+  /** Notes that one of the counted events failed. */
+  public void addFailure(String region) {
+    failed.merge(region, 1L, Long::sum);
   }
 
   /** Notes that some of the counted events came from this source. */
@@ -71,6 +83,7 @@ public final class ExactTally {
     other.merchants.forEach(merchants::add);
     other.regions.forEach((region, latencies) -> latenciesOf(region).addAll(latencies));
     sources.addAll(other.sources);
+    other.failed.forEach((region, count) -> failed.merge(region, count, Long::sum));
     events += other.events;
     redatedEvents += other.redatedEvents;
     sampledEvents += other.sampledEvents;
@@ -83,6 +96,14 @@ public final class ExactTally {
 
   public long sampledEvents() {
     return sampledEvents;
+  }
+
+  public long failedEvents() {
+    return failed.values().stream().mapToLong(count -> count).sum();
+  }
+
+  public long failedIn(String region) {
+    return failed.getOrDefault(region, 0L);
   }
 
   public long redatedEvents() {

@@ -51,6 +51,7 @@ public final class ResultChecker {
     checker.expect("events", result.events(), truth.events());
     checker.expect("redated_events", result.redatedEvents(), truth.redatedEvents());
     checker.expect("sampled_events", result.sampledEvents(), truth.sampledEvents());
+    checker.expect("failed_events", result.failedEvents(), truth.failedEvents());
     checker.checkMerchants();
     checker.checkRegions();
     return new Verdict(
@@ -152,6 +153,10 @@ public final class ResultChecker {
 
   private void checkRegion(Region region, Latencies latencies) {
     expect(region.region() + ": events", region.events(), latencies.size());
+    expect(
+        region.region() + ": failed_events",
+        region.failedEvents(),
+        truth.failedIn(region.region()));
     List<Double> given = region.percentiles().stream().map(Percentile::q).toList();
     if (!given.containsAll(WindowResult.QUANTILES)
         || !given.stream().allMatch(q -> q > 0 && q <= 1)) {

@@ -32,6 +32,7 @@ class ScoreboardTest {
             1000,
             1,
             0,
+            0,
             null,
             List.of(),
             0,

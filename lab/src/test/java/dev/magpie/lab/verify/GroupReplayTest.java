@@ -77,6 +77,7 @@ class GroupReplayTest {
             0,
             0,
             0,
+            0,
             null,
             List.of(),
             0,

@@ -50,6 +50,10 @@ public final class LatestAnswer {
         "window_sampled_events",
         "Spans in the result that were sampled, and so stand for more requests.",
         result.sampledEvents());
+    page.gauge(
+        "window_failed_events",
+        "Events in the result that failed, exactly.",
+        result.failedEvents());
     long unlistedUpper = result.unlistedUpper();
     for (int rank = 0; rank < result.topMerchants().size(); rank++) {
       WindowResult.Merchant merchant = result.topMerchants().get(rank);
@@ -93,6 +97,12 @@ public final class LatestAnswer {
         "region_events",
         "A region's events in the window, exactly.",
         region.events(),
+        "region",
+        region.region());
+    page.gauge(
+        "region_failed_events",
+        "A region's events in the window that failed, exactly.",
+        region.failedEvents(),
         "region",
         region.region());
     for (WindowResult.Percentile each : region.percentiles()) {

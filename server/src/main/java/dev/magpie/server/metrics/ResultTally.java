@@ -44,6 +44,7 @@ public final class ResultTally {
   private long events;
   private long redatedEvents;
   private long sampledEvents;
+  private long failedEvents;
 
   public ResultTally(Source source) {
     this.source = source;
@@ -111,6 +112,7 @@ public final class ResultTally {
         events += result.events();
         redatedEvents += result.redatedEvents();
         sampledEvents += result.sampledEvents();
+        failedEvents += result.failedEvents();
       }
     }
   }
@@ -131,5 +133,6 @@ public final class ResultTally {
     page.counter("published_events", "Events in the results.", events);
     page.counter("published_redated_events", "Redated events among them.", redatedEvents);
     page.counter("published_sampled_events", "Sampled spans among them.", sampledEvents);
+    page.counter("published_failed_events", "Failed events among them.", failedEvents);
   }
 }

@@ -5,6 +5,7 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.shard.WindowCounts;
 import dev.magpie.summary.Answer;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.Level;
 import dev.magpie.summary.RangeSummary;
@@ -63,7 +64,9 @@ public final class Results {
   }
 
   public static List<WindowResult.Region> regionsOf(RangeSummary range) {
-    return range.regions(QUANTILES).stream().map(Results::regionOf).toList();
+    return range.regions(QUANTILES).stream()
+        .map(region -> regionOf(region, range.failures()))
+        .toList();
   }
 
   static WindowResult withoutShards(Layout layout, FoldSettings settings, long window) {
@@ -96,21 +99,23 @@ public final class Results {
         answer.events(),
         counts.redated(),
         counts.sampled(),
+        counts.failures().total(),
         counts.sources(),
         merchantsOf(answer.top(), counts.sampled()),
         answer.unlistedUpper(),
-        answer.regions().stream().map(Results::regionOf).toList(),
+        answer.regions().stream().map(region -> regionOf(region, counts.failures())).toList(),
         fold);
   }
 
-  private static WindowResult.Region regionOf(Answer.Region region) {
+  private static WindowResult.Region regionOf(Answer.Region region, Failures failures) {
     List<WindowResult.Percentile> percentiles = new ArrayList<>();
     for (int i = 0; i < QUANTILES.length; i++) {
       Percentile found = region.percentiles().get(i);
       percentiles.add(
           new WindowResult.Percentile(QUANTILES[i], found.value(), found.lower(), found.upper()));
     }
-    return new WindowResult.Region(region.name(), region.events(), percentiles);
+    return new WindowResult.Region(
+        region.name(), region.events(), failures.in(region.name()), percentiles);
   }
 
   private static WindowResult.Tree treeOf(Answer.Tree tree, List<Level> levels) {

@@ -44,7 +44,7 @@ public final class SummaryWriter {
     }
     return RangeSummary.of(
             2 * root.tuples() > MAX_BYTES_WITH_RANKS ? root.withoutRanks() : root, counts.redated())
-        .withSampled(counts.sampled());
+        .withFlagged(counts.sampled(), counts.failures());
   }
 
   /** The form in which a summary is stored. It depends on nothing but the summary. */

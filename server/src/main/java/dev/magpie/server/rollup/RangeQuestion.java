@@ -61,6 +61,7 @@ record RangeQuestion(Span span) implements Question<Rollup> {
         root.events(),
         root.redated(),
         root.sampled(),
+        root.failures().total(),
         Results.merchantsOf(top.entries(), root.sampled()),
         top.unlistedUpper(),
         regions);

@@ -110,6 +110,7 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
         range.events(),
         range.redated(),
         range.sampled(),
+        range.failures().total(),
         Results.regionsOf(range));
   }
 }

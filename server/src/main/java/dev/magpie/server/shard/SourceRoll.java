@@ -2,6 +2,7 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.shard.entry.Shortfall;
+import dev.magpie.summary.Failures;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -34,10 +35,11 @@ final class SourceRoll {
     return own.size() + shared.size();
   }
 
-  WindowCounts counts(long redated, long sampled) {
+  WindowCounts counts(long redated, long sampled, Failures failures) {
     return new WindowCounts(
         redated,
         sampled,
+        failures,
         new WindowCounts.Sources(own.size(), shared.stream().sorted().toList()),
         behind);
   }

@@ -39,6 +39,7 @@ final class Tally {
   private final int[] laneOf;
   private final int[] laneSizes;
 
+  private final int[] failedByRegion;
   private int sampled;
 
   Tally(Columns columns, Layout layout, CountQueue[] counts) {
@@ -55,6 +56,7 @@ final class Tally {
     laneOf = events.spareInts();
     Arrays.fill(laneOf, 0, events.size(), 0);
     laneSizes = new int[1 + columns.regions().size() * shards];
+    failedByRegion = new int[columns.regions().size()];
   }
 
   /** Takes the events in {@code [from, to)}, whose source has the row that begins at this shard. */
@@ -76,7 +78,18 @@ final class Tally {
       laneSizes[lane]++;
     }
     merchantCount = listed;
-    sampled += events.countWith(EventFlags.SAMPLED, from, to);
+    for (int i = from; i < to; i++) {
+      int flags = events.flagsOf(i);
+      if (flags != 0) {
+        sampled += (flags & EventFlags.SAMPLED) == 0 ? 0 : 1;
+        failedByRegion[regionOf[i]] += (flags & EventFlags.FAILED) == 0 ? 0 : 1;
+      }
+    }
+  }
+
+  /** How many of the events that it took failed, by the entry's number for their region. */
+  int failedIn(int region) {
+    return failedByRegion[region];
   }
 
   /** How many of the events that it took are sampled spans. */

@@ -4,6 +4,9 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.shard.entry.Shortfall;
+import dev.magpie.summary.Failures;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,8 +19,10 @@ import java.util.List;
  * @param behind what was still awaited at the seal. Only the first group of a source's row counts
  *     it
  */
-public record WindowCounts(long redated, long sampled, Sources reporting, Shortfall behind) {
-  public static final WindowCounts NONE = new WindowCounts(0, 0, Sources.NONE, Shortfall.NONE);
+public record WindowCounts(
+    long redated, long sampled, Failures failures, Sources reporting, Shortfall behind) {
+  public static final WindowCounts NONE =
+      new WindowCounts(0, 0, Failures.NONE, Sources.NONE, Shortfall.NONE);
 
   /**
    * A set of sources. Those that only one group can know are just counted, which in the default
@@ -50,7 +55,7 @@ public record WindowCounts(long redated, long sampled, Sources reporting, Shortf
   }
 
   public static WindowCounts ofSources(long reporting) {
-    return new WindowCounts(0, 0, new Sources(reporting, List.of()), Shortfall.NONE);
+    return new WindowCounts(0, 0, Failures.NONE, new Sources(reporting, List.of()), Shortfall.NONE);
   }
 
   /** The parts must have no shard in common. */
@@ -58,6 +63,7 @@ public record WindowCounts(long redated, long sampled, Sources reporting, Shortf
     return new WindowCounts(
         parts.stream().mapToLong(WindowCounts::redated).sum(),
         parts.stream().mapToLong(WindowCounts::sampled).sum(),
+        Failures.sum(parts.stream().map(WindowCounts::failures).toList()),
         Sources.union(parts.stream().map(WindowCounts::reporting).toList()),
         parts.stream().map(WindowCounts::behind).reduce(Shortfall.NONE, Shortfall::plus));
   }
@@ -70,17 +76,23 @@ public record WindowCounts(long redated, long sampled, Sources reporting, Shortf
   }
 
   long heapBytes() {
-    return (long) SourceId.HEAP_BYTES * reporting.listed.size();
+    return (long) SourceId.HEAP_BYTES * reporting.listed.size() + failures.heapBytes();
   }
 
   void writeTo(ByteSink out) {
-    out.unsigned(redated).unsigned(sampled);
+    WireWriter failed = new WireWriter();
+    failures.writeTo(failed);
+    out.unsigned(redated).unsigned(sampled).sized(failed.toByteArray());
     reporting.writeTo(out);
     behind.writeTo(out);
   }
 
   static WindowCounts readFrom(ByteSource in) {
     return new WindowCounts(
-        in.unsigned(), in.unsigned(), Sources.readFrom(in), Shortfall.readFrom(in));
+        in.unsigned(),
+        in.unsigned(),
+        Failures.readFrom(new WireReader(in.sized())),
+        Sources.readFrom(in),
+        Shortfall.readFrom(in));
   }
 }

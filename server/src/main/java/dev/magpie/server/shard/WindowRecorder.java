@@ -7,6 +7,7 @@ import dev.magpie.protocol.Names;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.shard.WindowCharge.Growth;
 import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
@@ -16,6 +17,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Summarises one window of one group, shard by shard. Not thread-safe. */
@@ -56,6 +59,7 @@ final class WindowRecorder {
   private boolean measured = true;
   private long redated;
   private long sampled;
+  private final SortedMap<String, Long> failed = new TreeMap<>();
 
   WindowRecorder(Layout layout, FoldSettings foldSettings, int group, long window) {
     this.layout = layout;
@@ -164,6 +168,11 @@ final class WindowRecorder {
     }
     tally.finish(region -> handlesOf(columns.regions().get(region)));
     sampled += tally.sampled();
+    for (int region = 0; region < columns.regions().size(); region++) {
+      if (tally.failedIn(region) > 0) {
+        failed.merge(columns.regions().get(region), (long) tally.failedIn(region), Long::sum);
+      }
+    }
     if (timeMs >= foldEarlyAtMs) {
       fold.foldEarly();
     }
@@ -241,6 +250,7 @@ final class WindowRecorder {
 
   private WindowPart fold(Consumer<String> whenFolded) {
     flush();
-    return new WindowPart(fold.seal(window, whenFolded), sources.counts(redated, sampled));
+    return new WindowPart(
+        fold.seal(window, whenFolded), sources.counts(redated, sampled, new Failures(failed)));
   }
 }

@@ -83,6 +83,7 @@ class HttpTest extends ServedApi {
                     0,
                     0,
                     0,
+                    0,
                     null,
                     List.of(),
                     0,

@@ -150,6 +150,7 @@ class AnswerMetricsTest {
         100,
         0,
         0,
+        0,
         new WindowResult.Sources(9, 1, List.of("api-17")),
         List.of(
             new Merchant("a", 50, 50, 50, true),

@@ -195,6 +195,7 @@ final class SmallRun {
             events.size(),
             events.stream().filter(event -> LAYOUT.windowOf(event.timeMs()) != window).count(),
             0,
+            0,
             null,
             top,
             0,

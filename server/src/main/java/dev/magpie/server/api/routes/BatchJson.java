@@ -41,7 +41,8 @@ final class BatchJson {
       List.of("source", "session", "sequence", "events", "may_differ", "watermark_ms", "stamp_ms");
   private static final int REQUIRED_BATCH_KEYS = 4;
   private static final List<String> EVENT_KEYS =
-      List.of("time_ms", "merchant", "region", "latency_us");
+      List.of("time_ms", "merchant", "region", "latency_us", "failed");
+  private static final int REQUIRED_EVENT_KEYS = 4;
 
   private final JsonParser json;
   private final BatchBuilder events = new BatchBuilder();
@@ -137,21 +138,23 @@ final class BatchJson {
   }
 
   private Event readEvent() throws IOException {
-    Keys keys = new Keys(EVENT_KEYS, EVENT_KEYS.size());
+    Keys keys = new Keys(EVENT_KEYS, REQUIRED_EVENT_KEYS);
     long timeMs = 0;
     String merchant = "";
     String region = "";
     long latencyUs = 0;
+    boolean failed = false;
     while (keys.next()) {
       switch (json.currentName()) {
         case "time_ms" -> timeMs = number();
         case "merchant" -> merchant = text();
         case "region" -> region = text();
+        case "failed" -> failed = flag();
         default -> latencyUs = number();
       }
     }
     try {
-      return new Event(timeMs, merchant, region, latencyUs);
+      return new Event(timeMs, merchant, region, latencyUs, failed);
     } catch (Refusal refusal) {
       String event = path() + ".";
       throw new Refusal(refusal.status(), event + refusal.field(), event + refusal.detail());

@@ -86,15 +86,6 @@ public final class Events {
     return flagged ? flags[event] : 0;
   }
 
-  /** How many of the events in {@code [from, to)} have this flag. */
-  public int countWith(int flag, int from, int to) {
-    int count = 0;
-    for (int i = from; flagged && i < to; i++) {
-      count += (flags[i] & flag) == 0 ? 0 : 1;
-    }
-    return count;
-  }
-
   /** Working memory for the reader, with a place for each event. */
   public int[] spareInts() {
     return spareInts;
