@@ -1,5 +1,6 @@
 package dev.magpie.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cutShort whether it closed without events that were known or assumed to be coming. The
  *     results of 0.3 and before do not say
+ * @param suspects worst first
+ * @param changes what differs from the baseline, as of this window
  */
 public record WindowResult(
     long window,
@@ -29,12 +32,79 @@ public record WindowResult(
     List<Merchant> topMerchants,
     long unlistedUpper,
     List<Region> regions,
+    List<Suspect> suspects,
+    List<Change> changes,
     Fold fold)
     implements Claims {
   public static final String COMPLETE = "complete";
   public static final String PARTIAL = "partial";
   public static final int TOP = 100;
   public static final List<Double> QUANTILES = List.of(0.5, 0.99, 0.999);
+
+  public WindowResult {
+    // The results of 0.3 and before lack both.
+    suspects = Objects.requireNonNullElse(suspects, List.of());
+    changes = Objects.requireNonNullElse(changes, List.of());
+  }
+
+  /** Without suspects or changes. */
+  public WindowResult(
+      long window,
+      long startMs,
+      long endMs,
+      String status,
+      List<Integer> missingShards,
+      boolean cutShort,
+      long events,
+      long redatedEvents,
+      long sampledEvents,
+      long failedEvents,
+      @Nullable Sources sources,
+      List<Merchant> topMerchants,
+      long unlistedUpper,
+      List<Region> regions,
+      Fold fold) {
+    this(
+        window,
+        startMs,
+        endMs,
+        status,
+        missingShards,
+        cutShort,
+        events,
+        redatedEvents,
+        sampledEvents,
+        failedEvents,
+        sources,
+        topMerchants,
+        unlistedUpper,
+        regions,
+        List.of(),
+        List.of(),
+        fold);
+  }
+
+  /** The same with these three lists. */
+  public WindowResult with(List<Region> regions, List<Suspect> suspects, List<Change> changes) {
+    return new WindowResult(
+        window,
+        startMs,
+        endMs,
+        status,
+        missingShards,
+        cutShort,
+        events,
+        redatedEvents,
+        sampledEvents,
+        failedEvents,
+        sources,
+        topMerchants,
+        unlistedUpper,
+        regions,
+        suspects,
+        changes,
+        fold);
+  }
 
   /**
    * Counts sources, however many sessions each has. The results of version 0.2 lack it.
@@ -67,6 +137,12 @@ public record WindowResult(
         cutShort ? List.of(new Rollup.Windows(window, window)) : List.of());
   }
 
+  public static Changes changesIn(byte[] json) {
+    Change[] changes = fieldIn(json, "changes", Change[].class);
+    return new Changes(
+        fieldIn(json, "window", Long.class), changes == null ? List.of() : List.of(changes));
+  }
+
   /** Reads no further than that field, which must come before the long lists to be quick. */
   private static <T> @Nullable T fieldIn(byte[] json, String name, Class<T> type) {
     try (JsonParser in = Json.MAPPER.createParser(json)) {
@@ -86,8 +162,48 @@ public record WindowResult(
   /** {@code certain} proves that fewer than 100 other merchants have a larger true count. */
   public record Merchant(String merchant, long count, long lower, long upper, boolean certain) {}
 
+  /**
+   * A source or a merchant with far more than its share of slow or failed events.
+   *
+   * @param lower it has at least so many events of this kind, and at most {@code upper}
+   * @param eventsUpper it has at most so many events in all
+   * @param atLeastTimes its rate of this kind is at least so many times that of all events
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Suspect(
+      @Nullable String source,
+      @Nullable String merchant,
+      String kind,
+      long lower,
+      long upper,
+      long eventsUpper,
+      long atLeastTimes) {
+    public static final String SLOW = "slow";
+    public static final String FAILED = "failed";
+
+    /** The source's or the merchant's. It has exactly one of them. */
+    public String name() {
+      return source != null ? source : Objects.requireNonNull(merchant);
+    }
+  }
+
+  /**
+   * The events of one region.
+   *
+   * @param slowUs an event that took longer is slow. A new region has none, nor has a range
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Region(
-      String region, long events, long failedEvents, List<Percentile> percentiles) {
+      String region,
+      long events,
+      long failedEvents,
+      @Nullable Long slowUs,
+      List<Percentile> percentiles) {
+    /** One without a limit for slow events. */
+    public Region(String region, long events, long failedEvents, List<Percentile> percentiles) {
+      this(region, events, failedEvents, null, percentiles);
+    }
+
     /** One in which nothing failed. */
     public Region(String region, long events, List<Percentile> percentiles) {
       this(region, events, 0, percentiles);

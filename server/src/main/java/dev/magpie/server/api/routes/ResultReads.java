@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.magpie.protocol.Changes;
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowName;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Backend.Published;
 import dev.magpie.server.api.http.Request;
@@ -58,6 +60,20 @@ final class ResultReads {
               }
               return single(published.latest());
             })
+        .exceptionallyCompose(ResultReads::unavailableIfGone);
+  }
+
+  /** Those of the latest result, so every node gives the same. */
+  CompletableFuture<Response> changes() {
+    return backend
+        .published()
+        .thenCompose(
+            published ->
+                published.latest() < published.first()
+                    ? completedFuture(Changes.BEFORE_FIRST_RESULT)
+                    : page(published.latest(), published.latest())
+                        .thenApplyAsync(page -> WindowResult.changesIn(page.get(0)), workers))
+        .thenApply(Response::json)
         .exceptionallyCompose(ResultReads::unavailableIfGone);
   }
 

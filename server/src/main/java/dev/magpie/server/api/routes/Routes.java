@@ -94,6 +94,7 @@ public final class Routes {
         (request, w) ->
             ranges.single(request, () -> results.window(WindowName.parse("window", w))));
     router.read("/v1/windows", (request, none) -> results.range(request));
+    router.read("/v1/changes", (request, none) -> results.changes());
     router.read("/v1/stream", (request, none) -> results.stream(request));
     router.read("/v1/rollup", (request, none) -> ranges.rollup(request));
     router.read("/v1/series", (request, none) -> ranges.series(request));
