@@ -64,8 +64,8 @@ def document(source, session, sequence, events):
 
 def parse_replay(body):
     rows = csv.reader(io.StringIO(body.decode(), newline=""), strict=True)
-    assert next(rows) == "time_ms,source,merchant,region,latency_us,shard,window".split(",")
-    return [(int(t), s, m, r, int(l), int(shard), int(w)) for t, s, m, r, l, shard, w in rows]
+    assert next(rows) == "time_ms,source,merchant,region,latency_us,shard,window,failed".split(",")
+    return [(int(t), s, m, r, int(l), int(shard), int(w)) for t, s, m, r, l, shard, w, _ in rows]
 
 
 def client_file(path, rng, seconds, rate):

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a record's value as one event. Like the API, it converts nothing. Thread-safe. */
 public final class EventFormat {
-  private static final List<String> FIELDS = List.of("time_ms", "merchant", "region", "latency_us");
+  private static final List<String> FIELDS =
+      List.of("time_ms", "merchant", "region", "latency_us", "failed");
 
   /** A schema registry's serializers write a zero and the schema's id before the JSON. */
   private static final int REGISTRY_PREFIX_BYTES = 5;
@@ -35,6 +36,7 @@ public final class EventFormat {
   private final JsonPointer merchant;
   private final JsonPointer region;
   private final JsonPointer latency;
+  private final JsonPointer failed;
 
   /** Takes a JSON pointer for each field that does not lie at the top under its own name. */
   public EventFormat(Map<String, String> pointers) {
@@ -49,6 +51,7 @@ public final class EventFormat {
     merchant = pointerTo("merchant", pointers);
     region = pointerTo("region", pointers);
     latency = pointerTo("latency_us", pointers);
+    failed = pointerTo("failed", pointers);
   }
 
   private static JsonPointer pointerTo(String field, Map<String, String> pointers) {
@@ -76,7 +79,11 @@ public final class EventFormat {
               : "is not valid JSON in UTF-8 after a schema registry's prefix; Avro and Protobuf are not read");
     }
     return new Event(
-        number(json, time), text(json, merchant), text(json, region), number(json, latency));
+        number(json, time),
+        text(json, merchant),
+        text(json, region),
+        number(json, latency),
+        flag(json, failed));
   }
 
   /** A key may repeat, unless it leads to one of the event's fields. Few records repeat any. */
@@ -85,7 +92,7 @@ public final class EventFormat {
       return READER_OF_UNIQUE_KEYS.readTree(text);
     } catch (MismatchedInputException perhapsRepeated) {
       JsonNode json = READER.readTree(text);
-      for (JsonPointer field : List.of(time, merchant, region, latency)) {
+      for (JsonPointer field : List.of(time, merchant, region, latency, failed)) {
         try (JsonParser parser = READER.createParser(text)) {
           parser.nextToken();
           requireUnique(parser, field);
@@ -121,6 +128,15 @@ public final class EventFormat {
       throw Refusal.invalid(pointer.toString(), "is missing or not a whole number");
     }
     return value.longValue();
+  }
+
+  /** False if it is missing or null. */
+  private static boolean flag(JsonNode json, JsonPointer pointer) {
+    JsonNode value = json.at(pointer);
+    if (!value.isBoolean() && !value.isMissingNode() && !value.isNull()) {
+      throw Refusal.invalid(pointer.toString(), "is not true or false");
+    }
+    return value.booleanValue();
   }
 
   private static String text(JsonNode json, JsonPointer pointer) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,14 @@ class EventFormatTest {
     assertThat(format.read(RECORD.getBytes(ISO_8859_1))).isEqualTo(new Event(5, "acct", "eu", 77));
   }
 
+  @Test
+  void readsThatARequestFailed() {
+    String record = RECORD.replace("\"x\":[]", "\"failed\":true");
+    Event event = format.read(record.getBytes(ISO_8859_1));
+    assertThat(event.failed()).isTrue();
+    assertThat(Json.read(Json.toBytes(event), Event.class)).isEqualTo(event);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -39,6 +48,7 @@ class EventFormatTest {
           "x"    | "region"             | not valid JSON
           "x":[] | "to":{"id":"acct"}   | not valid JSON
           "acct" | "acct","id":"b"      | not valid JSON
+          "x":[] | "failed":"true"      | /failed
           []}    | []} {}               | not valid JSON
           """)
   void convertsNothing(String good, String bad, String reason) {

@@ -1,7 +1,14 @@
 package dev.magpie.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 /** One request. Building one with a bad field throws a {@link Refusal} that names the field. */
-public record Event(long timeMs, String merchant, String region, long latencyUs, boolean failed) {
+public record Event(
+    long timeMs,
+    String merchant,
+    String region,
+    long latencyUs,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean failed) {
   /** Latencies lie below this. */
   public static final long LATENCY_LIMIT_US = 1L << 40;
 

@@ -49,7 +49,7 @@ class AnswersIT {
           .contains("ok: " + (to - from + 1) + " windows (0 partial)");
 
       String csv = Cli.ok("replay", "--url", url, "--from", from, "--to", to).out();
-      assertThat(csv).startsWith("time_ms,source,merchant,region,latency_us,shard,window\n");
+      assertThat(csv).startsWith("time_ms,source,merchant,region,latency_us,shard,window,failed\n");
       Map<Row, Integer> surplus = new HashMap<>();
       try (var rows =
           new EventCsv.Reader(new ByteArrayInputStream(csv.getBytes(UTF_8)), warning -> {})) {

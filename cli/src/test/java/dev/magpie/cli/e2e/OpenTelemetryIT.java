@@ -17,6 +17,7 @@ import dev.magpie.server.security.Secrets;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.api.trace.TraceFlags;
 import io.opentelemetry.api.trace.TraceState;
 import io.opentelemetry.api.trace.Tracer;
@@ -115,7 +116,7 @@ class OpenTelemetryIT {
         Tracer tracer = provider.get("checkout");
         Span outer = tracer.spanBuilder("server").setSpanKind(SpanKind.SERVER).startSpan();
         serve(tracer, outer, "nested");
-        outer.end();
+        outer.setStatus(StatusCode.ERROR).end();
         TraceState oneIn16 = TraceState.builder().put("ot", "th:f").build();
         SpanContext caller =
             SpanContext.createFromRemoteParent(
@@ -127,8 +128,8 @@ class OpenTelemetryIT {
 
       long last = rig.now();
       assertThat(rig.replaySince(first))
-          .map(row -> row.event().merchant())
-          .containsExactlyInAnyOrder("nested", "sampled");
+          .map(row -> row.event().merchant() + (row.event().failed() ? " failed" : ""))
+          .containsExactlyInAnyOrder("nested failed", "sampled");
       Object url = rig.node(1).url();
       Cli.ok("verify", "--url", url, "--from", first, "--to", last);
       assertThat(Cli.ok("rollup", "--url", url, "--from", first, "--to", last).out())

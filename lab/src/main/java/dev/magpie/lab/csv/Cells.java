@@ -3,6 +3,7 @@ package dev.magpie.lab.csv;
 import dev.magpie.protocol.TextFiles;
 import dev.magpie.protocol.Timestamps;
 import java.math.BigDecimal;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,6 +32,17 @@ final class Cells {
     } catch (IllegalArgumentException bad) {
       throw new IllegalArgumentException("time_ms " + shown(text) + " " + bad.getMessage(), bad);
     }
+  }
+
+  /** A spreadsheet writes TRUE, and a database 1 or t. An empty field is false. */
+  static boolean flag(String column, String field) {
+    return switch (field.strip().toLowerCase(Locale.ROOT)) {
+      case "true", "t", "1" -> true;
+      case "false", "f", "0", "" -> false;
+      default ->
+          throw new IllegalArgumentException(
+              column + " must be true or false, not " + shown(decoded(column, field)));
+    };
   }
 
   static long number(String column, String field) {

@@ -11,24 +11,29 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 
-/** Where a file's rows have the five fields of an event. */
+/** Where a file's rows have the fields of an event. */
 final class Columns {
-  /** Without a header, a row may also end in the two columns that a replay adds. */
+  /**
+   * Without a header, a row may also end in {@code failed}, or in the columns that a replay adds.
+   */
   static final Columns WITHOUT_HEADER = new Columns(COLUMNS);
 
   private final List<String> header;
   private final int[] positions;
+  // Or -1.
+  private final int failedPosition;
 
   private Columns(List<String> header) {
     List<String> keys = header.stream().map(Columns::keyOf).toList();
     this.header = header;
     positions = COLUMNS.stream().map(Columns::keyOf).mapToInt(keys::indexOf).toArray();
+    failedPosition = keys.indexOf(EventCsv.FAILED);
   }
 
   /** For a header that lacks none. */
   static Columns of(List<String> header) {
     List<String> keys = header.stream().map(Columns::keyOf).toList();
-    for (String column : COLUMNS) {
+    for (String column : EventCsv.COLUMNS_WITH_FAILED) {
       if (Collections.frequency(keys, keyOf(column)) > 1) {
         throw new IllegalArgumentException("the header has the column " + column + " twice");
       }
@@ -63,7 +68,15 @@ final class Columns {
     long timeMs = Cells.timeMs(fields.get(positions[0]));
     String source = Names.check("source", name(fields, 1));
     long latencyUs = Cells.number("latency_us", fields.get(positions[4]));
-    return new Row(source, new Event(timeMs, name(fields, 2), name(fields, 3), latencyUs));
+    return new Row(
+        source, new Event(timeMs, name(fields, 2), name(fields, 3), latencyUs, failed(fields)));
+  }
+
+  private boolean failed(List<String> fields) {
+    int position = endsInFailed(fields) ? fields.size() - 1 : failedPosition;
+    return position >= 0
+        && position < fields.size()
+        && Cells.flag(EventCsv.FAILED, fields.get(position));
   }
 
   boolean isEvent(List<String> fields) {
@@ -80,7 +93,8 @@ final class Columns {
 
   /** Whether the field at this position is no part of the event. */
   boolean isIgnored(int position) {
-    return IntStream.of(positions).noneMatch(used -> used == position);
+    return position != failedPosition
+        && IntStream.of(positions).noneMatch(used -> used == position);
   }
 
   /**
@@ -93,7 +107,16 @@ final class Columns {
     }
     int width = filledWidth(fields);
     return (width == filledWidth(header) && !isIgnored(width - 1))
-        || (this == WITHOUT_HEADER && fields.size() == EventCsv.REPLAY_COLUMNS.size());
+        || (this == WITHOUT_HEADER && fields.size() == EventCsv.REPLAY_COLUMNS.size() - 1)
+        || endsInFailed(fields);
+  }
+
+  /** Without a header only the two words will do: a 1 or 0 could be the rest of a number. */
+  private boolean endsInFailed(List<String> fields) {
+    int size = fields.size();
+    return this == WITHOUT_HEADER
+        && (size == EventCsv.COLUMNS_WITH_FAILED.size() || size == EventCsv.REPLAY_COLUMNS.size())
+        && List.of("true", "false").contains(fields.get(size - 1).strip().toLowerCase(Locale.ROOT));
   }
 
   static int filledWidth(List<String> fields) {

@@ -40,8 +40,14 @@ import org.jspecify.annotations.Nullable;
 public final class EventCsv {
   public static final List<String> COLUMNS =
       List.of("time_ms", "source", "merchant", "region", "latency_us");
+
+  /** A file may lack this column. */
+  static final String FAILED = "failed";
+
+  public static final List<String> COLUMNS_WITH_FAILED =
+      Stream.concat(COLUMNS.stream(), Stream.of(FAILED)).toList();
   public static final List<String> REPLAY_COLUMNS =
-      Stream.concat(COLUMNS.stream(), Stream.of("shard", "window")).toList();
+      Stream.concat(COLUMNS.stream(), Stream.of("shard", "window", FAILED)).toList();
 
   /** A spreadsheet takes a cell that begins with this for text, whatever follows. */
   static final String TEXT_MARK = "'";
@@ -203,9 +209,13 @@ public final class EventCsv {
         };
 
     private final CsvWriter csv;
+    private final boolean hasFailed;
     private final UnaryOperator<String> names;
 
-    /** The columns are {@link #COLUMNS} or {@link #REPLAY_COLUMNS}, to suit the rows. */
+    /**
+     * The columns are {@link #COLUMNS}, {@link #COLUMNS_WITH_FAILED} or {@link #REPLAY_COLUMNS}, to
+     * suit the rows.
+     */
     public Writer(OutputStream out, List<String> columns) {
       this(out, columns, UnaryOperator.identity());
     }
@@ -213,6 +223,7 @@ public final class EventCsv {
     /** {@code names} gives what is written for each name, and for the heading of its column. */
     public Writer(OutputStream out, List<String> columns, UnaryOperator<String> names) {
       this.names = names;
+      hasFailed = columns.contains(FAILED);
       csv =
           CsvWriter.builder()
               .lineDelimiter(LineDelimiter.LF)
@@ -234,14 +245,19 @@ public final class EventCsv {
     }
 
     public void write(String source, Event event) {
-      start(source, event).endRecord();
+      end(start(source, event), event);
     }
 
     public void write(String source, Event event, int shard, long window) {
-      start(source, event)
-          .writeField(Integer.toString(shard))
-          .writeField(Long.toString(window))
-          .endRecord();
+      end(
+          start(source, event)
+              .writeField(Integer.toString(shard))
+              .writeField(Long.toString(window)),
+          event);
+    }
+
+    private void end(CsvWriter.CsvWriterRecord row, Event event) {
+      (hasFailed ? row.writeField(Boolean.toString(event.failed())) : row).endRecord();
     }
 
     @Override

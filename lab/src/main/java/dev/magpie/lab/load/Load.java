@@ -91,7 +91,7 @@ public final class Load {
       long timeMs = event.timeMs() + shiftMs;
       lagMs = Math.max(lagMs, WallClock.sleepUntil(timeMs));
       Objects.requireNonNull(clients.get(row.source()), "the file changed while it was sent")
-          .record(timeMs, event.merchant(), event.region(), event.latencyUs());
+          .record(timeMs, event.merchant(), event.region(), event.latencyUs(), event.failed());
       reportIfDue();
     }
     return finish(null, shiftMs, file.latestMs() - file.earliestMs() + 1, events, lagMs);

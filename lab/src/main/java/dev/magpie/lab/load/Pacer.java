@@ -73,7 +73,7 @@ public final class Pacer implements AutoCloseable {
         long timeMs = startMs + clock.errorMs() + (2 * i + 1) * TICK_MS / (2L * count);
         String merchant =
             newcomer != null && Surges.isNewcomers(sent++) ? newcomer : events.merchant();
-        client.record(timeMs, merchant, events.region(), events.latencyUs());
+        client.record(timeMs, merchant, events.region(), events.latencyUs(), events.failed());
       }
       return count;
     }

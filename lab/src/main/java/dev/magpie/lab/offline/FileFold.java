@@ -75,6 +75,7 @@ public final class FileFold {
               out.writeString(event.merchant());
               out.writeString(event.region());
               out.writeVarint(event.latencyUs());
+              out.writeByte(event.failed() ? 1 : 0);
             });
       }
       sorter.drain(this::record);
@@ -92,8 +93,11 @@ public final class FileFold {
       ShardRecorder shard = fold.shard((int) events.readVarint());
       fold.noteSource(events.readString());
       byte[] merchant = events.readBytes((int) events.readVarint());
-      shard.add(
-          merchant, 0, merchant.length, shard.region(events.readString()), events.readVarint());
+      String region = events.readString();
+      shard.add(merchant, 0, merchant.length, shard.region(region), events.readVarint());
+      if (events.readByte() != 0) {
+        fold.noteFailure(region);
+      }
       foldedEvents++;
     }
     progress.report(foldedEvents, () -> "folded " + foldedEvents + " of " + readEvents + " events");
@@ -117,6 +121,6 @@ public final class FileFold {
   }
 
   private WindowResult resultOf(WindowFold fold) {
-    return Results.of(layout, fold.root(), fold.sources());
+    return Results.of(layout, fold.root(), fold.sources(), fold.failures());
   }
 }

@@ -2,6 +2,7 @@ package dev.magpie.lab.offline;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
@@ -9,6 +10,8 @@ import dev.magpie.summary.Stage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** All the shards of one window, folded as by a cluster with a node for each group. */
@@ -18,6 +21,7 @@ final class WindowFold {
   private final long window;
   private final List<ShardRecorder> shards;
   private final Set<String> sources = new HashSet<>();
+  private final SortedMap<String, Long> failed = new TreeMap<>();
 
   WindowFold(Layout layout, FoldSettings settings, long window) {
     this.layout = layout;
@@ -37,6 +41,14 @@ final class WindowFold {
 
   void noteSource(String source) {
     sources.add(source);
+  }
+
+  void noteFailure(String region) {
+    failed.merge(region, 1L, Long::sum);
+  }
+
+  Failures failures() {
+    return new Failures(failed);
   }
 
   int sources() {

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
  * <p>Sources have log-normal sizes. Each has a home region, and serves one request in ten for a
  * region drawn afresh. The n-th region's size is proportional to n^-0.8. Latency is log-normal
  * around a median of 8 to 40 ms that depends on the region, and its slowest 2% follow Pareto's law.
+ * One request in 500 fails, whatever its source, merchant, region or latency.
  */
 public final class Traffic {
   private static final List<String> AREAS =
@@ -28,6 +29,7 @@ public final class Traffic {
   private static final double SOURCE_SIGMA = 0.75;
   private static final double REGION_EXPONENT = 0.8;
   private static final double ROAMING_SHARE = 0.1;
+  private static final int FAILURE_ONE_IN = 500;
   private static final double LATENCY_SIGMA = 0.5;
   // A normal variable exceeds this with a probability of 2%.
   private static final double TAIL_START_SIGMAS = 2.0537;
@@ -102,6 +104,7 @@ public final class Traffic {
     private int region;
     private String merchant = "";
     private long latencyUs;
+    private boolean failed;
 
     private Generator(SplittableRandom random) {
       this.random = random;
@@ -116,7 +119,11 @@ public final class Traffic {
     public Generator next(int fromSource) {
       source = fromSource;
       merchant = merchants.draw(random);
-      boolean roams = random.nextDouble() < ROAMING_SHARE;
+      // One draw serves twice: its high bits say whether it roams, and its low ones whether it
+      // fails.
+      long bits = random.nextLong();
+      boolean roams = (bits >>> 11) * 0x1p-53 < ROAMING_SHARE;
+      failed = (bits & 0xFFFFFF) < (1 << 24) / FAILURE_ONE_IN;
       region = roams ? regions.pick(random.nextLong()) : homeRegions[source];
       double sigmas = random.nextGaussian();
       double logRatio =
@@ -160,8 +167,12 @@ public final class Traffic {
       return latencyUs;
     }
 
+    public boolean failed() {
+      return failed;
+    }
+
     public Event event(long timeMs) {
-      return new Event(timeMs, merchant, region(), latencyUs);
+      return new Event(timeMs, merchant, region(), latencyUs, failed);
     }
   }
 }

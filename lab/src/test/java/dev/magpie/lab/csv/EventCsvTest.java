@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.lab.csv.EventCsv.Row;
 import dev.magpie.protocol.Event;
@@ -45,6 +46,27 @@ class EventCsvTest {
   void readsEveryFormOfTheSameRow(String text) throws IOException {
     assertThat(read(text.getBytes(UTF_8)))
         .containsExactly(new Row("s", new Event(-5, "m", "r", 7)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,s,m,r,7,true\n2,s,m,r,7,false",
+        "1,s,m,r,7,12,0,true\n2,s,m,r,7,12,0,false",
+        "time_ms,source,merchant,region,latency_us,failed\n1,s,m,r,7,TRUE\n2,s,m,r,7,",
+        "Failed;time_ms;source;merchant;region;latency_us\n1;1;s;m;r;7\n0;2;s;m;r;7"
+      })
+  void readsWhetherAnEventFailed(String text) throws IOException {
+    assertThat(read(text.getBytes(UTF_8)))
+        .map(row -> row.event().failed())
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void refusesAnUnclearValueOfFailed() {
+    String text = "time_ms,source,merchant,region,latency_us,failed\n1,s,m,r,7,503";
+    assertThatThrownBy(() -> read(text.getBytes(UTF_8)))
+        .hasMessageContaining("failed must be true or false, not '503'");
   }
 
   @ParameterizedTest

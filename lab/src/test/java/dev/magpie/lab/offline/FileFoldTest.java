@@ -35,7 +35,7 @@ class FileFoldTest {
     Random random = new Random(spread);
     Map<Long, ExactTally> truth = new HashMap<>();
     ByteArrayOutputStream csv = new ByteArrayOutputStream();
-    try (EventCsv.Writer out = new EventCsv.Writer(csv, EventCsv.COLUMNS)) {
+    try (EventCsv.Writer out = new EventCsv.Writer(csv, EventCsv.COLUMNS_WITH_FAILED)) {
       for (int i = 0; i < 100_000; i++) {
         Event event = events.next().event(random.nextInt(-1001, 1001) + (i % 9 == 0 ? 6000 : 0));
         out.write(events.source(), event);
@@ -53,6 +53,7 @@ class FileFoldTest {
       assertThat(result.complete()).isTrue();
       assertThat(ResultChecker.check(layout, result, tally).violations()).isEmpty();
     }
+    assertThat(results).anyMatch(result -> result.failedEvents() > 0);
     assertThat(notes).noneMatch(note -> note.contains("empty windows"));
   }
 

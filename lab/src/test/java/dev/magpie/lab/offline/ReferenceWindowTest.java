@@ -12,6 +12,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.publish.Results;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
 import java.util.stream.IntStream;
@@ -43,7 +44,8 @@ class ReferenceWindowTest {
       truth.add(name, 0, name.length, event.region(), event.latencyUs(), false);
     }
 
-    WindowResult result = Results.of(LAYOUT, Contribution.fromBytes(fold.root().toBytes()), 0);
+    WindowResult result =
+        Results.of(LAYOUT, Contribution.fromBytes(fold.root().toBytes()), 0, Failures.NONE);
     Verdict verdict = ResultChecker.check(LAYOUT, result, truth);
     assertThat(verdict.violations()).isEmpty();
     assertThat(result.events()).isEqualTo(EVENTS);

@@ -135,6 +135,8 @@ class ResultCheckerTest {
           ""| {'events':7261} | events is 7261
           ""| {'redated_events':0} | redated_events is 0
           ""| {'sampled_events':1} | sampled_events is 1
+          ""| {'failed_events':1} | failed_events is 1
+          /regions/0 | {'failed_events':1} | eu: failed_events is 1
           ""| {'start_ms':6000} | start_ms
           ""| {'end_ms':7999} | end_ms
           ""| {'status':'partial'} | status is partial

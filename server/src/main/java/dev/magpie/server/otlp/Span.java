@@ -33,6 +33,9 @@ final class Span {
   /** Whether it states a sampling probability below 1. */
   boolean sampled;
 
+  /** Whether its status is an error. */
+  boolean failed;
+
   byte[] traceId = NO_ID;
   byte[] spanId = NO_ID;
   byte[] parentId = NO_ID;
@@ -42,7 +45,7 @@ final class Span {
   long endNanos;
 
   int eventFlags() {
-    return sampled ? EventFlags.SAMPLED : 0;
+    return (sampled ? EventFlags.SAMPLED : 0) | (failed ? EventFlags.FAILED : 0);
   }
 
   boolean hasId() {

@@ -29,6 +29,10 @@ final class SpanReader {
           .map(kind -> "SPAN_KIND_" + kind)
           .toList();
 
+  private static final List<String> STATUS_CODES =
+      List.of("STATUS_CODE_UNSET", "STATUS_CODE_OK", "STATUS_CODE_ERROR");
+  private static final int ERROR = 2;
+
   private static final List<Field> EXPORT = List.of(Field.RESOURCE_SPANS);
   private static final List<Field> RESOURCE_SPANS = List.of(Field.RESOURCE, Field.SCOPE_SPANS);
   private static final List<Field> RESOURCE = List.of(Field.RESOURCE_ATTRIBUTES);
@@ -43,7 +47,9 @@ final class SpanReader {
           Field.END,
           Field.PARENT_ID,
           Field.FLAGS,
-          Field.TRACE_STATE);
+          Field.TRACE_STATE,
+          Field.STATUS);
+  private static final List<Field> STATUS = List.of(Field.STATUS_CODE);
   private static final List<Field> ATTRIBUTE = List.of(Field.KEY, Field.VALUE);
   private static final List<Field> VALUE =
       List.of(
@@ -187,6 +193,7 @@ final class SpanReader {
       case START -> span.startNanos = in.number();
       case END -> span.endNanos = in.number();
       case PARENT_ID -> span.parentId = in.id();
+      case STATUS -> in.message(STATUS, code -> span.failed = in.constant(STATUS_CODES) == ERROR);
       case FLAGS -> span.flags = in.number();
       case TRACE_STATE -> span.sampled = Sampling.isStatedBy(in.text());
       default -> {
@@ -199,7 +206,10 @@ final class SpanReader {
     String fault = in.takeFault();
     // The event can be made without these.
     boolean optional =
-        field == Field.PARENT_ID || field == Field.FLAGS || field == Field.TRACE_STATE;
+        field == Field.PARENT_ID
+            || field == Field.FLAGS
+            || field == Field.TRACE_STATE
+            || field == Field.STATUS;
     span.fault = span.fault != null || optional ? span.fault : fault;
   }
 

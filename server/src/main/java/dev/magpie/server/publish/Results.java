@@ -25,8 +25,8 @@ public final class Results {
   private Results() {}
 
   /** For events that were folded without a cluster, so that none is late. */
-  public static WindowResult of(Layout layout, Contribution root, long sources) {
-    return of(layout, root, WindowCounts.ofSources(sources), false, 0);
+  public static WindowResult of(Layout layout, Contribution root, long sources, Failures failures) {
+    return of(layout, root, WindowCounts.of(sources, failures), false, 0);
   }
 
   /** The missing shards come from the root's own set, so they cannot disagree with its counts. */

@@ -54,8 +54,8 @@ public record WindowCounts(
     }
   }
 
-  public static WindowCounts ofSources(long reporting) {
-    return new WindowCounts(0, 0, Failures.NONE, new Sources(reporting, List.of()), Shortfall.NONE);
+  public static WindowCounts of(long reporting, Failures failures) {
+    return new WindowCounts(0, 0, failures, new Sources(reporting, List.of()), Shortfall.NONE);
   }
 
   /** The parts must have no shard in common. */

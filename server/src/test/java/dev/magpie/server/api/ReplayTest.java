@@ -24,7 +24,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ReplayTest extends ServedApi {
-  private static final String HEADER = "time_ms,source,merchant,region,latency_us,shard,window\n";
+  private static final String HEADER =
+      "time_ms,source,merchant,region,latency_us,shard,window,failed\n";
   private static final String PATH = "/v1/replay?from=1&to=1";
   private static final SavedBatch LARGE =
       saved("s", OpenWindows.ALL, Collections.nCopies(5000, new Event(10_000, "m", "r", 1)));
@@ -48,12 +49,13 @@ class ReplayTest extends ServedApi {
     assertThat(get(PATH).body())
         .isEqualTo(
             HEADER
-                + ("-3,\"x,y\",late,eu,1," + LAYOUT.shardOf("x,y", "late") + ",1\n")
+                + ("-3,\"x,y\",late,eu,1," + LAYOUT.shardOf("x,y", "late") + ",1,false\n")
                 + ("19999,\"x,y\",\"a \"\"b\"\"\r\né\",eu,2,"
                     + LAYOUT.shardOf("x,y", odd)
-                    + ",1\n"));
+                    + ",1,false\n"));
     assertThat(get("/v1/replay?from=2&to=9&group=1").body())
-        .isEqualTo(HEADER + "10000,z,moved on,us,4," + LAYOUT.shardOf("z", "moved on") + ",2\n");
+        .isEqualTo(
+            HEADER + "10000,z,moved on,us,4," + LAYOUT.shardOf("z", "moved on") + ",2,false\n");
     problem(400, get(PATH + "&group=2"));
     problem(400, get(PATH + "&format=xml"));
   }
@@ -107,7 +109,7 @@ class ReplayTest extends ServedApi {
     backend.replays = group -> replayOf(5, LARGE, failedFuture(Refusal.unavailable("disk gone")));
     assertThatThrownBy(() -> get(PATH)).isInstanceOf(IOException.class);
     assertThat(readToEnd(connectAndSay(rawGet(PATH))))
-        .endsWith(",1\n\r\n17\r\n\"BROKEN OFF: disk gone\n\r\n");
+        .endsWith(",1,false\n\r\n17\r\n\"BROKEN OFF: disk gone\n\r\n");
   }
 
   @Test

@@ -34,7 +34,9 @@ class AnswerMetricsTest {
   void aSilentRegionHasNoEventsAndNoLatency() {
     assertThat(linesOf(page -> LatestAnswer.write(page, result(4), Set.of("sa"), 100, 0)))
         .filteredOn(line -> line.contains("region="))
-        .containsExactly("magpie_region_events{region=\"sa\"} 0.0");
+        .containsExactly(
+            "magpie_region_events{region=\"sa\"} 0.0",
+            "magpie_region_failed_events{region=\"sa\"} 0.0");
   }
 
   @Test

@@ -210,6 +210,22 @@ class ExportTest {
     assertThat(merchantsOf(export)).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'status': {'message': 'timeout', 'code': 2} | true
+          'status': {'code': 'STATUS_CODE_ERROR'}     | true
+          'status': {'code': 1}                       | false
+          'status': {}                                | false
+          """)
+  void aSpanHasFailedIfItsStatusIsAnError(String fields, boolean failed) {
+    assertThat(read(span(1, "m", fields)).takeBatches().get(0).events().get(0).failed())
+        .isEqualTo(failed);
+  }
+
   private static String under(int parent, int flags) {
     return "'parentSpanId': '%016x', 'flags': %d".formatted(parent, flags);
   }

@@ -31,6 +31,11 @@ final class ExactAnswer {
                 || result.topMerchants().stream().noneMatch(WindowResult.Merchant::certain)),
         Promise.COUNTED_ONCE,
         () -> sampled + " events are sampled, but " + result);
+    long failed = events.stream().filter(saved -> saved.event().failed()).count();
+    judge.check(
+        result.failedEvents() == failed,
+        Promise.COUNTED_ONCE,
+        () -> failed + " events failed, but " + result);
     if (result instanceof WindowResult one) {
       long sources = events.stream().map(saved -> saved.id().source()).distinct().count();
       judge.check(
@@ -45,7 +50,9 @@ final class ExactAnswer {
   static void checkRegions(
       Scheduler judge, List<WindowResult.Region> regions, List<Model.Saved> events) {
     Map<String, List<Long>> latencies = new HashMap<>();
+    Map<String, Long> failed = new HashMap<>();
     for (Model.Saved saved : events) {
+      failed.merge(saved.event().region(), saved.event().failed() ? 1L : 0, Long::sum);
       latencies
           .computeIfAbsent(saved.event().region(), region -> new ArrayList<>())
           .add(saved.event().latencyUs());
@@ -55,6 +62,10 @@ final class ExactAnswer {
         Promise.COUNTED_ONCE,
         () -> latencies.keySet() + " have events, but " + regions);
     for (WindowResult.Region region : regions) {
+      judge.check(
+          region.failedEvents() == failed.getOrDefault(region.region(), 0L),
+          Promise.COUNTED_ONCE,
+          () -> failed + " failed, but " + region);
       checkRegion(judge, region, latencies.getOrDefault(region.region(), new ArrayList<>()));
     }
   }

@@ -121,7 +121,7 @@ final class Model {
     for (int i = 0; i < events.size(); i++) {
       BatchId span = Fingerprint.toId(batch.id().source(), batch.spans().fingerprint(i));
       spans.add(send(span, List.of(events.get(i))));
-      if (batch.flagsOf(i) == EventFlags.SAMPLED) {
+      if ((batch.flagsOf(i) & EventFlags.SAMPLED) != 0) {
         sampledSpans.add(span);
       }
     }
@@ -426,7 +426,7 @@ final class Model {
                 ? id
                 : Fingerprint.toId(id.source(), spans.fingerprint(events.size()));
         scheduler.check(
-            flags == (sampledSpans.contains(named) ? 1 : 0),
+            (flags & ~2) == (sampledSpans.contains(named) ? 1 : 0),
             Promise.SAVED_ONCE,
             () -> named + " has other flags than were sent");
         int number = byteOf.applyAsInt(5);
@@ -447,7 +447,13 @@ final class Model {
         int regionBefore = region;
         region = control >= 64 ? (int) columns.get(12).unsigned() : usualRegion;
         usualRegion = region == regionBefore ? region : usualRegion;
-        events.add(new Event(timeMs, merchants.get(number - 1), regions.get(region), latencyUs));
+        events.add(
+            new Event(
+                timeMs,
+                merchants.get(number - 1),
+                regions.get(region),
+                latencyUs,
+                (flags & 2) != 0));
       }
       if (Fingerprint.namesSpans(id)) {
         for (int i = 0; i < size; i++) {

@@ -151,12 +151,11 @@ final class Source {
     }
     List<Event> events = new ArrayList<>();
     for (int i = 0; i < size; i++) {
-      events.add(
-          new Event(
-              clockMs() - scheduler.between(0, LAG_MS),
-              "m" + merchant.getAsLong(),
-              scheduler.pick(Regions.NAMES),
-              scheduler.upTo(10_000_000)));
+      long timeMs = clockMs() - scheduler.between(0, LAG_MS);
+      String name = "m" + merchant.getAsLong();
+      String region = scheduler.pick(Regions.NAMES);
+      long latencyUs = scheduler.upTo(10_000_000);
+      events.add(new Event(timeMs, name, region, latencyUs, latencyUs % 11 == 0));
     }
     send(events);
   }

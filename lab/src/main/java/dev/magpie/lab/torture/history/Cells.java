@@ -37,7 +37,7 @@ public final class Cells {
         HASH.hashBytesToLong(batch.bytes(), event.merchantOffset(), event.merchantLength());
     return HASH.hashLongLongLongToLong(
         HASH.hashLongLongLongToLong(merchant, event.timeMs(), event.latencyUs()),
-        event.region().hashCode(),
+        2L * event.region().hashCode() + (event.failed() ? 1 : 0),
         batch.id().sequence());
   }
 

@@ -212,10 +212,16 @@ final class HttpSenders {
       events.add(
           new HashMap<>(
               Map.of(
-                  "time_ms", event.timeMs(),
-                  "merchant", event.merchant(),
-                  "region", event.region(),
-                  "latency_us", event.latencyUs())));
+                  "time_ms",
+                  event.timeMs(),
+                  "merchant",
+                  event.merchant(),
+                  "region",
+                  event.region(),
+                  "latency_us",
+                  event.latencyUs(),
+                  "failed",
+                  event.failed())));
     }
     return new Body(batch.id().source(), batch.id().session(), batch.id().sequence(), events);
   }

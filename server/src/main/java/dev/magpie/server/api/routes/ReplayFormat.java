@@ -67,7 +67,8 @@ interface ReplayFormat {
 
     @Override
     public void begin(ByteBuf out) {
-      ByteBufUtil.writeAscii(out, "time_ms,source,merchant,region,latency_us,shard,window\n");
+      ByteBufUtil.writeAscii(
+          out, "time_ms,source,merchant,region,latency_us,shard,window,failed\n");
     }
 
     /** One row at a time, since a batch can take 20 MB as text. */
@@ -94,7 +95,8 @@ interface ReplayFormat {
         name(out, region, 0, region.length);
         number(out, event.latencyUs(), ',');
         number(out, rowStart + column, ',');
-        number(out, window, '\n');
+        number(out, window, ',');
+        ByteBufUtil.writeAscii(out, event.failed() ? "true\n" : "false\n");
         return false;
       };
     }
