@@ -26,9 +26,21 @@ A batch or entry without flags pays one test. One with flags pays a byte for eac
 ## Adding a flag
 
 Add its bit to `EventFlags`. The builder, the splitter, the digest, the entry and replays then carry it. What is left is to set it where batches are read, and to count it in `Tally`, as `sampled` is.
-The Java client's `Outbox` charges memory by `BatchBuilder.eventBytes`, which leaves the flags out.
 
 A span's fingerprint does not cover its flags, so a retry that a sampler has marked on the way is still a retry.
+
+## The flag `failed`
+
+It took the second bit. What had to be decided was at the edges, and none of it was measured.
+
+| Question | Choice | Why |
+|---|---|---|
+| Where do the totals by region travel? | In `Failures`, a map beside the summaries | Inside each latency summary they would have changed a stored form that 0.3.0 also wrote. A region without failures costs nothing. |
+| Where is it in a replay's CSV? | Always, as the last column | Readers that go by position or by name keep working. One that insists on seven columns breaks. With an optional column, `replay` followed by `fold` would by default lose the failures. |
+| Which words does CSV take? | `true`, `t`, `1` and their opposites in any case, and an empty field as false | Spreadsheets and databases write those. Without a header only `true` and `false` will do, since in `7,1` the 1 may be a decimal. |
+| A server span fails inside another that succeeds | The outer one decides | It is the one that stands for the request. |
+
+The simulation derives the flag from an event's latency, and the generator from spare bits of a draw that it already made. So every seed keeps its story.
 
 ## The second round
 
