@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.magpie.server.security.NodeTls;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -235,12 +234,6 @@ final class ServerPicker implements HostProvider {
    * that, so we tell it that every one is its first.
    */
   private static void skipReconnectSleep(Thread sendThread) {
-    try {
-      Field first = sendThread.getClass().getDeclaredField("isFirstConnect");
-      first.setAccessible(true);
-      first.setBoolean(sendThread, true);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of ZooKeeper's client is not supported", e);
-    }
+    Internals.set(sendThread.getClass(), "isFirstConnect", sendThread, true);
   }
 }

@@ -29,7 +29,7 @@ import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
-import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.CheckedClientSocket;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
@@ -216,11 +216,9 @@ final class StoreSession implements AutoCloseable {
   private ZooKeeper open(String names, Watcher watcher) throws IOException {
     ServerPicker picker = new ServerPicker(() -> stretch.getAsInt(), servers, tls);
     ZKClientConfig settings = new ZKClientConfig();
-    if (tls != null) {
-      // Not ZooKeeper's own TLS: InnerPorts gives ours to every channel of Netty.
-      settings.setProperty(
-          ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
-    }
+    // Not ZooKeeper's own TLS: InnerPorts gives ours to every channel of Netty.
+    settings.setProperty(
+        ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, CheckedClientSocket.class.getName());
     // Without a login file SASL does nothing but look up the server's name, which can hang.
     if (System.getProperty("java.security.auth.login.config") == null) {
       settings.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
@@ -247,8 +245,6 @@ final class StoreSession implements AutoCloseable {
     }
     try {
       now.zk().getTestable().closeSocket();
-      // The client notices only when it has something to send.
-      exists("/");
     } catch (IOException e) {
       LOG.debug("Could not close the connection to a silent server", e);
     }

@@ -12,7 +12,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
@@ -140,11 +139,9 @@ public final class NettyPeers implements Peers, AutoCloseable {
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limit, limit));
     channel
         .pipeline()
-        .addLast(
-            new IdleStateHandler(INCOMING_IDLE_SECONDS, 0, 0),
-            new FlushConsolidationHandler(64, true),
-            PeerFrames.splitter(),
-            new PeerResponder(ownAddress, requests, services, this::clusterId));
+        .addLast(new IdleStateHandler(INCOMING_IDLE_SECONDS, 0, 0))
+        .addLast(PeerFrames.codec())
+        .addLast(new PeerResponder(ownAddress, requests, services, this::clusterId));
   }
 
   @Override

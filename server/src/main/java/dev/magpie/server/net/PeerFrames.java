@@ -15,11 +15,12 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,15 +30,14 @@ import org.jspecify.annotations.Nullable;
  * frame = length:4 HEARTBEAT [answererLength:2 answerer]
  *       | length:4 REQUEST id:8 nameLength:2 name clusterLength:2 cluster askerLength:2 asker CBOR
  *       | length:4 (REPLY | REFUSED | FAILED) id:8 CBOR
- * id    = number:4 checksum:4  the checksum is of the rest of the request
  * name  = format "/" type     the type is that of {@link Peers.Named}
  * </pre>
  *
- * Each request names its format, and a node does nothing for one whose format it does not know. It
- * also names the asker's cluster, if the asker has one yet, since an address can pass to a node of
- * another cluster, whose logs and windows have the same names as ours. The asker is its peer
- * address. The answerer tells its own in a heartbeat before its first answer, since an address can
- * pass to another member too.
+ * On the wire each also has the trailer of a {@link Transcript}. Each request names its format, and
+ * a node does nothing for one whose format it does not know. It also names the asker's cluster, if
+ * the asker has one yet, since an address can pass to a node of another cluster, whose logs and
+ * windows have the same names as ours. The asker is its peer address. The answerer tells its own in
+ * a heartbeat before its first answer, since an address can pass to another member too.
  */
 final class PeerFrames {
   static final byte HEARTBEAT = 0;
@@ -62,9 +62,13 @@ final class PeerFrames {
 
   private PeerFrames() {}
 
-  /** Cuts a stream into frames, without their lengths. */
-  static LengthFieldBasedFrameDecoder splitter() {
-    return new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+  /** Check a channel's frames, and pass on those that arrive without their lengths. */
+  static ChannelHandler[] codec() {
+    return new ChannelHandler[] {
+      new FlushConsolidationHandler(64, true),
+      CheckedFrames.ofAtMost(MAX_BYTES),
+      new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES)
+    };
   }
 
   static ByteBuf heartbeat() {
@@ -78,25 +82,12 @@ final class PeerFrames {
   }
 
   static ByteBuf request(
-      int number, int format, @Nullable String clusterId, String asker, Peers.Request<?> request) {
-    ByteBuf frame = begin(REQUEST, (long) number << Integer.SIZE);
-    int rest = frame.writerIndex();
+      long id, int format, @Nullable String clusterId, String asker, Peers.Request<?> request) {
+    ByteBuf frame = begin(REQUEST, id);
     writeName(frame, format + "/" + typeOf(request.getClass()));
     writeName(frame, clusterId == null || request.crossesClusters() ? ANY_CLUSTER : clusterId);
     writeName(frame, asker);
-    finish(frame, request);
-    CRC32C checksum = new CRC32C();
-    checksum.update(frame.nioBuffer(rest, frame.writerIndex() - rest));
-    return frame.setInt(rest - Integer.BYTES, (int) checksum.getValue());
-  }
-
-  /** Of a whole frame that is no heartbeat. */
-  static long idOf(ByteBuf frame) {
-    return frame.getLong(Integer.BYTES + 1);
-  }
-
-  static int numberIn(long id) {
-    return (int) (id >> Integer.SIZE);
+    return finish(frame, request);
   }
 
   static ByteBuf answer(byte kind, long id, @Nullable Object body) {

@@ -12,7 +12,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +41,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final String ECONNREFUSED = "error(-111)";
 
-  private record Call<R>(long id, Class<R> type, CompletableFuture<R> reply) {
+  private record Call<R>(Class<R> type, CompletableFuture<R> reply) {
     void complete(ByteBuf body) throws IOException {
       reply.complete(PeerFrames.readBody(body, type));
     }
@@ -51,8 +49,8 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final String address;
   private final EventLoop loop;
-  private final Map<Integer, Call<?>> calls = new ConcurrentHashMap<>();
-  private final AtomicInteger lastNumber = new AtomicInteger();
+  private final Map<Long, Call<?>> calls = new ConcurrentHashMap<>();
+  private final AtomicLong lastId = new AtomicLong();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final CompletableFuture<NoAnswer> broken = new CompletableFuture<>();
   private final CompletableFuture<Void> misnamed = new CompletableFuture<>();
@@ -100,7 +98,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void setUp(Channel fresh) {
     channel = fresh;
-    fresh.pipeline().addLast(new FlushConsolidationHandler(64, true), PeerFrames.splitter(), this);
+    fresh.pipeline().addLast(PeerFrames.codec()).addLast(this);
   }
 
   private void dialled(Future<?> attempt) {
@@ -109,11 +107,13 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       breakOff(new NoAnswer(address, String.valueOf(cause.getMessage()), isRefusal(cause)));
       return;
     }
-    if (broken.isDone()) {
+    if (broken.isDone() || channel == null) {
       breakOff("closed");
       return;
     }
     connected = true;
+    // CheckedFrames needs a small first frame.
+    channel.write(PeerFrames.heartbeat());
     while (!awaitingConnection.isEmpty()) {
       write(awaitingConnection.remove());
     }
@@ -144,11 +144,11 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     if (queuedBytes.get() > PeerFrames.MAX_QUEUED_BYTES) {
       throw new NoAnswer(address, "too much already waits to be sent");
     }
-    int number = lastNumber.incrementAndGet();
-    ByteBuf frame = PeerFrames.request(number, format, clusterId, asker, request);
+    long id = lastId.incrementAndGet();
+    ByteBuf frame = PeerFrames.request(id, format, clusterId, asker, request);
     queuedBytes.addAndGet(frame.readableBytes());
-    calls.put(number, new Call<>(PeerFrames.idOf(frame), request.replyType(), reply));
-    reply.whenComplete((value, failure) -> calls.remove(number));
+    calls.put(id, new Call<>(request.replyType(), reply));
+    reply.whenComplete((value, failure) -> calls.remove(id));
     loop.execute(() -> write(frame));
   }
 
@@ -193,14 +193,8 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       }
       return;
     }
-    long id = frame.readLong();
-    Call<?> call = calls.get(PeerFrames.numberIn(id));
+    Call<?> call = calls.get(frame.readLong());
     if (call == null) {
-      return;
-    }
-    if (call.id() != id) {
-      // A machine that is resumed from a snapshot gives its next numbers to other requests.
-      breakOff("it answers a request that this node has forgotten");
       return;
     }
     try {

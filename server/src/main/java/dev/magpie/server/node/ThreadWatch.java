@@ -26,8 +26,7 @@ final class ThreadWatch implements AutoCloseable {
       List.of(
           "org.apache.bookkeeper.bookie.BookieCriticalThread",
           "org.apache.bookkeeper.bookie.Journal$",
-          "org.apache.zookeeper.ClientCnxn$",
-          "org.apache.zookeeper.server.NIOServerCnxnFactory$");
+          "org.apache.zookeeper.ClientCnxn$");
 
   private final ScheduledExecutorService sweeper = Threads.scheduler("thread-watch");
   private volatile boolean stopping;

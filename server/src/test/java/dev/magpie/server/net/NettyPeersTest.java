@@ -11,9 +11,8 @@ import dev.magpie.protocol.Version;
 import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.ThreadLoop;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import dev.magpie.server.runtime.Threads;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -216,6 +215,9 @@ class NettyPeersTest {
         assertThat(failureOf(calls.get(8))).hasMessageContaining("too much");
         asker.ask(address, new Ping(), LONG_MS);
         try (Socket small = mute.accept()) {
+          small
+              .getInputStream()
+              .skipNBytes(PeerFrames.heartbeat().readableBytes() + Transcript.TRAILER_BYTES);
           assertThat(small.getInputStream().readNBytes(5)[4]).isEqualTo(PeerFrames.REQUEST);
         }
       }
@@ -225,23 +227,86 @@ class NettyPeersTest {
   /** As after a resume from a snapshot, when the other node answers what it had got before. */
   @Test
   void theAnswerToAnotherRequestWithTheSameNumberIsNotBelieved() throws Exception {
-    try (ServerSocket other = new ServerSocket(port, 8, LOOPBACK)) {
-      CompletableFuture<Parcel> call = asker.ask(address, Echo.of(1), LONG_MS);
-      try (Socket socket = other.accept()) {
-        byte[] head = socket.getInputStream().readNBytes(Integer.BYTES + 1 + Long.BYTES);
-        int number = PeerFrames.numberIn(PeerFrames.idOf(Unpooled.wrappedBuffer(head)));
-        Echo forgotten = Echo.of(2);
-        ByteBuf request =
-            PeerFrames.request(
-                number, Version.RELEASE.newestFormat(), null, addressOf(askerPort), forgotten);
-        ByteBuf answer =
-            PeerFrames.answer(PeerFrames.REPLY, PeerFrames.idOf(request), forgotten.parcel());
-        socket.getOutputStream().write(ByteBufUtil.getBytes(answer));
-        request.release();
-        answer.release();
+    assertThat(failureWithAnswerTo(Echo.of(2), Echo.of(1))).hasMessageContaining("has forgotten");
+  }
 
-        assertThat(failureOf(call)).hasMessageContaining("has forgotten");
+  @Test
+  void theAnswerToAnEarlierRequestWithTheSameBytesIsNotBelieved() throws Exception {
+    assertThat(failureWithAnswerTo(Echo.of(1), Echo.of(1))).hasMessageContaining("has forgotten");
+  }
+
+  @Test
+  void aRequestOfOldAndNewBytesIsNotServed() throws Exception {
+    AtomicInteger served = new AtomicInteger();
+    start(port)
+        .serve(
+            Echo.class,
+            echo -> {
+              served.incrementAndGet();
+              return completedFuture(echo.parcel);
+            });
+
+    assertThat(failureThroughSplice(new Echo(parcelWith(SplicingRelay.SENT)))).isNotNull();
+    assertThat(served).hasValue(0);
+  }
+
+  @Test
+  void anAnswerOfOldAndNewBytesIsNotBelieved() throws Exception {
+    start(port).serve(Echo.class, echo -> completedFuture(parcelWith(SplicingRelay.SENT)));
+
+    assertThat(failureThroughSplice(Echo.of(1))).hasMessageContaining("damaged");
+  }
+
+  private static Parcel parcelWith(String note) {
+    return new Parcel(new byte[0], List.of(), Map.of(), note);
+  }
+
+  private Throwable failureThroughSplice(Echo request) throws IOException {
+    int relayPort = freePort();
+    try (SplicingRelay relay = new SplicingRelay(relayPort, port)) {
+      Throwable failure = failureOf(asker.ask(addressOf(relayPort), request, LONG_MS));
+      assertThat(relay.hasSpliced()).isTrue();
+      return failure;
+    }
+  }
+
+  /**
+   * Two lives of one asker each make their first request, and the second gets the first's answer.
+   */
+  private Throwable failureWithAnswerTo(Echo forgotten, Echo request) throws Exception {
+    int answererPort = freePort();
+    start(answererPort).serve(Echo.class, echo -> completedFuture(echo.parcel));
+    ByteArrayOutputStream answer = new ByteArrayOutputStream();
+    try (ServerSocket wire = new ServerSocket(port, 8, LOOPBACK)) {
+      CompletableFuture<Parcel> first = asker.ask(address, forgotten, LONG_MS);
+      try (Socket asking = wire.accept();
+          Socket answering = new Socket(LOOPBACK, answererPort)) {
+        Threads.daemon("requests", () -> copy(asking, answering, new ByteArrayOutputStream()))
+            .start();
+        Threads.daemon("answers", () -> copy(answering, asking, answer)).start();
+        first.get();
       }
+      asker.close();
+      NettyPeers resumed =
+          new NettyPeers(loops, new InetSocketAddress(LOOPBACK, freePort()), addressOf(askerPort));
+      started.add(resumed);
+      CompletableFuture<Parcel> second = resumed.ask(address, request, LONG_MS);
+      try (Socket asking = wire.accept()) {
+        answer.writeTo(asking.getOutputStream());
+        return failureOf(second);
+      }
+    }
+  }
+
+  private static void copy(Socket from, Socket to, ByteArrayOutputStream record) {
+    byte[] buffer = new byte[4096];
+    try {
+      for (int size; (size = from.getInputStream().read(buffer)) >= 0; ) {
+        record.write(buffer, 0, size);
+        to.getOutputStream().write(buffer, 0, size);
+      }
+    } catch (IOException e) {
+      // One side has hung up.
     }
   }
 

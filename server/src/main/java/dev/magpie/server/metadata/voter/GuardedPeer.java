@@ -20,12 +20,12 @@ import java.util.Objects;
 import org.apache.zookeeper.KeeperException.NoAuthException;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
-import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.CheckedFollower;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
@@ -187,8 +187,10 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   void open(NodeConfig config) throws IOException {
-    ServerCnxnFactory clients =
-        config.security() == null ? new NIOServerCnxnFactory() : VoterTls.turnOn(this);
+    if (config.security() != null) {
+      VoterTls.turnOn(this);
+    }
+    ServerCnxnFactory clients = VoterPorts.forSessions();
     setCnxnFactory(clients);
     // No limit for one address: a machine may hold any number of nodes.
     clients.configure(bound(config, config.ports().metadata()), 0, 1024, false);
@@ -378,6 +380,11 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   @Override
+  protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
+    return new CheckedFollower(this, files, getZkDb());
+  }
+
+  @Override
   protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
     return new GuardedLeader(
         new LeaderZooKeeperServer(files, this, getZkDb()) {
@@ -424,9 +431,7 @@ final class GuardedPeer extends QuorumPeer {
     GuardedLeader(LeaderZooKeeperServer server) throws IOException {
       super(GuardedPeer.this, server);
       this.server = server;
-      if (isSslQuorum()) {
-        VoterTls.screenFollowers(this);
-      }
+      VoterPorts.checkFollowers(this, isSslQuorum());
     }
 
     /**

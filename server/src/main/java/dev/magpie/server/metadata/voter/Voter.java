@@ -31,7 +31,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.zookeeper.server.ExitCode;
-import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +62,7 @@ public final class Voter implements AutoCloseable {
           Map.entry("zookeeper.fastleader.minNotificationInterval", "50"),
           Map.entry("zookeeper.fastleader.maxNotificationInterval", "500"),
           Map.entry("zookeeper.leader.maxTimeToWaitForEpoch", "500"),
-          Map.entry("zookeeper.nio.numSelectorThreads", "1"),
-          Map.entry("zookeeper.nio.numWorkerThreads", "2"),
+          Map.entry("zookeeper.serverCnxnFactory", NettyServerCnxnFactory.class.getName()),
           Map.entry("zookeeper.preAllocSize", "1024"),
           Map.entry("zookeeper.snapCount", "10000"),
           // Each start writes the log since the last snapshot again.
@@ -76,10 +75,6 @@ public final class Voter implements AutoCloseable {
   static {
     TUNING.forEach(System.getProperties()::putIfAbsent);
     ServiceUtils.setSystemExitProcedure(Voter::failInsteadOfExiting);
-    // Loading this class replaces the whole process's handler by one that only logs.
-    Thread.UncaughtExceptionHandler ours = Thread.getDefaultUncaughtExceptionHandler();
-    NIOServerCnxnFactory.getDirectBuffer();
-    Thread.setDefaultUncaughtExceptionHandler(ours);
   }
 
   /** The fault lies in the files, not in the disk or the network. */

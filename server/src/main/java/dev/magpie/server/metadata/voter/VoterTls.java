@@ -5,13 +5,10 @@ import dev.magpie.server.security.Lobby;
 import dev.magpie.server.security.NodeTls;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketAddress;
 import java.net.SocketException;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -20,9 +17,6 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-import org.apache.zookeeper.server.NettyServerCnxnFactory;
-import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.UnifiedServerSocket.UnifiedSocket;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +45,7 @@ public final class VoterTls implements Supplier<SSLContext> {
           "zookeeper.ssl.quorum.hostnameVerification", "false",
           "zookeeper.ssl.quorum.clientHostnameVerification", "false",
           // Closing a TLS socket waits for its writer, who may be waiting for a paused leader.
-          "zookeeper.learner.closeSocketAsync", "true",
-          // InnerPorts guards the port for ZooKeeper's clients, if Netty serves it.
-          "zookeeper.serverCnxnFactory", NettyServerCnxnFactory.class.getName());
+          "zookeeper.learner.closeSocketAsync", "true");
 
   /** ZooKeeper makes one by name, to ask for the keys. */
   @Override
@@ -61,11 +53,10 @@ public final class VoterTls implements Supplier<SSLContext> {
     return Objects.requireNonNull(InnerPorts.tls()).forSockets();
   }
 
-  /** Returns what is to serve the voter's clients. */
-  static ServerCnxnFactory turnOn(QuorumPeer peer) throws IOException {
+  /** The port for sessions gets its TLS from {@link InnerPorts}. */
+  static void turnOn(QuorumPeer peer) {
     SETTINGS.forEach(System::setProperty);
     peer.setSslQuorum(true);
-    return ServerCnxnFactory.createFactory();
   }
 
   static Elections elections(QuorumPeer peer) {
@@ -91,21 +82,6 @@ public final class VoterTls implements Supplier<SSLContext> {
         }
       }
     };
-  }
-
-  /** Nothing public reaches the leader's listeners. */
-  static void screenFollowers(Leader leader) throws IOException {
-    try {
-      Field field = Leader.class.getDeclaredField("serverSockets");
-      field.setAccessible(true);
-      @SuppressWarnings("unchecked")
-      List<ServerSocket> listeners = (List<ServerSocket>) field.get(leader);
-      for (int i = 0; i < listeners.size(); i++) {
-        listeners.set(i, new Screened(listeners.get(i)));
-      }
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of ZooKeeper's server is not supported", e);
-    }
   }
 
   private static void screen(Socket socket, Consumer<Socket> proved) {
@@ -137,12 +113,12 @@ public final class VoterTls implements Supplier<SSLContext> {
   }
 
   /** Accepts those of another listener's callers that prove to be nodes. */
-  private static final class Screened extends ServerSocket {
+  static final class Screened implements VoterPorts.Callers {
     private final ServerSocket listener;
     private final Queue<Socket> proved = new ArrayDeque<>();
     private @Nullable IOException end;
 
-    Screened(ServerSocket listener) throws IOException {
+    Screened(ServerSocket listener) {
       this.listener = listener;
       THREADS.execute(this::screenAll);
     }
@@ -173,7 +149,7 @@ public final class VoterTls implements Supplier<SSLContext> {
     }
 
     @Override
-    public synchronized Socket accept() throws IOException {
+    public synchronized Socket next() throws IOException {
       try {
         while (end == null && proved.isEmpty()) {
           wait();
@@ -186,17 +162,6 @@ public final class VoterTls implements Supplier<SSLContext> {
         throw end;
       }
       return proved.remove();
-    }
-
-    @Override
-    public SocketAddress getLocalSocketAddress() {
-      return listener.getLocalSocketAddress();
-    }
-
-    @Override
-    public void close() throws IOException {
-      listener.close();
-      super.close();
     }
   }
 }

@@ -1,0 +1,30 @@
+package org.apache.zookeeper.server.quorum;
+
+import dev.magpie.server.net.CheckedSocket;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import org.apache.jute.BinaryInputArchive;
+import org.apache.jute.BinaryOutputArchive;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+
+/**
+ * Talks to its leader through a {@link CheckedSocket}. ZooKeeper lets only its own package extend
+ * its follower.
+ */
+public final class CheckedFollower extends Follower {
+  public CheckedFollower(QuorumPeer self, FileTxnSnapLog files, ZKDatabase database)
+      throws IOException {
+    super(self, new FollowerZooKeeperServer(files, self, database));
+  }
+
+  @Override
+  protected void connectToLeader(MultipleAddresses address, String host) throws IOException {
+    super.connectToLeader(address, host);
+    Socket checked = new CheckedSocket(sock);
+    leaderIs = BinaryInputArchive.getArchive(checked.getInputStream());
+    bufferedOutput = new BufferedOutputStream(checked.getOutputStream());
+    leaderOs = BinaryOutputArchive.getArchive(bufferedOutput);
+  }
+}
