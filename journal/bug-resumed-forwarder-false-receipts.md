@@ -25,7 +25,7 @@ BookKeeper's client matches an acknowledgement by ledger and entry id, and ZooKe
 A link that is cut for that time should do the same. That is by reading, and was not shown. The models do not have it. A bookie's answer has no field for a checksum, so a fix needs a change to that protocol or a second question.
 TLS should break such a connection, since the records no longer fit, but that was not tried. A hypervisor that [tells the machine](vmclock.md) prevents it, because the node halts before it sends.
 
-Among the nodes' own messages, two requests with the same bytes still look alike, and the answerer does not verify the checksum of a frame that is spliced from old and new bytes.
+The nodes' own messages, ZooKeeper's sessions and the voters' links are now closed to this by [one check below them all](forgotten-bytes.md), which replaced the checksum in the id. TLS alone would not have done it.
 
 ## Test
 
