@@ -231,7 +231,8 @@ class VerifyCommandTest {
             0,
             List.of(),
             0,
-            List.of()));
+            List.of(),
+            new Rollup.AllRegions(0, List.of(), null)));
   }
 
   private int verify(long from, long to, String... options) {

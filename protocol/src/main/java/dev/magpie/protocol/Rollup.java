@@ -1,6 +1,8 @@
 package dev.magpie.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One bounded answer for a range of windows, both ends included. All of it speaks of what is not
@@ -25,8 +27,14 @@ public record Rollup(
     long failedEvents,
     List<WindowResult.Merchant> topMerchants,
     long unlistedUpper,
-    List<WindowResult.Region> regions)
+    List<WindowResult.Region> regions,
+    AllRegions allRegions)
     implements Claims {
+
+  /** The latencies of all regions together. Without events, it has no percentiles. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record AllRegions(
+      long events, List<WindowResult.Percentile> percentiles, WindowResult.@Nullable Under under) {}
 
   /** Both ends are included. */
   public record Windows(long from, long to) {

@@ -34,5 +34,6 @@ public record Series(
       long redatedEvents,
       long sampledEvents,
       long failedEvents,
-      List<WindowResult.Region> regions) {}
+      List<WindowResult.Region> regions,
+      Rollup.AllRegions allRegions) {}
 }

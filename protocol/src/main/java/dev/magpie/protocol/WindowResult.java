@@ -198,7 +198,18 @@ public record WindowResult(
       long events,
       long failedEvents,
       @Nullable Long slowUs,
-      List<Percentile> percentiles) {
+      List<Percentile> percentiles,
+      @Nullable Under under) {
+    /** One that was not asked how many events were quick. */
+    public Region(
+        String region,
+        long events,
+        long failedEvents,
+        @Nullable Long slowUs,
+        List<Percentile> percentiles) {
+      this(region, events, failedEvents, slowUs, percentiles, null);
+    }
+
     /** One without a limit for slow events. */
     public Region(String region, long events, long failedEvents, List<Percentile> percentiles) {
       this(region, events, failedEvents, null, percentiles);
@@ -209,6 +220,9 @@ public record WindowResult(
       this(region, events, 0, percentiles);
     }
   }
+
+  /** The number of events that took at most {@code under_us} lies in {@code [lower, upper]}. */
+  public record Under(long lower, long upper) {}
 
   /** The ceil(q·n)-th smallest latency lies in {@code [lowerUs, upperUs]}. */
   public record Percentile(double q, long valueUs, long lowerUs, long upperUs) {}

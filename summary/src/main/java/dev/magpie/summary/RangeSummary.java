@@ -4,12 +4,14 @@ import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.counter.TopKeys;
 import dev.magpie.summary.latency.LatencySettings;
+import dev.magpie.summary.latency.LatencySummary;
 import dev.magpie.summary.tree.MergePlan;
 import dev.magpie.summary.wire.Envelope;
 import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -272,6 +274,22 @@ public final class RangeSummary {
 
   public List<Answer.Region> regions(double... quantiles) {
     return latencies().answer(quantiles);
+  }
+
+  /**
+   * Shows each region's summary in turn, by name, and returns that of all together. That takes one
+   * more fold, and so {@link #RANK_ERROR_PER_FOLD} more than {@link #rankError}.
+   */
+  public LatencySummary visitRegions(BiConsumer<String, LatencySummary> visitor) {
+    LatencySummary[] all = {LatencySummary.empty(LatencySettings.DEFAULT)};
+    latencies()
+        .forEach(
+            (name, region) -> {
+              visitor.accept(name, region);
+              all[0] =
+                  RegionLatencies.mergeWithin(List.of(all[0], region), rankErrorAfter(folds + 1));
+            });
+    return all[0];
   }
 
   /** Whether every region has kept its GK summary. */

@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -195,6 +196,10 @@ final class RegionLatencies {
       size = size.plus(held.get());
     }
     return size;
+  }
+
+  void forEach(BiConsumer<String, LatencySummary> region) {
+    byName.forEach((name, held) -> region.accept(name, held.get()));
   }
 
   List<Answer.Region> answer(double[] quantiles) {

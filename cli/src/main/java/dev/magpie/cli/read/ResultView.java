@@ -156,7 +156,7 @@ public final class ResultView {
   }
 
   /** Not rounded, since a rounded bound may not hold. */
-  private static String millis(long micros) {
+  static String millis(long micros) {
     return BigDecimal.valueOf(micros, 3).toPlainString();
   }
 }

@@ -14,7 +14,9 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.net.URLEncoder;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,7 +32,7 @@ import picocli.CommandLine.Spec;
       WindowOptions.HELP
     },
     footer = {
-      "  magpie rollup --last 6h",
+      "  magpie rollup --last 6h --q 0.95 --under 300ms",
       "  magpie rollup --last 15m --merchant acct_5d8b",
       "  magpie rollup --from -2h --to -1h --complete-only --json"
     })
@@ -57,6 +59,19 @@ public final class RollupCommand implements Callable<Integer> {
       description = "With --merchant: the least windows in a row; rounded up to a power of 8.")
   private long step = 1;
 
+  @Option(
+      names = "--q",
+      paramLabel = "Q",
+      split = ",",
+      description = "Further percentiles, such as 0.95.")
+  private List<BigDecimal> quantiles = List.of();
+
+  @Option(
+      names = "--under",
+      paramLabel = "D",
+      description = "Counts the requests that took at most so long, such as 300ms.")
+  private @Nullable String under;
+
   // Spares a script the search for gaps; nothing was measured. Off, since an answer that lists its
   // gaps is of more use during an outage than none. Turn it on where nobody reads that list.
   // journal/rollup.md has the design of ranges, but does not weigh this.
@@ -81,9 +96,10 @@ public final class RollupCommand implements Callable<Integer> {
     if (rows < 1) {
       throw new IllegalArgumentException("--rows must be at least 1");
     }
+    String latencies = latencyParameters();
     WindowOptions named = WindowOptions.parse(from, to);
     ClusterApi cluster = url.discover();
-    String query = range(named, cluster) + "&complete_only=" + completeOnly;
+    String query = range(named, cluster) + "&complete_only=" + completeOnly + latencies;
     byte[] answer =
         read(
             cluster,
@@ -105,6 +121,19 @@ public final class RollupCommand implements Callable<Integer> {
     }
     out.flush();
     return 0;
+  }
+
+  private String latencyParameters() {
+    StringBuilder query = new StringBuilder();
+    quantiles.forEach(q -> query.append("&q=").append(q.toPlainString()));
+    if (under != null) {
+      query.append("&under_us=").append(Durations.parseMs(under)).append("000");
+    }
+    if (merchant != null && !query.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--q and --under are about regions, and do not go with --merchant");
+    }
+    return query.toString();
   }
 
   private String range(WindowOptions named, ClusterApi cluster)

@@ -9,8 +9,11 @@ import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answers for a range, as a person reads them. What they lack comes first. */
 final class RollupView {
@@ -31,7 +34,47 @@ final class RollupView {
         + " windows, "
         + number(rollup.redatedEvents())
         + " redated\n"
-        + ResultView.tables(rollup, List.of(), rows);
+        + ResultView.tables(rollup, List.of(), rows)
+        + (rollup.events() == 0 ? "" : "\n" + furtherFigures(rollup, rows));
+  }
+
+  /** All regions together, and then what was asked about each beyond the usual percentiles. */
+  private static TextTable furtherFigures(Rollup rollup, int rows) {
+    TextTable table = new TextTable("REGION", "FIGURE", "BOUNDS");
+    addFigures(
+        table, "all regions", rollup.allRegions().percentiles(), rollup.allRegions().under());
+    rollup.regions().stream()
+        .sorted(Comparator.comparingLong(WindowResult.Region::events).reversed())
+        .limit(rows)
+        .forEach(
+            region ->
+                addFigures(
+                    table,
+                    region.region(),
+                    region.percentiles().stream()
+                        .filter(one -> !WindowResult.QUANTILES.contains(one.q()))
+                        .toList(),
+                    region.under()));
+    return table;
+  }
+
+  private static void addFigures(
+      TextTable table,
+      String region,
+      List<WindowResult.Percentile> percentiles,
+      WindowResult.@Nullable Under under) {
+    for (WindowResult.Percentile one : percentiles) {
+      table.add(
+          region,
+          "p" + BigDecimal.valueOf(one.q()).movePointRight(2).toPlainString() + " ms",
+          ResultView.millis(one.lowerUs()) + ".." + ResultView.millis(one.upperUs()));
+    }
+    if (under != null) {
+      table.add(
+          region,
+          "requests within the limit",
+          number(under.lower()) + ".." + number(under.upper()));
+    }
   }
 
   static String render(MerchantHistory history) {

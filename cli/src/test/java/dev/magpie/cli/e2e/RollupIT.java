@@ -19,9 +19,11 @@ import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.cluster.Role;
 import java.net.URI;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Ranges of a running cluster, held against the senders' receipts. */
@@ -59,6 +61,7 @@ class RollupIT {
       rig.cluster.kill();
       rig.cluster.start();
       auditRanges(rig, first, beforeDeath, last);
+      auditFurtherFigures(rig, first, first + 1);
       auditRefusals(rig, first, last);
       auditCommands(rig.node(1).url(), first, last);
     }
@@ -104,6 +107,35 @@ class RollupIT {
     return rollup;
   }
 
+  private void auditFurtherFigures(Rig rig, long from, long to) throws Exception {
+    LongStream.Builder sent = LongStream.builder();
+    for (long window = from; window <= to; window++) {
+      for (var region : rig.receipts.tallyFor(rig.sameOnEveryNode(window)).regions().values()) {
+        LongStream.rangeClosed(1, region.size()).map(region::smallest).forEach(sent);
+      }
+    }
+    long[] sorted = sent.build().sorted().toArray();
+    long limit = sorted[sorted.length / 3];
+    Rollup rollup =
+        read(
+            rig,
+            "/v1/rollup" + range(from, to) + "&q=0.95,1&q=0.5&under_us=" + limit,
+            Rollup.class);
+    List<WindowResult.Percentile> all = rollup.allRegions().percentiles();
+    assertThat(all)
+        .extracting(WindowResult.Percentile::q)
+        .containsExactly(0.5, 0.95, 0.99, 0.999, 1.0);
+    assertThat(sorted[(95 * sorted.length + 99) / 100 - 1])
+        .isBetween(all.get(1).lowerUs(), all.get(1).upperUs());
+    WindowResult.Under under = requireNonNull(rollup.allRegions().under());
+    assertThat(Arrays.stream(sorted).filter(value -> value <= limit).count())
+        .isBetween(under.lower(), under.upper());
+    assertThat(under.upper() - under.lower()).isLessThanOrEqualTo(sorted.length / 25);
+    assertThat(rollup.regions())
+        .isNotEmpty()
+        .allMatch(region -> region.under() != null && region.percentiles().size() == 5);
+  }
+
   private static void auditRefusals(Rig rig, long first, long last) throws Exception {
     ClusterApi readers = rig.readers();
     Rollup wide = readers.read(node -> node.rollup(first - 40_000, last + 40_000));
@@ -131,6 +163,10 @@ class RollupIT {
     assertRefused(readers, "/v1/rollup" + range(Long.MAX_VALUE, Long.MAX_VALUE), 400, "from");
     assertRefused(readers, "/v1/series" + range(first, last) + "&step=0", 400, "step");
     assertRefused(readers, "/v1/merchants" + range(first, last), 400, "name");
+    for (String bad : List.of("95", "0.0", "0,95", "NaN", "")) {
+      assertRefused(readers, "/v1/series" + range(first, last) + "&q=" + bad, 400, "q");
+    }
+    assertRefused(readers, "/v1/rollup" + range(first, last) + "&under_us=-1", 400, "under_us");
   }
 
   private static void auditCommands(URI url, long first, long last) throws Exception {
@@ -138,6 +174,9 @@ class RollupIT {
         .startsWith("rollup of " + (last - first + 1) + " windows ok: complete");
     assertThat(Cli.ok("rollup", "--url", url, "--last", "24h").out())
         .contains("PARTIAL", "before first", "MERCHANT", "P99.9");
+    assertThat(Cli.ok("rollup", "--url", url, "--q", "0.95", "--under", "300ms").out())
+        .containsPattern("all regions +p95 ms")
+        .containsPattern("all regions +requests within the limit +[1-9]");
     assertThat(Cli.ok("rollup", "--url", url, "--merchant", HOSTILE).out())
         .contains(HOSTILE + " has 1..1 requests");
     assertThat(Cli.run("rollup", "--url", url, "--complete-only").exit()).isOne();

@@ -8,7 +8,6 @@ import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.Level;
-import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.Stage;
 import dev.magpie.summary.counter.KeyCount;
@@ -63,10 +62,8 @@ public final class Results {
         : root.answer(WindowResult.TOP).top().stream().allMatch(KeyCount::certain);
   }
 
-  public static List<WindowResult.Region> regionsOf(RangeSummary range) {
-    return range.regions(QUANTILES).stream()
-        .map(region -> regionOf(region, range.failures()))
-        .toList();
+  public static WindowResult.Percentile percentileOf(double q, Percentile found) {
+    return new WindowResult.Percentile(q, found.value(), found.lower(), found.upper());
   }
 
   static WindowResult withoutShards(Layout layout, FoldSettings settings, long window) {
@@ -110,9 +107,7 @@ public final class Results {
   private static WindowResult.Region regionOf(Answer.Region region, Failures failures) {
     List<WindowResult.Percentile> percentiles = new ArrayList<>();
     for (int i = 0; i < QUANTILES.length; i++) {
-      Percentile found = region.percentiles().get(i);
-      percentiles.add(
-          new WindowResult.Percentile(QUANTILES[i], found.value(), found.lower(), found.upper()));
+      percentiles.add(percentileOf(QUANTILES[i], region.percentiles().get(i)));
     }
     return new WindowResult.Region(
         region.name(), region.events(), failures.in(region.name()), percentiles);

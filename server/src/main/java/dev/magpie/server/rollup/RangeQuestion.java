@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The top merchants and the percentiles of a range. */
-record RangeQuestion(Span span) implements Question<Rollup> {
+record RangeQuestion(Span span, LatencyQuestion latencies) implements Question<Rollup> {
   @Override
   public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk) {
     RangeMerger merger = new RangeMerger(context);
@@ -24,17 +24,19 @@ record RangeQuestion(Span span) implements Question<Rollup> {
               RangeSummary root =
                   empty ? RangeSummary.unknown(context.foldSettings(), span.from()) : merger.fold();
               List<Missing> missing = span.missing(empty ? List.of() : root.gaps());
-              return regionsOf(root, walk)
-                  .thenApply(regions -> rollupOf(context, root, missing, regions));
+              return publishedRegions(root, walk)
+                  .thenApply(
+                      published ->
+                          rollupOf(context, root, missing, latencies.answer(root, published)));
             });
   }
 
   /** A range of one window says what its result does, even if its summary was stored with less. */
-  private CompletableFuture<List<WindowResult.Region>> regionsOf(
+  private CompletableFuture<List<WindowResult.Region>> publishedRegions(
       RangeSummary root, ArchiveWalk walk) {
     return span.from() == span.to() && !root.hasAllRanks()
         ? walk.resultOf(span.from()).thenApply(WindowResult::regions)
-        : CompletableFuture.completedFuture(Results.regionsOf(root));
+        : CompletableFuture.completedFuture(List.of());
   }
 
   @Override
@@ -43,10 +45,7 @@ record RangeQuestion(Span span) implements Question<Rollup> {
   }
 
   private Rollup rollupOf(
-      Context context,
-      RangeSummary root,
-      List<Missing> missing,
-      List<WindowResult.Region> regions) {
+      Context context, RangeSummary root, List<Missing> missing, LatencyQuestion.Answer timed) {
     TopKeys top = root.top(WindowResult.TOP);
     Layout layout = context.layout();
     return new Rollup(
@@ -64,6 +63,7 @@ record RangeQuestion(Span span) implements Question<Rollup> {
         root.failures().total(),
         Results.merchantsOf(top.entries(), root.sampled()),
         top.unlistedUpper(),
-        regions);
+        timed.regions(),
+        timed.all());
   }
 }

@@ -69,8 +69,8 @@ public final class Rollups {
   }
 
   /** Both ends are included. */
-  public CompletableFuture<Answer> rollup(long from, long to) {
-    return ask(from, to, RangeQuestion::new);
+  public CompletableFuture<Answer> rollup(long from, long to, LatencyQuestion latencies) {
+    return ask(from, to, span -> new RangeQuestion(span, latencies));
   }
 
   /** Each point has at least {@code leastStep} windows, apart from the first and the last. */
@@ -79,9 +79,10 @@ public final class Rollups {
     return ask(from, to, span -> new MerchantQuestion(span, merchant, leastStep));
   }
 
-  public CompletableFuture<Answer> series(long from, long to, long leastStep) {
+  public CompletableFuture<Answer> series(
+      long from, long to, long leastStep, LatencyQuestion latencies) {
     checkStep(leastStep);
-    return ask(from, to, span -> new SeriesQuestion(span, leastStep));
+    return ask(from, to, span -> new SeriesQuestion(span, leastStep, latencies));
   }
 
   private static void checkStep(long leastStep) {

@@ -7,7 +7,6 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
-import dev.magpie.server.publish.Results;
 import dev.magpie.summary.RangeSummary;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +16,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Each region's percentiles over time. A point says what a rollup of its windows would. */
-record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
+record SeriesQuestion(Span span, long leastStep, LatencyQuestion latencies)
+    implements Question<Series> {
   /** Regions in all points together: some 5 MB of JSON. */
   private static final int MAX_REGIONS = 20_000;
 
@@ -99,7 +99,8 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
     return points.stream().mapToLong(point -> point.regions().size()).sum();
   }
 
-  private static Series.Point pointOf(Layout layout, RangeSummary range) {
+  private Series.Point pointOf(Layout layout, RangeSummary range) {
+    LatencyQuestion.Answer timed = latencies.answer(range, List.of());
     return new Series.Point(
         range.from(),
         range.to(),
@@ -111,6 +112,7 @@ record SeriesQuestion(Span span, long leastStep) implements Question<Series> {
         range.redated(),
         range.sampled(),
         range.failures().total(),
-        Results.regionsOf(range));
+        timed.regions(),
+        timed.all());
   }
 }

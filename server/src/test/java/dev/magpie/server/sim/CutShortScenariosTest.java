@@ -11,6 +11,7 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.sim.Model.Published;
 import java.util.List;
@@ -132,8 +133,8 @@ class CutShortScenariosTest {
     long from = results.get(0).window();
     long to = results.get(results.size() - 1).window();
     Rollups rollups = requireNonNull(world.hosts.get(1).core()).rollups();
-    CompletableFuture<Rollups.Answer> whole = rollups.rollup(from, to);
-    CompletableFuture<Rollups.Answer> overTime = rollups.series(from, to, 1);
+    CompletableFuture<Rollups.Answer> whole = rollups.rollup(from, to, LatencyQuestion.USUAL);
+    CompletableFuture<Rollups.Answer> overTime = rollups.series(from, to, 1, LatencyQuestion.USUAL);
     world.scheduler.runFor(1000);
 
     Rollup rollup = Json.read(whole.getNow(null).json(), Rollup.class);

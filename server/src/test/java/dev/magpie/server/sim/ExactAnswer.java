@@ -1,6 +1,7 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.protocol.Claims;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -12,6 +13,8 @@ import java.util.Map;
 
 /** Judges a result by counting and sorting the events that it speaks of. */
 final class ExactAnswer {
+  static final long UNDER_US = 3001;
+
   private ExactAnswer() {}
 
   static void check(Scheduler judge, Claims result, List<Model.Saved> events) {
@@ -70,6 +73,15 @@ final class ExactAnswer {
     }
   }
 
+  static void checkAllRegions(Scheduler judge, Rollup.AllRegions all, List<Model.Saved> events) {
+    if (all.events() > 0 || !events.isEmpty()) {
+      checkRegion(
+          judge,
+          new WindowResult.Region("all", all.events(), 0, null, all.percentiles(), all.under()),
+          new ArrayList<>(events.stream().map(saved -> saved.event().latencyUs()).toList()));
+    }
+  }
+
   private static void checkMerchants(Scheduler judge, Claims result, Map<String, Long> counts) {
     Map<String, Long> unlisted = new HashMap<>(counts);
     for (WindowResult.Merchant merchant : result.topMerchants()) {
@@ -97,6 +109,14 @@ final class ExactAnswer {
     judge.check(counted, Promise.COUNTED_ONCE, () -> region + " has " + values.size());
     if (!counted) {
       return;
+    }
+    WindowResult.Under under = region.under();
+    if (under != null) {
+      long quick = values.stream().filter(value -> value <= UNDER_US).count();
+      judge.check(
+          under.lower() <= quick && quick <= under.upper(),
+          Promise.BOUNDS_HOLD,
+          () -> under + " is " + quick);
     }
     Collections.sort(values);
     for (WindowResult.Percentile percentile : region.percentiles()) {

@@ -11,6 +11,7 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.publish.SummaryRef;
+import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.runtime.Retry;
 import java.util.List;
 import java.util.Map;
@@ -224,7 +225,10 @@ class GivenUpScenariosTest {
 
   private Rollup rollupBy(Core reader, long from, long to) {
     CompletableFuture<Rollup> rollup =
-        reader.rollups().rollup(from, to).thenApply(RangeReaders.as(Rollup.class));
+        reader
+            .rollups()
+            .rollup(from, to, LatencyQuestion.USUAL)
+            .thenApply(RangeReaders.as(Rollup.class));
     world.await("the rollup is made", 10_000, rollup::isDone);
     return rollup.join();
   }

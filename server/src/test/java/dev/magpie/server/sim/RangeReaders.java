@@ -8,6 +8,7 @@ import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Ask any node about ranges of windows, and judge the answers by the saved events. */
 final class RangeReaders {
+  private static final LatencyQuestion ASKED =
+      new LatencyQuestion(List.of(0.07, 0.95, 1.0), ExactAnswer.UNDER_US);
+
   /** What is missing for these reasons depends on when one asks. */
   private static final Set<String> PASSING = Set.of(Missing.EXPIRED, Missing.NOT_PUBLISHED);
 
@@ -58,7 +62,8 @@ final class RangeReaders {
   private void askSeries(long from, long to) {
     long shownBefore = shown.getAsLong();
     calls.askAny(
-        core -> core.rollups().series(from, to, scheduler.upTo(70)).thenApply(as(Series.class)),
+        core ->
+            core.rollups().series(from, to, scheduler.upTo(70), ASKED).thenApply(as(Series.class)),
         series -> {
           checkMissing(from, to, series.missing(), shownBefore);
           long events = series.points().stream().mapToLong(Series.Point::events).sum();
@@ -81,10 +86,15 @@ final class RangeReaders {
   private void askRollup(long from, long to, @Nullable Rollup earlier) {
     long shownBefore = shown.getAsLong();
     calls.askAny(
-        core -> core.rollups().rollup(from, to).thenApply(as(Rollup.class)),
+        core ->
+            core.rollups()
+                .rollup(from, to, from == to ? LatencyQuestion.USUAL : ASKED)
+                .thenApply(as(Rollup.class)),
         rollup -> {
           checkMissing(from, to, rollup.missing(), shownBefore);
           ExactAnswer.check(scheduler, rollup, eventsOf(from, to, rollup.missing()));
+          ExactAnswer.checkAllRegions(
+              scheduler, rollup.allRegions(), eventsOf(from, to, rollup.missing()));
           if (from == to && rollup.windows() == 1) {
             checkAgainstResult(rollup);
           }

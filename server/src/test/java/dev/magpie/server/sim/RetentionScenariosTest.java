@@ -12,6 +12,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Retry;
 import java.util.ArrayList;
@@ -138,7 +139,7 @@ class RetentionScenariosTest {
     List<CompletableFuture<Rollups.Answer>> answers = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
       long oldest = core.feed().oldestKept();
-      answers.add(core.rollups().rollup(oldest, oldest));
+      answers.add(core.rollups().rollup(oldest, oldest, LatencyQuestion.USUAL));
       world.scheduler.runFor(1100);
     }
     world.await("all are answered", 10_000, () -> answers.stream().allMatch(Future::isDone));

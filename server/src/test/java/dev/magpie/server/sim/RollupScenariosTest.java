@@ -7,6 +7,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Retry;
 import java.util.List;
@@ -60,7 +61,9 @@ class RollupScenariosTest {
 
     Rollups rollups = requireNonNull(wide.hosts.get(0).core()).rollups();
     CompletableFuture<Rollup> rollup =
-        rollups.rollup(window, window).thenApply(RangeReaders.as(Rollup.class));
+        rollups
+            .rollup(window, window, LatencyQuestion.USUAL)
+            .thenApply(RangeReaders.as(Rollup.class));
     wide.await("the rollup is made", 10_000, rollup::isDone);
 
     WindowResult result =
@@ -75,7 +78,9 @@ class RollupScenariosTest {
     long to = world.model.latest() - 5;
     List<CompletableFuture<Rollups.Answer>> answers =
         LongStream.range(0, 300)
-            .mapToObj(reader -> rollups.rollup(to - length.applyAsLong(reader), to))
+            .mapToObj(
+                reader ->
+                    rollups.rollup(to - length.applyAsLong(reader), to, LatencyQuestion.USUAL))
             .toList();
     Scenario.assertCompleteFor(world, 10_000, Scenario.PROMPT_MS);
     return answers;

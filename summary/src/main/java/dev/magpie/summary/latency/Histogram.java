@@ -50,6 +50,17 @@ final class Histogram {
     return new Percentile(lowest + offset, lowest, highest);
   }
 
+  /** Only the cell that the limit cuts is in doubt. */
+  CountBounds atMost(long limit) {
+    long lower = 0;
+    long upper = 0;
+    for (int i = 0; i < cells.length && Cells.lowest(cells[i]) <= limit; i++) {
+      upper += counts[i];
+      lower += Cells.highest(cells[i]) <= limit ? counts[i] : 0;
+    }
+    return new CountBounds(lower, upper);
+  }
+
   /**
    * Whether the exact counts at both edges of every occupied cell lie within the rank bounds. If
    * so, the two intervals for any rank overlap.

@@ -174,6 +174,18 @@ public final class LatencySummary {
     };
   }
 
+  /** How many values are at most the limit, which is not negative. */
+  public CountBounds atMost(long limit) {
+    if (limit < 0) {
+      throw new IllegalArgumentException("a limit must not be negative: " + limit);
+    }
+    return switch (settings.parts()) {
+      case BOTH -> histogram.atMost(limit).intersect(ranks.atMost(limit));
+      case RANKS_ONLY -> ranks.atMost(limit);
+      case HISTOGRAM_ONLY -> histogram.atMost(limit);
+    };
+  }
+
   /**
    * The rank error that this summary's merges have spent: at most the settings' ε, and 0 if it is
    * exact. A histogram alone bounds no ranks, and gives infinity.

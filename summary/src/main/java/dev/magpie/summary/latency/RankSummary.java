@@ -199,6 +199,11 @@ final class RankSummary {
     return steps[at + START];
   }
 
+  CountBounds atMost(long limit) {
+    int at = stepOf(limit, 0) * STRIDE;
+    return new CountBounds(count() - steps[at + MOST], count() - steps[at + LEAST]);
+  }
+
   /** The step that covers x, looking down from the given step. */
   int stepOf(long x, int from) {
     int step = from;

@@ -27,14 +27,18 @@ final class RangeReads {
 
   CompletableFuture<Response> rollup(Request request) {
     Range range = new WindowParameters(backend).range(request);
-    return respond(isCompleteOnly(request), backend.rollups().rollup(range.from(), range.to()));
+    return respond(
+        isCompleteOnly(request),
+        backend.rollups().rollup(range.from(), range.to(), LatencyParameters.of(request)));
   }
 
   CompletableFuture<Response> series(Request request) {
     Range range = new WindowParameters(backend).range(request);
     return respond(
         isCompleteOnly(request),
-        backend.rollups().series(range.from(), range.to(), stepOf(request)));
+        backend
+            .rollups()
+            .series(range.from(), range.to(), stepOf(request), LatencyParameters.of(request)));
   }
 
   /** The name may come in the query, since browsers rewrite a path that ends in dots. */
