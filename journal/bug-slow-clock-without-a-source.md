@@ -1,6 +1,6 @@
 # A host with a slow clock and no instance id lost every span
 
-Status: fixed, except among hosts whose resources are equal.
+Status: fixed, [at the second attempt](#the-second-fix).
 
 ## How it showed
 
@@ -34,3 +34,17 @@ These follow from the code, and were not measured.
 ## Test
 
 `TracesTest.hostsWithoutASourceAreEachHeldToTheirOwnClock`, with a right, a fast and a slow clock. On a real node the two hosts then lost none of their spans in eight minutes.
+
+## The second fix
+
+The last two costs were wrong answers, with one cause: a resource's attributes neither tell all hosts apart nor stay the same between tries.
+So the exporter's name is deleted, with its memory and its limit on batches. The bound is that of `otlp-N` again, which a retry cannot change.
+
+Below that bound a span is now taken if `SpanFilter` proves that it is new. Each span without a source also goes into a Bloom filter of 34 bits a span, in pages that are kept while they fit an eighth of the sessions' memory.
+On a heap of 2 GB that is about 300,000 spans in each group: 80 minutes at 1,000 spans a second in all. A filter never misses a saved span. It wrongly refuses at most one old span in 70,000.
+When a page is dropped, spans up to its newest time are refused as `too_old`. These figures are computed.
+
+**No fix exists beyond that.** A new span of a slow host, and a late retry of a span of that same time, differ only in whether those ids were seen before. To tell them apart for ever takes memory for every span.
+So one of the two must be treated wrongly, and a visible refusal is the lesser harm. This is worse than the first fix for one case: a host with a resource of its own whose clock is further behind than the filters reach. `service.instance.id` cures it.
+
+`TracesTest.hostsWithoutASourceLoseNoSpanToEachOthersClocks` replaces the test above. It adds equal resources, and retries with other attributes that are late or dated ahead.

@@ -72,6 +72,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [Results that were given up are published again if the time has gone back](bug-lost-results-and-time-set-back.md)
 - [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
 - [Storage believed metadata that had gone back in time](bug-second-line.md)
+- [Nested server spans in separate exports counted twice](bug-nested-spans-apart.md)
 - [A host with a slow clock and no instance id lost every span](bug-slow-clock-without-a-source.md)
 - [Requests whose callers hung up filled a node's heap](bug-abandoned-reads-fill-heap.md)
 - [Senders that gave up during an outage used up a node's connections](bug-abandoned-sends-use-up-slots.md)

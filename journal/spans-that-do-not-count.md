@@ -41,3 +41,11 @@ What remains is an error that 0.3.0 had too. A request counts twice if its two s
 ## Tests
 
 `ExportTest` has the kinds of odd, nested and sampled spans, `TracesTest` the metrics, and `monitoring/alerts_test.yml` the alerts.
+
+## Later
+
+Groups now [pair nested spans that come apart](bug-nested-spans-apart.md).
+
+A rate of sampling was seen only as an integer on the span. It is now read as any number or numeric string, on the span, its scope or its resource, and so are `sampleRate` and Jaeger's `sampler.param`.
+
+`instrumentationLibrarySpans` got a warning only if the whole export had no span, so beside a newer SDK's spans they vanished. They are now read. Each resource or scope that has no spans but an unknown field gets the warning by itself.

@@ -1,12 +1,15 @@
 package dev.magpie.protocol;
 
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Names an OpenTelemetry span by its content, since exporters number nothing. A batch of spans has
  * a session's name of a form that only nodes may use. That name tells that the batch has {@link
- * SpanIds}, by which its retries are known, and may end with its {@linkplain #exporterOf exporter}.
+ * SpanIds}, by which its retries are known.
  *
  * <p>A group compares 72 of the 80 bits. With the 2^20 spans that it may remember on a heap of 2
  * GB, a new span is mistaken for a retry with a chance of 2^-52.
@@ -14,34 +17,28 @@ import java.util.regex.Pattern;
 public final class Fingerprint {
   public static final int BYTES = 10;
 
+  /** Under one name, all spans that have no source would crowd into one row of shards. */
+  public static final Set<String> SHARED_SOURCES =
+      IntStream.range(0, 256)
+          .mapToObj(i -> sharedSource((byte) i))
+          .collect(Collectors.toUnmodifiableSet());
+
   private static final String PREFIX = "fingerprint:";
-  private static final Pattern FORM =
-      Pattern.compile(PREFIX + "[0-9a-f]{" + 2 * BYTES + "}(:[0-9a-f]{16})?");
+  private static final Pattern FORM = Pattern.compile(PREFIX + "[0-9a-f]{" + 2 * BYTES + "}");
 
   private Fingerprint() {}
 
   /** Takes the first {@link #BYTES} of a cryptographic digest. */
   public static BatchId toId(String source, byte[] digest) {
-    return toId(source, digest, "");
+    return new BatchId(source, PREFIX + HexFormat.of().formatHex(digest, 0, BYTES), 0);
   }
 
-  /**
-   * The same, for a source that unrelated exporters may share.
-   *
-   * @param exporter 16 hexadecimal digits, or empty if the source is its own
-   */
-  public static BatchId toId(String source, byte[] digest, String exporter) {
-    String session = PREFIX + HexFormat.of().formatHex(digest, 0, BYTES);
-    return new BatchId(source, exporter.isEmpty() ? session : session + ':' + exporter, 0);
+  public static String sharedSource(byte number) {
+    return "otlp-" + Byte.toUnsignedInt(number);
   }
 
-  /**
-   * Names the process whose clock dated a batch of spans. A group keeps its share of memory, and
-   * the times that it has forgotten, under that name.
-   */
-  public static String exporterOf(BatchId id) {
-    int end = PREFIX.length() + 2 * BYTES;
-    return id.session().length() > end ? "otlp-" + id.session().substring(end + 1) : id.source();
+  public static boolean isSharedSource(String source) {
+    return SHARED_SOURCES.contains(source);
   }
 
   /** False for a batch of an ordinary session. */

@@ -93,7 +93,10 @@ class OpenTelemetryIT {
     }
   }
 
-  /** One request is traced twice, and one of another merchant comes from a caller that samples. */
+  /**
+   * Two requests are traced twice, one of them in two exports. A third comes from a caller that
+   * samples.
+   */
   @Test
   void aNestedSpanIsNoRequestAndASampledOneLeavesNoMerchantCertain() throws Exception {
     try (Rig rig = new Rig(1, 4)) {
@@ -117,6 +120,16 @@ class OpenTelemetryIT {
         Span outer = tracer.spanBuilder("server").setSpanKind(SpanKind.SERVER).startSpan();
         serve(tracer, outer, "nested");
         outer.setStatus(StatusCode.ERROR).end();
+        Span apart =
+            tracer
+                .spanBuilder("server")
+                .setSpanKind(SpanKind.SERVER)
+                .setAttribute("payment.account", "apart")
+                .startSpan();
+        serve(tracer, apart, "apart");
+        assertThat(provider.forceFlush().join(PATIENCE.toMillis(), MILLISECONDS).isSuccess())
+            .isTrue();
+        apart.end();
         TraceState oneIn16 = TraceState.builder().put("ot", "th:f").build();
         SpanContext caller =
             SpanContext.createFromRemoteParent(
@@ -129,11 +142,11 @@ class OpenTelemetryIT {
       long last = rig.now();
       assertThat(rig.replaySince(first))
           .map(row -> row.event().merchant() + (row.event().failed() ? " failed" : ""))
-          .containsExactlyInAnyOrder("nested failed", "sampled");
+          .containsExactlyInAnyOrder("nested failed", "apart", "sampled");
       Object url = rig.node(1).url();
       Cli.ok("verify", "--url", url, "--from", first, "--to", last);
       assertThat(Cli.ok("rollup", "--url", url, "--from", first, "--to", last).out())
-          .contains("SAMPLED: 1 of the events", "0 of the 2 listed are certain");
+          .contains("SAMPLED: 1 of the events", "0 of the 3 listed are certain");
     }
   }
 

@@ -19,7 +19,7 @@ public record AttributeSchedule(List<Period> periods, long decidedBelowMs) {
 
   private static final int MAX_PERIODS = 16;
 
-  /** {@code keys} are those of a span's merchant, region and source. */
+  /** {@code keys} begin with those of a span's merchant, region and source. */
   public record Period(long fromMs, List<String> keys) {
     public Period {
       keys = List.copyOf(keys);

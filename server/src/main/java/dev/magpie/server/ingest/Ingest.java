@@ -19,6 +19,7 @@ import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.shard.Groups;
+import dev.magpie.server.shard.session.NewSpans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +29,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -391,6 +393,7 @@ public final class Ingest {
    */
   private CompletableFuture<Receipt> saveSpans(Batch batch, List<Piece> pieces) {
     Queue<Refusal> rejections = new ConcurrentLinkedQueue<>();
+    AtomicInteger nested = new AtomicInteger();
     List<CompletableFuture<Integer>> counts = new ArrayList<>(pieces.size());
     for (Piece piece : pieces) {
       counts.add(
@@ -404,6 +407,10 @@ public final class Ingest {
                     if (refusal.retryable()) {
                       throw refusal;
                     }
+                    if (NewSpans.isNested(refusal)) {
+                      nested.addAndGet(piece.batch().size() - refusal.savedEvents());
+                      return piece.batch().size();
+                    }
                     rejections.add(refusal);
                     return refusal.savedEvents();
                   }));
@@ -413,6 +420,9 @@ public final class Ingest {
             saved -> {
               if (!rejections.isEmpty()) {
                 throw rejections.element().exceptFor(saved.stream().mapToInt(each -> each).sum());
+              }
+              if (nested.get() > 0) {
+                throw NewSpans.nested().exceptFor(batch.size() - nested.get());
               }
               return new Receipt(batch.size(), List.of());
             });

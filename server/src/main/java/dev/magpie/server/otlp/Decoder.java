@@ -15,13 +15,15 @@ interface Decoder {
     void visit(Field field) throws IOException;
   }
 
-  /** Visits each value of the wanted fields, and skips the others. */
-  void message(List<Field> wanted, Visitor visitor) throws IOException;
+  /** Visits each value of the wanted fields, and skips the others. True if there were any. */
+  boolean message(List<Field> wanted, Visitor visitor) throws IOException;
 
   /** Bytes that are not UTF-8 give text that is not a valid name. */
   String text() throws IOException;
 
   long number() throws IOException;
+
+  double real() throws IOException;
 
   /** An enum's number. Takes the names of its values, in their order. */
   long constant(List<String> names) throws IOException;
@@ -32,7 +34,4 @@ interface Decoder {
 
   /** The first fault since the last call, if any. */
   @Nullable String takeFault();
-
-  /** Whether any field was not wanted. */
-  boolean hasSkippedFields();
 }

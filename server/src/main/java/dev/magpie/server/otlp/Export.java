@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +40,8 @@ public final class Export {
   /** Beyond this many batches, a source's regions are joined, or tiny ones could fill the heap. */
   private static final int MAX_BATCHES_APART = 4_096;
 
-  /** Resources without a source never share a batch, and each has up to 256. */
-  private static final int MAX_BATCHES = MAX_SOURCES + MAX_BATCHES_APART + 1_000;
+  /** A batch also ends when its spans' ids and marks take this much. */
+  private static final int ID_BYTES_PER_BATCH = 256 << 10;
 
   /** A span's event and its identity, without their names. */
   private static final int SPAN_BYTES = 48;
@@ -56,34 +55,13 @@ public final class Export {
   private static final String ANY_REGION = "";
 
   /** The cluster refuses a region for a whole batch, so each region gets batches of its own. */
-  private record Key(Sender sender, String region) implements Comparable<Key> {
+  private record Key(String source, String region) implements Comparable<Key> {
     private static final Comparator<Key> ORDER =
-        Comparator.<Key, String>comparing(key -> key.sender.source)
-            .thenComparing(key -> key.sender.exporter)
-            .thenComparing(Key::region);
+        Comparator.comparing(Key::source).thenComparing(Key::region);
 
     @Override
     public int compareTo(Key other) {
       return ORDER.compare(this, other);
-    }
-  }
-
-  /**
-   * Whose a batch is. Under one name, all spans that have no source would crowd into one row of
-   * shards, so they share 256 names. But each host has a clock of its own, so the batch also names
-   * its {@linkplain Fingerprint#exporterOf exporter}.
-   */
-  private record Sender(String source, String exporter) {
-    static Sender of(String source, long resourceHash, byte[] digest) {
-      return source.equals(Resource.UNNAMED)
-          ? new Sender(
-              "otlp-" + Byte.toUnsignedInt(digest[Fingerprint.BYTES]),
-              HexFormat.of().toHexDigits(resourceHash))
-          : new Sender(source, "");
-    }
-
-    BatchId idOf(byte[] digest) {
-      return Fingerprint.toId(source, digest, exporter);
     }
   }
 
@@ -155,12 +133,7 @@ public final class Export {
     if (reader.otherSpans() > 0) {
       report.omit(Omission.NOT_SERVER, reader.otherSpans(), "only server spans are requests");
     }
-    if (reader.foundOnlyUnknownFields()) {
-      report.omit(
-          Omission.UNKNOWN_FIELDS,
-          1,
-          "the export has no spans under resourceSpans, scopeSpans and spans, but other fields");
-    }
+    reader.reportUnread(report);
   }
 
   private void add(Resource resource, Span span) {
@@ -173,6 +146,7 @@ public final class Export {
       report.omit(unusable.reason, 1, String.valueOf(unusable.getMessage()));
       return;
     }
+    span.sampled |= Sampling.isStatedBy(resource.attributes);
     report.accept(span.sampled);
     bytes += SPAN_BYTES + Utf8.encodedLength(event.merchant()) + Utf8.encodedLength(event.region());
     if (bytes > MAX_BYTES) {
@@ -184,7 +158,9 @@ public final class Export {
     String source = resource.source(keys.source());
     if (span.hasId()) {
       byte[] digest = digestOf(describe(span, event, new ByteSink(128).text(source)));
-      draftFor(Sender.of(source, resource.hash(), digest), event.region()).add(span, event, digest);
+      boolean named = !source.equals(Resource.UNNAMED);
+      draftFor(named ? source : sharedSourceOf(span, digest), event.region())
+          .add(named ? source : "\n" + resource.hash(), span, event, digest);
     } else {
       withoutIds.computeIfAbsent(source, DraftWithoutIds::new).add(span, event);
     }
@@ -192,19 +168,23 @@ public final class Export {
       throw new Refusal(
           Refusal.TOO_LARGE, null, "an export holds at most " + MAX_SOURCES + " sources");
     }
-    if (drafts.size() > MAX_BATCHES) {
-      throw new Refusal(
-          Refusal.TOO_LARGE,
-          null,
-          "too many spans lack " + keys.source() + "; set it, or send fewer spans at once");
-    }
   }
 
-  private Draft draftFor(Sender sender, String region) {
-    Key key = new Key(sender, region);
+  /** By its trace, so that the nested spans of one request meet in one group. */
+  private static String sharedSourceOf(Span span, byte[] digest) {
+    boolean byTrace = span.sourceByTrace && span.traceId.length > 0;
+    return sharedSourceOf(byTrace ? digestOf(new ByteSink(32).sized(span.traceId)) : digest);
+  }
+
+  private static String sharedSourceOf(byte[] digest) {
+    return Fingerprint.sharedSource(digest[Fingerprint.BYTES]);
+  }
+
+  private Draft draftFor(String source, String region) {
+    Key key = new Key(source, region);
     boolean apart = drafts.size() < MAX_BATCHES_APART || drafts.containsKey(key);
     return drafts.computeIfAbsent(
-        apart ? key : new Key(sender, ANY_REGION), first -> new Draft(sender));
+        apart ? key : new Key(source, ANY_REGION), first -> new Draft(source));
   }
 
   /** With more than the ids, so that spans with careless ids are not taken for one. */
@@ -281,21 +261,24 @@ public final class Export {
     }
   }
 
-  /** One sender's next batch. */
+  /** One source's next batch. */
   private final class Draft {
-    private final Sender sender;
+    private final String source;
     private final BatchBuilder events = new BatchBuilder();
     private final ByteSink ids = new ByteSink(SpanIds.BYTES_EACH);
 
-    Draft(Sender sender) {
-      this.sender = sender;
+    Draft(String source) {
+      this.source = source;
     }
 
-    void add(Span span, Event event, byte[] digest) {
+    void add(String process, Span span, Event event, byte[] digest) {
       events.add(event);
       events.flagLast(span.eventFlags());
       SpanIds.write(ids, event.timeMs(), digest);
-      if (events.size() == EVENTS_PER_BATCH) {
+      int before = ids.size();
+      NestingMarks.write(process, span, ids);
+      bytes += ids.size() - before;
+      if (events.size() == EVENTS_PER_BATCH || ids.size() >= ID_BYTES_PER_BATCH) {
         finish();
       }
     }
@@ -303,7 +286,7 @@ public final class Export {
     void finish() {
       if (events.size() > 0) {
         SpanIds spans = new SpanIds(ids.toBytes());
-        BatchId id = sender.idOf(spans.fingerprint(0));
+        BatchId id = Fingerprint.toId(source, spans.fingerprint(0));
         batches.add(Batch.parse(events.toBytes(id, 0)).withSpans(spans));
         events.clear();
         ids.clear();
@@ -336,8 +319,8 @@ public final class Export {
         return;
       }
       byte[] ofAll = digestOf(content.text(source).unsigned(earlierBatches++));
-      // They may be of several resources, which then count as one exporter.
-      Batch batch = Batch.parse(events.toBytes(Sender.of(source, 0, ofAll).idOf(ofAll), 0));
+      String name = source.equals(Resource.UNNAMED) ? sharedSourceOf(ofAll) : source;
+      Batch batch = Batch.parse(events.toBytes(Fingerprint.toId(name, ofAll), 0));
       ByteSink ids = new ByteSink(batch.size() * SpanIds.BYTES_EACH);
       for (Batch.Cursor event = batch.cursor(); event.next(); ) {
         byte[] digest = digestOf(new ByteSink(48).sized(ofAll).unsigned(event.index()));

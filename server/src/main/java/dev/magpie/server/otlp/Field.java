@@ -13,6 +13,12 @@ enum Field {
   RESOURCE(1, "resource", WIRETYPE_LENGTH_DELIMITED),
   RESOURCE_ATTRIBUTES(1, "attributes", WIRETYPE_LENGTH_DELIMITED),
   SCOPE_SPANS(2, "scopeSpans", WIRETYPE_LENGTH_DELIMITED),
+  /** What OTLP had before version 0.15 in place of {@link #SCOPE_SPANS}. */
+  LIBRARY_SPANS(1000, "instrumentationLibrarySpans", WIRETYPE_LENGTH_DELIMITED),
+  SCHEMA_URL(3, "schemaUrl", WIRETYPE_LENGTH_DELIMITED),
+  SCOPE(1, "scope", WIRETYPE_LENGTH_DELIMITED),
+  LIBRARY(1, "instrumentationLibrary", WIRETYPE_LENGTH_DELIMITED),
+  SCOPE_ATTRIBUTES(3, "attributes", WIRETYPE_LENGTH_DELIMITED),
   SPANS(2, "spans", WIRETYPE_LENGTH_DELIMITED),
   TRACE_ID(1, "traceId", WIRETYPE_LENGTH_DELIMITED),
   SPAN_ID(2, "spanId", WIRETYPE_LENGTH_DELIMITED),
@@ -49,7 +55,14 @@ enum Field {
 
   boolean isRepeated() {
     return switch (this) {
-      case RESOURCE_SPANS, RESOURCE_ATTRIBUTES, SCOPE_SPANS, SPANS, SPAN_ATTRIBUTES -> true;
+      case RESOURCE_SPANS,
+          RESOURCE_ATTRIBUTES,
+          SCOPE_SPANS,
+          LIBRARY_SPANS,
+          SCOPE_ATTRIBUTES,
+          SPANS,
+          SPAN_ATTRIBUTES ->
+          true;
       default -> false;
     };
   }

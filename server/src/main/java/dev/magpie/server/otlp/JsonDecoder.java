@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.primitives.Doubles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -30,7 +31,6 @@ final class JsonDecoder implements Decoder {
   private final JsonParser json;
   private int faults;
   private @Nullable String fault;
-  private boolean skippedFields;
 
   JsonDecoder(byte[] body) throws IOException {
     json =
@@ -45,10 +45,11 @@ final class JsonDecoder implements Decoder {
   }
 
   @Override
-  public void message(List<Field> wanted, Visitor visitor) throws IOException {
+  public boolean message(List<Field> wanted, Visitor visitor) throws IOException {
     if (!expect(JsonToken.START_OBJECT, "an object")) {
-      return;
+      return false;
     }
+    boolean skippedFields = false;
     for (String key; (key = json.nextFieldName()) != null; ) {
       Field field = named(wanted, key);
       if (json.nextToken() == JsonToken.VALUE_NULL || field == null) {
@@ -65,6 +66,7 @@ final class JsonDecoder implements Decoder {
     if (json.getParsingContext().inRoot() && json.nextToken() != null) {
       throw new IOException("there is more than one JSON value");
     }
+    return skippedFields;
   }
 
   private static @Nullable Field named(List<Field> fields, String key) {
@@ -100,6 +102,16 @@ final class JsonDecoder implements Decoder {
   }
 
   @Override
+  public double real() throws IOException {
+    Double number = Doubles.tryParse(String.valueOf(json.getText()));
+    if (number == null) {
+      mustBe("a number");
+      return 0;
+    }
+    return number;
+  }
+
+  @Override
   public long constant(List<String> names) throws IOException {
     int named = json.hasToken(JsonToken.VALUE_STRING) ? names.indexOf(json.getText()) : -1;
     return named >= 0 ? named : number();
@@ -124,11 +136,6 @@ final class JsonDecoder implements Decoder {
     String taken = fault;
     fault = null;
     return taken;
-  }
-
-  @Override
-  public boolean hasSkippedFields() {
-    return skippedFields;
   }
 
   private boolean expect(JsonToken token, String kind) throws IOException {

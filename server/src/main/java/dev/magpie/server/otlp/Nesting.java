@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  * Finds the server spans that lie within another one of their process. Two libraries often trace
  * the same request, as a web server and a framework do, and only the outermost span may count.
  *
- * <p>A span's ancestors end after it, and can come in a later export. A span whose parent is not at
- * hand counts, since that parent may as well be a connection's span, and then nothing else would.
+ * <p>A span's ancestors end after it, and can come in a later export. {@link NestingMarks} goes on
+ * from where a chain of parents leaves the export.
  */
 final class Nesting {
   /** It also ends a circle of parents. */
   private static final int MAX_DEPTH = 32;
+
+  /** Bounds what a span takes on its way to its group. Times can pair those that are beyond it. */
+  private static final int MAX_BELOW = 32;
 
   @SuppressWarnings("ArrayRecordComponent") // Ids are compared only by ORDER.
   private record Id(byte[] trace, byte[] span) {
@@ -30,7 +33,7 @@ final class Nesting {
 
   /** Takes the spans that one resource has in an export. */
   static void mark(List<Span> servers, List<Span> others) {
-    if (servers.stream().noneMatch(Span::mayHaveLocalParent)) {
+    if (others.isEmpty() && servers.stream().noneMatch(Span::mayHaveLocalParent)) {
       return;
     }
     Map<Id, Span> byId = new TreeMap<>(Id.ORDER);
@@ -42,27 +45,41 @@ final class Nesting {
       spans.forEach(span -> parents.put(span, byId.get(new Id(span.traceId, span.parentId))));
     }
     servers.forEach(span -> mark(span, parents));
+    others.stream().filter(span -> !span.isOutgoing()).forEach(span -> mark(span, parents));
   }
 
   private static void mark(Span span, IdentityHashMap<Span, @Nullable Span> parents) {
     Span below = span;
     for (int depth = 0; depth < MAX_DEPTH && below.mayHaveLocalParent(); depth++) {
       Span parent = parents.get(below);
-      if (parent == null) {
+      if (parent == null || parent.equals(span)) {
         return;
       }
       // A process may call itself, which is a second request.
-      if (parent.equals(span) || (parent.isOutgoing() && !below.hasLocalParent())) {
+      if (parent.isOutgoing() && !below.hasLocalParent()) {
+        below.noteRemoteParent();
         return;
       }
-      if (parent.kind == Span.SERVER) {
-        span.nested = true;
-        // A handler sets its attributes on the current span, which is the innermost.
-        parent.innerMerchant = parent.innerMerchant == null ? span.merchant : parent.innerMerchant;
-        parent.innerRegion = parent.innerRegion == null ? span.region : parent.innerRegion;
-        parent.sampled |= span.sampled;
+      if (parent.kind == Span.SERVER && parent.below.size() < MAX_BELOW) {
+        parent.below.add(span);
+      }
+      if (span.kind == Span.SERVER) {
+        noteAncestor(span, parent);
       }
       below = parent;
+    }
+  }
+
+  private static void noteAncestor(Span server, Span ancestor) {
+    server.top = ancestor;
+    ancestor.surroundsServer = true;
+    if (ancestor.kind == Span.SERVER) {
+      server.nested = true;
+      // A handler sets its attributes on the current span, which is the innermost.
+      ancestor.innerMerchant =
+          ancestor.innerMerchant == null ? server.merchant : ancestor.innerMerchant;
+      ancestor.innerRegion = ancestor.innerRegion == null ? server.region : ancestor.innerRegion;
+      ancestor.sampled |= server.sampled;
     }
   }
 }

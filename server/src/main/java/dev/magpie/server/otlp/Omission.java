@@ -1,6 +1,7 @@
 package dev.magpie.server.otlp;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.shard.session.NewSpans;
 import java.util.Locale;
 
 /** Why a span does not become an event, from a short list that can serve as a metric's label. */
@@ -19,9 +20,9 @@ public enum Omission {
   TOO_FAR_AHEAD,
   /** Its batch needs more memory than its group may give to one. */
   TOO_LARGE,
-  /** It lies within another server span of its process, which stands for the request. */
+  /** It lies within or around another server span, which stands for the request. */
   NESTED,
-  /** No span was found, but fields were that OTLP does not have. The export counts as one span. */
+  /** A field that was not read may hold spans. Each such place counts as one span. */
   UNKNOWN_FIELDS,
   NOT_SERVER;
 
@@ -29,7 +30,7 @@ public enum Omission {
   public static Omission of(Refusal refusal) {
     return switch (refusal.reason()) {
       case TOO_OLD -> TOO_OLD;
-      case CONFLICT -> TOO_FAR_AHEAD;
+      case CONFLICT -> NewSpans.isNested(refusal) ? NESTED : TOO_FAR_AHEAD;
       case TOO_LARGE -> TOO_LARGE;
       default -> REGION_REFUSED;
     };

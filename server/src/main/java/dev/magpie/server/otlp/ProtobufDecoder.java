@@ -12,7 +12,6 @@ final class ProtobufDecoder implements Decoder {
   private final CodedInputStream in;
   private final int size;
   private boolean begun;
-  private boolean skippedFields;
 
   ProtobufDecoder(byte[] body) {
     in = CodedInputStream.newInstance(body);
@@ -21,10 +20,11 @@ final class ProtobufDecoder implements Decoder {
   }
 
   @Override
-  public void message(List<Field> wanted, Visitor visitor) throws IOException {
+  public boolean message(List<Field> wanted, Visitor visitor) throws IOException {
     // Only the outermost message has no length before it.
     int outerLimit = in.pushLimit(begun ? in.readRawVarint32() : size);
     begun = true;
+    boolean skippedFields = false;
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       Field field = withTag(wanted, tag);
       if (field != null) {
@@ -35,6 +35,7 @@ final class ProtobufDecoder implements Decoder {
       }
     }
     in.popLimit(outerLimit);
+    return skippedFields;
   }
 
   private static @Nullable Field withTag(List<Field> fields, int tag) {
@@ -62,6 +63,11 @@ final class ProtobufDecoder implements Decoder {
   }
 
   @Override
+  public double real() throws IOException {
+    return in.readDouble();
+  }
+
+  @Override
   public long constant(List<String> names) throws IOException {
     return number();
   }
@@ -82,10 +88,5 @@ final class ProtobufDecoder implements Decoder {
   @Override
   public @Nullable String takeFault() {
     return null;
-  }
-
-  @Override
-  public boolean hasSkippedFields() {
-    return skippedFields;
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Resource {
   static final String UNNAMED = "";
 
-  /** Only those that the schedule names. */
+  /** Only those that the schedule names, and those that tell of sampling. */
   final Map<String, Value> attributes = new HashMap<>();
 
   /** What could not be read. */
@@ -35,7 +35,7 @@ final class Resource {
   String source(String key) {
     Value value = attributes.get(key);
     try {
-      return value == null ? UNNAMED : Names.check("source", value.text());
+      return value == null || !value.canBeName() ? UNNAMED : Names.check("source", value.text());
     } catch (Refusal invalid) {
       return UNNAMED;
     }

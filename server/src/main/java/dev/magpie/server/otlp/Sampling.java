@@ -1,12 +1,22 @@
 package dev.magpie.server.otlp;
 
+import com.google.common.primitives.Doubles;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The ways in which a span says that it stands for more than one request. */
 final class Sampling {
   /** Honeycomb's samplers write how many requests that is. */
-  static final String RATE_ATTRIBUTE = "SampleRate";
+  private static final List<String> RATES = List.of("SampleRate", "sampleRate");
+
+  /** Jaeger's write the probability. */
+  private static final String PROBABILITY = "sampler.param";
+
+  static final List<String> ATTRIBUTES =
+      Stream.concat(RATES.stream(), Stream.of(PROBABILITY)).toList();
 
   /**
    * OpenTelemetry's entry of a trace state, with a rejection threshold {@code th} or its forerunner
@@ -15,15 +25,21 @@ final class Sampling {
   private static final Pattern STATE =
       Pattern.compile("(?:^|,)[ \\t]*+ot=(?:[^,]*;)?(?:th|p):0*+[1-9a-fA-F]");
 
-  private static final Pattern ABOVE_ONE = Pattern.compile("[2-9]|[1-9][0-9]+");
-
   private Sampling() {}
 
   static boolean isStatedBy(String traceState) {
     return STATE.matcher(traceState).find();
   }
 
-  static boolean isStatedBy(@Nullable Value rate) {
-    return rate != null && ABOVE_ONE.matcher(rate.text()).matches();
+  /** Takes those of a span, a scope or a resource. */
+  static boolean isStatedBy(Map<String, Value> attributes) {
+    return RATES.stream().anyMatch(key -> numberOf(attributes.get(key)) > 1)
+        || numberOf(attributes.get(PROBABILITY)) < 1;
+  }
+
+  /** An integer, a double and a string all do. */
+  private static double numberOf(@Nullable Value value) {
+    Double number = value == null ? null : Doubles.tryParse(value.text().strip());
+    return number == null ? Double.NaN : number;
   }
 }

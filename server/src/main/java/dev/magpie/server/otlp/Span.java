@@ -1,6 +1,8 @@
 package dev.magpie.server.otlp;
 
 import dev.magpie.protocol.EventFlags;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What Magpie reads of a span. Nothing in it is checked yet. */
@@ -16,6 +18,9 @@ final class Span {
   /** Those of its time, or null if the schedule has none for it. */
   @Nullable SpanAttributes keys;
 
+  /** See {@link SpanAttributes#sharesSourcesByTrace}. */
+  boolean sourceByTrace;
+
   @Nullable Value merchant;
   @Nullable Value region;
 
@@ -29,6 +34,15 @@ final class Span {
 
   /** Whether a server span around it stands for its request. Set by {@link Nesting}. */
   boolean nested;
+
+  /** Whether a server span of its export lies within it. Set by {@link Nesting}. */
+  boolean surroundsServer;
+
+  /** Its highest local ancestor in the export, or else itself. Set by {@link Nesting}. */
+  Span top = this;
+
+  /** Spans of the export within it that may have a server span below. Set by {@link Nesting}. */
+  final List<Span> below = new ArrayList<>();
 
   /** Whether it states a sampling probability below 1. */
   boolean sampled;
@@ -58,7 +72,15 @@ final class Span {
   }
 
   boolean hasLocalParent() {
-    return mayHaveLocalParent() && (flags & KNOWS_IF_PARENT_IS_REMOTE) != 0;
+    return mayHaveLocalParent() && statesIfParentIsRemote();
+  }
+
+  boolean statesIfParentIsRemote() {
+    return (flags & KNOWS_IF_PARENT_IS_REMOTE) != 0;
+  }
+
+  void noteRemoteParent() {
+    flags |= PARENT_IS_REMOTE;
   }
 
   boolean isOutgoing() {

@@ -34,9 +34,12 @@ final class SpanReader {
   private static final int ERROR = 2;
 
   private static final List<Field> EXPORT = List.of(Field.RESOURCE_SPANS);
-  private static final List<Field> RESOURCE_SPANS = List.of(Field.RESOURCE, Field.SCOPE_SPANS);
+  private static final List<Field> RESOURCE_SPANS =
+      List.of(Field.RESOURCE, Field.SCOPE_SPANS, Field.LIBRARY_SPANS, Field.SCHEMA_URL);
   private static final List<Field> RESOURCE = List.of(Field.RESOURCE_ATTRIBUTES);
-  private static final List<Field> SCOPE_SPANS = List.of(Field.SPANS);
+  private static final List<Field> SCOPE_SPANS =
+      List.of(Field.SPANS, Field.SCOPE, Field.LIBRARY, Field.SCHEMA_URL);
+  private static final List<Field> SCOPE = List.of(Field.SCOPE_ATTRIBUTES);
   private static final List<Field> SPAN =
       List.of(
           Field.SPAN_ATTRIBUTES,
@@ -66,21 +69,34 @@ final class SpanReader {
     Value value = Value.EMPTY;
   }
 
+  /** The spans in one field of a resource. */
+  private static final class Listed {
+    final List<Span> servers = new ArrayList<>();
+    final List<Span> others = new ArrayList<>();
+
+    boolean isEmpty() {
+      return servers.isEmpty() && others.isEmpty();
+    }
+  }
+
   private final Decoder in;
-  private final NavigableMap<Long, SpanAttributes> keysFromMs = new TreeMap<>();
+  private final NavigableMap<Long, List<String>> keysFromMs = new TreeMap<>();
   private final long decidedBelowMs;
   // A span's time may follow its attributes, so those of every period are kept until its end.
-  private final Set<String> wantedKeys = new HashSet<>(Set.of(Sampling.RATE_ATTRIBUTE));
+  private final Set<String> wantedKeys = new HashSet<>(Sampling.ATTRIBUTES);
   private final Predicate<String> isWanted = wantedKeys::contains;
   private final Map<String, Value> ofSpan = new HashMap<>();
   private int serverSpans;
   private int otherSpans;
+  // Messages that have no spans but unknown fields, and resources that have spans in two fields.
+  private int unknownPlaces;
+  private int repeatedLists;
 
   SpanReader(Decoder in, AttributeSchedule schedule) {
     this.in = in;
     this.decidedBelowMs = schedule.decidedBelowMs();
     for (AttributeSchedule.Period period : schedule.periods()) {
-      keysFromMs.put(period.fromMs(), SpanAttributes.of(period.keys()));
+      keysFromMs.put(period.fromMs(), period.keys());
       wantedKeys.addAll(period.keys());
     }
   }
@@ -90,14 +106,18 @@ final class SpanReader {
    * order. A span that cannot be read may have been a server's, and is given too.
    */
   void read(BiConsumer<Resource, Span> sink) throws IOException {
-    in.message(
+    readHolder(
         EXPORT,
         resourceSpans -> {
-          List<Span> servers = new ArrayList<>();
-          List<Span> others = new ArrayList<>();
-          Resource resource = readResource(span -> readSpan(servers, others));
-          Nesting.mark(servers, others);
-          servers.forEach(span -> sink.accept(resource, span));
+          Listed current = new Listed();
+          Listed deprecated = new Listed();
+          Resource resource =
+              readResource(field -> readScope(field == Field.SCOPE_SPANS ? current : deprecated));
+          // OTLP let a sender fill both fields alike, and has the receiver ignore the old one then.
+          repeatedLists += current.isEmpty() || deprecated.isEmpty() ? 0 : 1;
+          Listed spans = current.isEmpty() ? deprecated : current;
+          Nesting.mark(spans.servers, spans.others);
+          spans.servers.forEach(span -> sink.accept(resource, span));
         });
     requireNoFault();
   }
@@ -107,8 +127,50 @@ final class SpanReader {
     return otherSpans;
   }
 
-  boolean foundOnlyUnknownFields() {
-    return serverSpans + otherSpans == 0 && in.hasSkippedFields();
+  /** Tells of the fields in which {@link #read} may have passed over spans. */
+  void reportUnread(ExportReport report) {
+    if (unknownPlaces > 0) {
+      report.omit(
+          Omission.UNKNOWN_FIELDS,
+          unknownPlaces,
+          "the export or a part of it has no spans under resourceSpans, scopeSpans and spans, but other fields");
+    }
+    if (repeatedLists > 0) {
+      report.omit(
+          Omission.UNKNOWN_FIELDS,
+          repeatedLists,
+          "instrumentationLibrarySpans are ignored where their resource has scopeSpans too");
+    }
+  }
+
+  /** Reads a message that should hold spans. Beside spans, an unknown field is a later OTLP's. */
+  private void readHolder(List<Field> known, Decoder.Visitor visitor) throws IOException {
+    int before = serverSpans + otherSpans + unknownPlaces;
+    if (in.message(known, visitor) && serverSpans + otherSpans + unknownPlaces == before) {
+      unknownPlaces++;
+    }
+  }
+
+  private void readScope(Listed spans) throws IOException {
+    int first = spans.servers.size();
+    Resource scope = new Resource();
+    readHolder(
+        SCOPE_SPANS,
+        field -> {
+          requireNoFault();
+          if (field == Field.SPANS) {
+            readSpan(spans.servers, spans.others);
+          } else if (field == Field.SCOPE) {
+            in.message(SCOPE, attribute -> readAttributeOf(scope));
+            // The events can be made without it.
+            in.takeFault();
+          } else {
+            in.skip();
+          }
+        });
+    if (Sampling.isStatedBy(scope.attributes)) {
+      spans.servers.subList(first, spans.servers.size()).forEach(span -> span.sampled = true);
+    }
   }
 
   /**
@@ -122,26 +184,31 @@ final class SpanReader {
           int[] spans = {0};
           Resource resource =
               readResource(
-                  span -> {
-                    spans[0]++;
-                    in.skip();
-                  });
+                  scope ->
+                      in.message(
+                          List.of(Field.SPANS),
+                          span -> {
+                            spans[0]++;
+                            in.skip();
+                          }));
           String source = resource.source(sourceKey);
           sink.accept(source.isEmpty() ? "\n" + resource.hash() : source, spans[0]);
         });
   }
 
-  private Resource readResource(Decoder.Visitor spans) throws IOException {
+  private Resource readResource(Decoder.Visitor scopes) throws IOException {
     Resource resource = new Resource();
-    in.message(
+    readHolder(
         RESOURCE_SPANS,
         field -> {
           requireNoFault();
           if (field == Field.RESOURCE) {
             in.message(RESOURCE, attribute -> readAttributeOf(resource));
             resource.fault = in.takeFault();
+          } else if (field == Field.SCHEMA_URL) {
+            in.skip();
           } else {
-            in.message(SCOPE_SPANS, spans);
+            scopes.visit(field);
           }
         });
     return resource;
@@ -156,7 +223,6 @@ final class SpanReader {
   }
 
   private void readSpan(List<Span> servers, List<Span> others) throws IOException {
-    requireNoFault();
     Span span = new Span();
     ofSpan.clear();
     in.message(SPAN, field -> readField(field, span));
@@ -175,13 +241,14 @@ final class SpanReader {
           Refusal.TOO_LARGE, null, "an export holds at most " + MAX_SERVER_SPANS + " server spans");
     }
     long timeMs = span.endNanos / 1_000_000;
-    Map.Entry<Long, SpanAttributes> period = keysFromMs.floorEntry(timeMs);
+    Map.Entry<Long, List<String>> period = keysFromMs.floorEntry(timeMs);
     if (period != null && timeMs < decidedBelowMs) {
-      span.keys = period.getValue();
+      span.keys = SpanAttributes.of(period.getValue());
+      span.sourceByTrace = SpanAttributes.sharesSourcesByTrace(period.getValue());
       span.merchant = ofSpan.get(span.keys.merchant());
       span.region = ofSpan.get(span.keys.region());
     }
-    span.sampled |= Sampling.isStatedBy(ofSpan.get(Sampling.RATE_ATTRIBUTE));
+    span.sampled |= Sampling.isStatedBy(ofSpan);
     servers.add(span);
   }
 
@@ -250,11 +317,13 @@ final class SpanReader {
     if (type == Field.INT_VALUE) {
       return Value.of(in.number());
     }
+    if (type == Field.DOUBLE_VALUE) {
+      return Value.ofDouble(in.real());
+    }
     in.skip();
     return Value.ofOtherType(
         switch (type) {
           case BOOL_VALUE -> "a boolean";
-          case DOUBLE_VALUE -> "a double";
           case ARRAY_VALUE -> "an array";
           case MAP_VALUE -> "a map";
           default -> "bytes";

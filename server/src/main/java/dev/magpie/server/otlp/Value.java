@@ -3,7 +3,7 @@ package dev.magpie.server.otlp;
 /**
  * An attribute's value.
  *
- * @param text empty unless it is a string or an integer
+ * @param text empty unless it is a string or a number
  * @param type as a message would name it
  */
 record Value(String text, String type) {
@@ -18,6 +18,10 @@ record Value(String text, String type) {
 
   static Value of(long number) {
     return new Value(Long.toString(number), INTEGER);
+  }
+
+  static Value ofDouble(double number) {
+    return new Value(Double.toString(number), "a double");
   }
 
   static Value ofOtherType(String type) {

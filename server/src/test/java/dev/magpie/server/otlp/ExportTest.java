@@ -116,7 +116,7 @@ class ExportTest {
   @ValueSource(
       strings = {
         "{'resourceMetrics': []}",
-        "{'resourceSpans': [{'instrumentationLibrarySpans': [{'spans': [{}]}]}]}"
+        "{'resourceSpans': [{'librarySpans': [{'spans': [{}]}]}]}"
       })
   void anExportWhoseSpansCannotBeFoundGetsAWarning(String json) {
     assertThat(omittedOf(parse(json))).isEqualTo(Map.of(Omission.UNKNOWN_FIELDS, 1));
@@ -198,6 +198,12 @@ class ExportTest {
           'traceState': 'ot=p:3;r:10'                                     | true
           'attributes': [{'key': 'SampleRate', 'value': {'intValue': 20}}] | true
           'attributes': [{'key': 'SampleRate', 'value': {'intValue': 1}}] | false
+          'attributes': [{'key': 'SampleRate', 'value': {'doubleValue': 1.5}}] | true
+          'attributes': [{'key': 'SampleRate', 'value': {'doubleValue': 1.0}}] | false
+          'attributes': [{'key': 'sampleRate', 'value': {'stringValue': '1e1'}}] | true
+          'attributes': [{'key': 'SampleRate', 'value': {'stringValue': 'no'}}] | false
+          'attributes': [{'key': 'sampler.param', 'value': {'doubleValue': 0.1}}] | true
+          'attributes': [{'key': 'sampler.param', 'value': {'boolValue': true}}] | false
           'traceState': 'ot=th:0'                                         | false
           'traceState': 'ot=th:000;rv:6e6d1a75832a2f'                     | false
           'traceState': 'ot=p:0;r:10'                                     | false
@@ -208,6 +214,48 @@ class ExportTest {
 
     assertThat(export.report().message().contains("1 sampled")).isEqualTo(sampled);
     assertThat(merchantsOf(export)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRateOnAResourceOrAScopeHoldsForItsSpans(boolean onResource) {
+    String rate = "{'key': 'SampleRate', 'value': {'doubleValue': 10}}";
+    String json =
+        """
+        {'resourceSpans': [{'resource': {'attributes': [%s, %s]}, 'scopeSpans': [
+          {'spans': [%s]}, {'spans': [%s], 'scope': {'attributes': [%s]}}]}]}"""
+            .formatted(
+                REGION, onResource ? rate : "{}", GOOD, span(1, "m", ""), onResource ? "" : rate);
+
+    assertThat(parse(json).report().message()).startsWith(onResource ? "2 sampled" : "1 sampled");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'instrumentationLibrarySpans': [{'spans': [S]}]                                 | 2 | 0
+          'instrumentation_library_spans': [{'spans': [S]}], 'scopeSpans': []             | 2 | 0
+          'instrumentationLibrarySpans': [{'spans': [S]}], 'scopeSpans': [{'spans': [S]}] | 2 | 1
+          'spans': [S]                                                                    | 1 | 1
+          'scopeSpans': [{'Spans': [S]}]                                                  | 1 | 1
+          'scopeSpans': [S]                                                               | 1 | 1
+          'scopeSpans': [{'scope': {'name': 'x'}, 'schemaUrl': 'u'}], 'schemaUrl': 'u'    | 1 | 0
+          'scopeSpans': [{'spans': [S], 'future': 1}], 'future': 1                        | 2 | 0
+          """)
+  void spansInAnotherFieldAreReadOrReportedAlsoBesideUsualOnes(
+      String entry, int events, int warnings) {
+    String resource = "'resource': {'attributes': [" + REGION + "]}";
+    Export export =
+        parse(
+            "{'resourceSpans': [{%s, 'scopeSpans': [{'spans': [%s]}]}, {%s, %s}]}"
+                .formatted(
+                    resource, GOOD, resource, entry.replace("[S]", "[" + span(1, "m", "") + "]")));
+
+    assertThat(merchantsOf(export)).hasSize(events);
+    assertThat(omittedOf(export).getOrDefault(Omission.UNKNOWN_FIELDS, 0)).isEqualTo(warnings);
   }
 
   @ParameterizedTest

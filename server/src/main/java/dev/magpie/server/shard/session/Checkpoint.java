@@ -24,7 +24,10 @@ final class Checkpoint {
     LOSS,
     GENERATION,
     SHARE_OF_GENERATION,
-    ATTRIBUTES
+    ATTRIBUTES,
+    SPAN_FILTER,
+    /** The items about fingerprints that follow it are about brief marks. */
+    BRIEF_MARKS
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

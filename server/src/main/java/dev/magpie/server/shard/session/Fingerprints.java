@@ -5,7 +5,6 @@ import static dev.magpie.server.shard.session.FingerprintSet.BYTES_EACH;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
-import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.shard.session.Account.Exporter;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -13,8 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -127,11 +130,11 @@ public final class Fingerprints {
   private long seals;
   private long chargedBytes;
 
-  Fingerprints(long windowMs, long budgetBytes) {
+  Fingerprints(long windowMs, long rememberedMs, long budgetBytes) {
     distantRoom = budgetBytes / 4;
     forgotten = new ForgottenTimes(budgetBytes / 32);
     // The first seal may come at once, and be so late that the second does too.
-    forgetAfterSeals = (REMEMBERED_MS + windowMs - 1) / windowMs + 2;
+    forgetAfterSeals = (rememberedMs + windowMs - 1) / windowMs + 2;
     sealsPerGeneration = Math.max(1, GENERATION_MS / windowMs);
   }
 
@@ -145,6 +148,31 @@ public final class Fingerprints {
     return !early.isEmpty()
         && early.subMap(from, to).values().stream()
             .anyMatch(minute -> minute.spans.contains(fingerprint));
+  }
+
+  /** Whether it has any in this range, of those that are not dated ahead. */
+  boolean containsAny(byte[] from, byte[] to) {
+    return saved.containsAny(from, to);
+  }
+
+  /** Whether nothing was ever added. */
+  boolean isEmpty() {
+    return generations.isEmpty() && early.isEmpty() && live.isEmpty() && forgotten.isEmpty();
+  }
+
+  /** All spans that these sources ever saved are dated before this time. */
+  long savedBelowMs(Set<String> sources) {
+    Set<Long> hashes = sources.stream().map(ForgottenTimes::hashOf).collect(Collectors.toSet());
+    LongAccumulator belowMs = new LongAccumulator(Math::max, 0);
+    ObjLongConsumer<Exporter> note =
+        (exporter, newestMs) ->
+            belowMs.accumulate(hashes.contains(exporter.source) ? newestMs + 1 : 0);
+    sources.forEach(source -> belowMs.accumulate(forgotten.boundOf(source)));
+    early.values().forEach(minute -> note.accept(minute.exporter, minute.newestMs));
+    for (Map<Exporter, Share> shares : generations.values()) {
+      shares.forEach((exporter, share) -> note.accept(exporter, share.newestMs));
+    }
+    return belowMs.get();
   }
 
   /** The source's spans that are no longer contained are dated before this time. */
@@ -176,25 +204,20 @@ public final class Fingerprints {
     return chargedBytes + (long) GENERATION_BYTES * generations.size();
   }
 
-  /** Notes spans of which none is contained. */
-  void add(SpanIds spans, long source, Account account, long presentMs) {
-    for (int i = 0; i < spans.size(); i++) {
-      Exporter exporter = exporterOf(account, source);
-      long timeMs = spans.timeMs(i);
-      if (timeMs <= presentMs + EARLY_MS) {
-        add(spans.fingerprint(i), exporter, timeMs);
-        continue;
-      }
-      Early minute = earlyOf(exporter, timeMs, timeMs > presentMs + DISTANT_MS);
-      if (minute.spans.add(spans.fingerprint(i), (byte) 0)) {
+  /** One that is contained already gets no younger. */
+  void add(byte[] fingerprint, long timeMs, long source, Account account, long presentMs) {
+    long generation = seals / sealsPerGeneration;
+    if (timeMs > presentMs + EARLY_MS) {
+      Early minute = earlyOf(exporterOf(account, source), timeMs, timeMs > presentMs + DISTANT_MS);
+      if (minute.spans.add(fingerprint, (byte) 0)) {
         chargeEarly(minute, 0, 1);
       }
+    } else if (saved.add(fingerprint, (byte) generation)) {
+      addShare(generation, exporterOf(account, source), timeMs);
     }
   }
 
-  private void add(byte[] fingerprint, Exporter exporter, long timeMs) {
-    long generation = seals / sealsPerGeneration;
-    saved.add(fingerprint, (byte) generation);
+  private void addShare(long generation, Exporter exporter, long timeMs) {
     Map<Exporter, Share> shares =
         generations.computeIfAbsent(generation, first -> new LinkedHashMap<>());
     Share one = new Share(timeMs, 1);

@@ -53,6 +53,10 @@ final class ForgottenTimes {
     }
   }
 
+  boolean isEmpty() {
+    return bySource.isEmpty() && sharedMs == 0;
+  }
+
   long bytes() {
     return (long) BYTES_EACH * bySource.size();
   }

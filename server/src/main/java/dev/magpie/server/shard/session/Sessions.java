@@ -5,7 +5,6 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchLabel;
-import dev.magpie.protocol.BatchSplitter;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
@@ -18,15 +17,12 @@ import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.cluster.AttributeSchedule;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +105,7 @@ public final class Sessions {
   private final Map<String, Account> accounts = new TreeMap<>();
   private final Datings datings = new Datings();
   private final Tombstones tombstones;
-  private final Fingerprints fingerprints;
+  private final SpanMemory spanMemory;
   private long budgetBytes;
   // The sums over all accounts.
   private long sessionBytes;
@@ -130,7 +126,7 @@ public final class Sessions {
   public Sessions(ClusterSettings settings, long budgetBytes) {
     this.layout = settings.layout();
     setBudget(budgetBytes);
-    fingerprints = new Fingerprints(layout.windowMs(), budgetBytes);
+    spanMemory = new SpanMemory(layout.windowMs(), budgetBytes);
     tombstones = new Tombstones(budgetBytes);
     liveWindows = 1 + settings.graceMs() / layout.windowMs();
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
@@ -213,87 +209,18 @@ public final class Sessions {
 
   /** Whether all of these spans are known as saved. */
   public boolean hasSaved(BatchId id, SpanIds spans) {
-    return IntStream.range(0, spans.size()).allMatch(savedAmong(id, spans));
+    return spanMemory.hasSaved(id, spans);
   }
 
-  private IntPredicate savedAmong(BatchId id, SpanIds spans) {
-    long exporter = hashOfExporter(id);
-    // A batch that was stored without an exporter's name went by its source.
-    long source = ForgottenTimes.hashOf(id.source());
-    return i ->
-        fingerprints.contains(exporter, spans.timeMs(i), spans.fingerprint(i))
-            || (source != exporter
-                && fingerprints.contains(source, spans.timeMs(i), spans.fingerprint(i)));
-  }
-
-  private static long hashOfExporter(BatchId id) {
-    return ForgottenTimes.hashOf(Fingerprint.exporterOf(id));
-  }
-
-  /**
-   * Judges each span by itself, since an export may be cut up and regrouped between two tries. It
-   * is saved already, or it is new, or it is rejected because of its time. Changes nothing.
-   */
+  /** Each span is saved already, or new, or left out for good. Changes nothing. */
   public NewSpans newSpansOf(Batch batch, OpenWindows open) {
-    SpanIds spans = batch.spans();
-    long hash = hashOfExporter(batch.id());
-    IntPredicate isSaved = savedAmong(batch.id(), spans);
-    long forgottenBelowMs =
-        Math.max(
-            fingerprints.forgottenBelowMs(Fingerprint.exporterOf(batch.id())),
-            fingerprints.forgottenBelowMs(batch.id().source()));
-    long knownFromMs = Math.max(forgottenBelowMs, lostBelowMs);
-    List<Integer> unknown = new ArrayList<>();
-    List<Long> distantTimesMs = new ArrayList<>();
-    for (int i = 0; i < spans.size(); i++) {
-      long timeMs = spans.timeMs(i);
-      if (!isSaved.test(i)) {
-        unknown.add(i);
-        if (isDistant(timeMs, open) && !isFarAhead(timeMs, open)) {
-          distantTimesMs.add(timeMs);
-        }
-      }
-    }
-    boolean takesDistant =
-        fingerprints.hasRoomForDistant(
-            batch, accountOrEmpty(batch.label().token()), hash, distantTimesMs);
-
-    FingerprintSet taken = new FingerprintSet();
-    BitSet isNew = new BitSet();
-    int tooOld = 0;
-    int tooEarly = 0;
-    for (int i : unknown) {
-      long timeMs = spans.timeMs(i);
-      if (timeMs < knownFromMs) {
-        tooOld++;
-      } else if (isFarAhead(timeMs, open) || (isDistant(timeMs, open) && !takesDistant)) {
-        tooEarly++;
-      } else {
-        // Both tries of a span can be in one batch.
-        isNew.set(i, taken.add(spans.fingerprint(i), (byte) 0));
-      }
-    }
-    Refusal rejection =
-        tooOld > 0
-            ? new Refusal(
-                Refusal.TOO_OLD,
-                "events",
-                "a span is too old to tell if it is saved",
-                Reason.TOO_OLD)
-            : tooEarly > 0 ? tooFarAhead(batch.id(), batch.label()) : null;
-    return new NewSpans(
-        only(isNew, batch),
-        rejection == null ? null : rejection.exceptFor(spans.size() - tooOld - tooEarly));
-  }
-
-  /** A piece that came without spans is kept, since it tells that its source is live. */
-  private static @Nullable Batch only(BitSet events, Batch batch) {
-    if (events.cardinality() == batch.size()) {
-      return batch;
-    }
-    return events.isEmpty()
-        ? null
-        : new BatchSplitter(batch, 2, event -> events.get(event.index()) ? 0 : 1).piece(0);
+    long presentMs = layout.endOf(open.newest());
+    return spanMemory.judge(
+        batch,
+        accountOrEmpty(batch.label().token()),
+        presentMs,
+        lostBelowMs,
+        presentMs + MAX_AHEAD_MS);
   }
 
   private void checkNotForgotten(BatchId id, BatchLabel label, long floor, long knownFromMs) {
@@ -416,12 +343,13 @@ public final class Sessions {
    */
   private void checkRoomForSpans(Batch batch) {
     String token = batch.label().token();
-    checkShare(token, freeFor(fingerprints.bytes()), "spans", Reason.EXPORTS_FULL);
+    checkShare(token, freeFor(spanMemory.bytes()), "spans", Reason.EXPORTS_FULL);
     Account account = accountOrEmpty(token);
-    Account.Exporter exporter = account.exporters.get(hashOfExporter(batch.id()));
+    Account.Exporter exporter = account.exporters.get(ForgottenTimes.hashOf(batch.id().source()));
     double room = SHARE_OF_EACH * budgetBytes;
     // However small the room is, an empty one takes any batch.
-    double added = Math.min(FingerprintSet.BYTES_EACH * batch.size(), LITTLE_FREE * room);
+    double added =
+        Math.min(FingerprintSet.BYTES_EACH * batch.spans().records(), LITTLE_FREE * room);
     if ((exporter == null ? 0 : exporter.bytes) + added > shareOfExporter(account)) {
       throw Refusal.overloaded(
               "this source's spans have filled its share of a group's memory until old ones expire")
@@ -441,7 +369,7 @@ public final class Sessions {
    * A source's share is measured by what its token can still take, so it leaves some of that too.
    */
   private double freeForSpansOf(Account account) {
-    long free = freeFor(fingerprints.bytes());
+    long free = freeFor(spanMemory.bytes());
     return account.token.equals(BatchLabel.NO_TOKEN)
         ? free
         : (TOKEN_PER_FREE * free - account.sessionBytes - account.exportBytes)
@@ -488,15 +416,11 @@ public final class Sessions {
     return (long)
         Math.min(
             SHARE_OF_EACH * budgetBytes - takenBytes,
-            SHARE_OF_BOTH * budgetBytes - sessionBytes - fingerprints.bytes());
+            SHARE_OF_BOTH * budgetBytes - sessionBytes - spanMemory.bytes());
   }
 
   private boolean isFarAhead(long timeMs, OpenWindows open) {
     return timeMs > layout.endOf(open.newest()) + MAX_AHEAD_MS;
-  }
-
-  private boolean isDistant(long spanMs, OpenWindows open) {
-    return spanMs > layout.endOf(open.newest()) + Fingerprints.DISTANT_MS;
   }
 
   /**
@@ -513,10 +437,9 @@ public final class Sessions {
     if (Fingerprint.namesSpans(batch.id())) {
       String source = batch.id().source();
       Account account = accountOf(batch.label().token());
-      fingerprints.add(
-          batch.spans(), hashOfExporter(batch.id()), account, layout.endOf(open.newest()));
+      spanMemory.add(batch.id(), batch.spans(), account, layout.endOf(open.newest()));
       untrackedWindow = open.newest() - 1;
-      fingerprints.noteLive(source, untrackedWindow, account);
+      spanMemory.noteLive(source, untrackedWindow, account);
     } else {
       dating = datingFor(batch, open);
       Session session = sessionOf(batch);
@@ -593,7 +516,7 @@ public final class Sessions {
 
   /** Histories keep their share even if the log came from a node with a larger budget. */
   private long freeForHistories() {
-    long excess = sessionBytes + fingerprints.bytes() - (long) (SHARE_OF_BOTH * budgetBytes);
+    long excess = sessionBytes + spanMemory.bytes() - (long) (SHARE_OF_BOTH * budgetBytes);
     long progressExcess = liveSessions * Progress.BYTES - (long) (SHARE_OF_PROGRESS * budgetBytes);
     return budgetBytes + Math.max(0, excess) + Math.max(0, progressExcess) - heapBytes();
   }
@@ -660,7 +583,7 @@ public final class Sessions {
         laggards.add(laggard);
       }
     }
-    fingerprints.liveSources().forEach(source -> laggards.add(Laggard.untracked(source)));
+    spanMemory.liveSources().forEach(source -> laggards.add(Laggard.untracked(source)));
     return laggards;
   }
 
@@ -686,8 +609,7 @@ public final class Sessions {
   public void age(long oldestOpen) {
     long liveFrom = oldestOpen - liveWindows;
     untrackedWindow = untrackedWindow < liveFrom ? NOT_LIVE : untrackedWindow;
-    fingerprints.age(layout.startOf(oldestOpen));
-    fingerprints.dropLiveBelow(liveFrom);
+    spanMemory.age(layout.startOf(oldestOpen), liveFrom);
     lastingSessions = UNCOUNTED;
     for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, Session> named = all.next();
@@ -728,7 +650,7 @@ public final class Sessions {
     Checkpoint checkpoint = new Checkpoint();
     datings.writeTo(checkpoint);
     tombstones.writeTo(checkpoint);
-    fingerprints.writeTo(checkpoint);
+    spanMemory.writeTo(checkpoint);
     if (lostBelowMs > 0) {
       checkpoint.begin(Checkpoint.Item.LOSS).unsigned(lostBelowMs);
     }
@@ -752,24 +674,20 @@ public final class Sessions {
 
   public void load(byte[] part) {
     for (ByteSource in = new ByteSource(part); in.hasMore(); ) {
-      switch (Checkpoint.nextIn(in)) {
+      Checkpoint.Item item = Checkpoint.nextIn(in);
+      switch (item) {
         case DATING -> datings.load(in);
         case FORGOTTEN_SESSIONS -> tombstones.loadForgotten(in);
-        case FORGOTTEN_EXPORTS -> fingerprints.loadForgotten(in);
-        case EARLY_SPANS -> fingerprints.loadEarly(in, this::accountOf);
-        case LIVE_EXPORTER -> fingerprints.noteLive(in.text(), in.signed(), accountOf(in.text()));
         case LOSS -> noteLoss(in.unsigned());
         case ATTRIBUTES -> spanAttributes = AttributeSchedule.readFrom(in);
         case UNTRACKED -> untrackedWindow = in.signed();
         case TOMBSTONE -> tombstones.load(in);
-        case FINGERPRINTS -> fingerprints.loadPage(in);
-        case GENERATION -> fingerprints.loadGeneration(in);
-        case SHARE_OF_GENERATION -> fingerprints.loadShare(in, this::accountOf);
         case ACCOUNT -> accountOf(in.text()).depth = (int) in.unsigned();
         case SESSION -> {
           Account.Source source = sourceOf(in.text(), in.text());
           remember(in.text(), Session.readFrom(in, source));
         }
+        default -> spanMemory.load(item, in, this::accountOf);
       }
     }
   }
@@ -780,7 +698,7 @@ public final class Sessions {
             .flatMap(account -> account.sources.values().stream())
             .max(Comparator.comparingInt(source -> source.sessions))
             .orElse(null);
-    long free = freeFor(Math.max(sessionBytes, fingerprints.bytes()));
+    long free = freeFor(Math.max(sessionBytes, spanMemory.bytes()));
     double ofSpans = accounts.values().stream().mapToDouble(this::fullnessOfSpans).max().orElse(0);
     return new SessionUsage(
         sessions.size(),
@@ -798,8 +716,8 @@ public final class Sessions {
         + liveSessions * Progress.BYTES
         + datings.bytes()
         + tombstones.bytes()
-        + fingerprints.bytes()
-        + fingerprints.forgottenBytes();
+        + spanMemory.bytes()
+        + spanMemory.forgottenBytes();
   }
 
   private Account accountOf(String token) {

@@ -1,0 +1,57 @@
+# Nested server spans in separate exports counted twice
+
+Status: fixed, except where the spans do not say that they are nested. Those cases are proved below.
+
+## How it showed
+
+A web server and a framework each make a server span for one request. With both in one export, only the outer counted. If an export ended between them and both had a merchant, the request counted twice, in a result that said `certain`.
+[An earlier rule](spans-that-do-not-count.md) ignored each span with a missing local parent, and lost the requests under a connection's span.
+
+## Fix
+
+The first of the two to reach the group counts, and leaves *marks* in the group's table of fingerprints. The other finds a mark and is ignored as `nested`. The marks lie in the same log entry as the event, so no crash can keep one without the other.
+`NestingMarks` decides which marks a span seeks and leaves. `SpanMemory` only looks keys up.
+
+| The span | Leaves | Seeks |
+|---|---|---|
+| Any | "counted at or above" its id, briefly | "counted below" its id, and the ids within it in its export |
+| One whose chain of parents leaves the export, and may be local | "counted below" the missing id | "counted at or above" the missing id |
+| The same, if its flags state that it is local | the time of its end | a local root of its trace and process that ended after it began |
+| A local root with no server span within it in the export | the time of its end, briefly, in place of its id | an inner span of its trace and process that ended during it |
+
+The times are the last three bytes of a key, so a range in the sorted table finds them. They pair spans whose intermediate spans come in a third export, or were dropped by a Collector's filter.
+A span that is paired by time leaves no mark. So if it was paired with a concurrent request of its trace, its true partner still counts, and the total is right.
+
+Brief marks last a minute. An inner span that is older than a forgotten root of its source is rejected as `too_old`.
+
+Both spans must reach one group. A span without a source took its `otlp-N` from its fingerprint, and now takes it from its trace. A retry across the upgrade must keep its group,
+so the change is a new period in [the schedule of attributes](bug-span-attributes-differ.md).
+
+| Weighed, not built | Why not |
+|---|---|
+| Hold the inner span until its parent comes | Its export cannot be answered meanwhile, and an SDK sends the next only after that answer. |
+| A claim at a group chosen by the trace, before the save | It needs no change of routing. But a claim whose save fails makes the other span be ignored, and the request is lost silently. |
+| Remember the parent of every internal span | Exact, but ten times the memory for a framework with ten layers, and of no use behind a filter. |
+| Times alone | Concurrent requests of one connection lie within each other, and would be lost. |
+| Keep every mark for six minutes | It halves the spans that all users can send, for exports that overtake each other by over a minute. |
+| Put the id's hash into the fingerprint's first bytes | No memory, but 16 bits would be left to tell spans with careless ids apart. |
+
+## What cannot be known
+
+- **The outer span's latency.** The inner span is confirmed, and its window may be published, before the outer comes. A published window never changes. So the first one's latency and merchant stand.
+- **Two inner spans side by side, both before their outer span.** Until it comes, the exports are byte for byte those of two requests on one connection, which must both count.
+- **An SDK that sets no flags, with an intermediate span in neither export.** The inner span's parent is then just an unknown id, as is that of a second call by the same caller, which must count.
+- **Spans further apart than the memory:** six minutes, or one without flags. A request's root looks the same whether or not a forgotten inner span was counted, so only unbounded memory could tell.
+
+Two cases could be known and are not. Where a row of shards spans several groups, which is not the default, two spans that name *different* merchants go to different groups.
+And two spans without a source whose resources differ are taken for those of two processes.
+
+## Cost
+
+By arithmetic, not measured: a brief mark lasts 8 seals where a span lasts 38, so a group takes 1,400 spans a second where it took 1,700.
+Without flags a span leaves two brief marks (1,200). One under a connection's span also leaves a lasting one (770). A span takes 32 bytes in the log in place of 16, and 80 or more between nodes.
+
+## Test
+
+`NestingMarksTest` sends each set of exports in every order, and then again. `TracesTest.nestedServerSpansInSeparateExportsCountOnce` was expected to fail and asked for the outer span. It now asks for the inner.
+`OpenTelemetryIT` ends an export of the Java SDK between the two spans.

@@ -1,0 +1,168 @@
+package dev.magpie.server.otlp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Collections2;
+import dev.magpie.server.cluster.AttributeSchedule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests whose spans come in separate exports, as the groups count them. */
+class NestingMarksTest {
+  /** The time in a mark's key starts over 50 ms later. */
+  private static final long NOW_MS = (101_328L << 24) - 50;
+
+  private static final AttributeSchedule ATTRIBUTES =
+      AttributeSchedule.NONE.extended(1L << 42, SpanAttributes.DEFAULT.keys());
+  private static final int INTERNAL = 1;
+  private static final int CLIENT = 3;
+  private static final int CALLER = 99;
+
+  private SpanGroups groups = new SpanGroups(NOW_MS, 20 << 20);
+  private String source = "api-1";
+  private boolean statesFlags = true;
+
+  @ParameterizedTest
+  @CsvSource({"api-1, true", "api-1, false", "'', true", "'', false"})
+  void twoNestedSpansCountOnceInAnyOrderAndCompany(String source, boolean statesFlags) {
+    this.source = source;
+    this.statesFlags = statesFlags;
+    String outer = server(1, CALLER, 0, 100);
+    String between = span(INTERNAL, 2, 1, 1, 99);
+    String inner = server(3, 2, 2, 40);
+
+    assertCountsInAnyOrder(1, outer, server(4, 1, 2, 40));
+    assertCountsInAnyOrder(1, outer, server(4, 1, 2, 102));
+    assertCountsInAnyOrder(1, outer, inner + "," + between, inner + "," + between + "," + outer);
+    assertCountsInAnyOrder(1, inner, inner + "," + between + "," + outer);
+    assertThat(send(inner, between + "," + outer)).hasSize(1);
+    assertThat(groups.leftOut).isEqualTo(Map.of(Omission.NESTED, 1));
+  }
+
+  /** A Collector may also drop all but server spans. */
+  @ParameterizedTest
+  @ValueSource(strings = {"api-1", ""})
+  void theyCountOnceWithoutTheSpansBetweenThem(String source) {
+    this.source = source;
+    String outer = server(1, CALLER, 0, 100);
+    String inner = server(3, 2, 2, 40);
+
+    assertCountsInAnyOrder(1, outer, span(INTERNAL, 2, 1, 1, 99), inner, inner + "," + outer);
+  }
+
+  @Test
+  void threeNestedSpansCountOnce() {
+    assertCountsInAnyOrder(1, server(1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 2, 2, 98));
+    statesFlags = false;
+    assertThat(send(server(3, 2, 2, 98), server(2, 1, 1, 99), server(1, CALLER, 0, 100)))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void concurrentRequestsOfOneConnectionOrOneCallerAllCount(boolean statesFlags) {
+    this.statesFlags = statesFlags;
+
+    assertCountsInAnyOrder(
+        2, span(INTERNAL, 1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 1, 2, 98));
+    assertCountsInAnyOrder(2, server(2, CALLER, 1, 99), server(3, CALLER, 2, 98));
+  }
+
+  @Test
+  void twoNestedRequestsOfOneTraceCountAsTwo() {
+    assertCountsInAnyOrder(
+        2,
+        server(1, CALLER, 0, 30),
+        server(2, 1, 1, 29),
+        server(3, CALLER, 40, 70),
+        server(4, 3, 41, 69));
+  }
+
+  @Test
+  void twoConcurrentNestedRequestsOfOneTraceCountAsTwo() {
+    assertCountsInAnyOrder(
+        2,
+        server(1, CALLER, 0, 100),
+        server(2, 1, 1, 99),
+        server(3, CALLER, 40, 70),
+        server(4, 3, 41, 69));
+  }
+
+  @Test
+  void aProcessThatCallsItselfServesTwoRequests() {
+    statesFlags = false;
+    String call = span(CLIENT, 2, 1, 1, 99);
+
+    assertCountsInAnyOrder(2, server(1, CALLER, 0, 100) + "," + call, server(3, 2, 2, 98));
+    assertCountsInAnyOrder(2, server(1, CALLER, 0, 100), call + "," + server(3, 2, 2, 98));
+  }
+
+  @Test
+  void anOuterSpanIsKnownMinutesAfterItsInnerOneAndSoIsItsRetry() {
+    send(server(2, 1, 1, 99));
+    groups.passMinutes(5);
+    assertThat(send(server(1, CALLER, 0, 100))).isEmpty();
+    groups.passMinutes(5);
+    assertThat(send(server(1, CALLER, 0, 100))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, NESTED", "4, TOO_OLD"})
+  void anInnerSpanThatComesLateIsIgnoredOrRefused(int minutes, Omission reason) {
+    send(server(1, CALLER, 0, 100));
+    groups.passMinutes(minutes);
+
+    assertThat(send(server(2, 1, 1, 99))).isEmpty();
+    assertThat(groups.leftOut).isEqualTo(Map.of(reason, 1));
+  }
+
+  @Test
+  void aRequestOfAConnectionMayComeMinutesAfterALaterOne() {
+    send(server(3, 1, 60, 70));
+    groups.passMinutes(4);
+
+    assertThat(send(server(2, 1, 1, 9))).hasSize(1);
+  }
+
+  /** Each export is then sent again. */
+  private void assertCountsInAnyOrder(int requests, String... exports) {
+    for (List<String> order : Collections2.permutations(List.of(exports))) {
+      assertThat(send(order.toArray(String[]::new))).as("%s", order).hasSize(requests);
+      assertThat(send(exports)).isEmpty();
+      groups = new SpanGroups(NOW_MS, 20 << 20);
+    }
+  }
+
+  private List<String> send(String... exports) {
+    List<String> merchants = new ArrayList<>();
+    for (String spans : exports) {
+      String json =
+          """
+          {"resourceSpans": [{"scopeSpans": [{"spans": [%s]}], "resource": {"attributes": [
+            {"key": "merchant.id", "value": {"stringValue": "m"}},
+            {"key": "cloud.region", "value": {"stringValue": "eu"}},
+            {"key": "service.instance.id", "value": {"stringValue": "%s"}}]}}]}"""
+              .formatted(spans, source);
+      merchants.addAll(groups.save(Export.read(Encoding.JSON, json.getBytes(UTF_8), ATTRIBUTES)));
+    }
+    return merchants;
+  }
+
+  private String server(int id, int parent, long startMs, long endMs) {
+    return span(Span.SERVER, id, parent, startMs, endMs);
+  }
+
+  private String span(int kind, int id, int parent, long startMs, long endMs) {
+    int flags = !statesFlags ? 0 : parent == CALLER ? 0x301 : 0x101;
+    return """
+        {"traceId": "01", "spanId": "%02x", "parentSpanId": "%02x", "kind": %d, "flags": %d,
+         "startTimeUnixNano": %d000000, "endTimeUnixNano": %d000000}"""
+        .formatted(id, parent, kind, flags, NOW_MS + startMs, NOW_MS + endMs);
+  }
+}
