@@ -22,6 +22,8 @@ The first of the two to reach the group counts, and leaves *marks* in the group'
 The times are the last three bytes of a key, so a range in the sorted table finds them. They pair spans whose intermediate spans come in a third export, or were dropped by a Collector's filter.
 A span that is paired by time leaves no mark. So if it was paired with a concurrent request of its trace, its true partner still counts, and the total is right.
 
+At first a span also passed for a root if its chain of parents ended within its export. A request that came with its connection's span was then paired with a concurrent one, and lost. Reading found that.
+
 Brief marks last a minute. An inner span that is older than a forgotten root of its source is rejected as `too_old`.
 
 Both spans must reach one group. A span without a source took its `otlp-N` from its fingerprint, and now takes it from its trace. A retry across the upgrade must keep its group,

@@ -57,7 +57,7 @@ final class NestingMarks {
   private void writeAsOuter() {
     add(Use.SEEK, 0, keyOf(COUNTED_BELOW, span.spanId));
     span.below.forEach(each -> add(Use.SEEK, 0, keyOf(COUNTED_BELOW, each.spanId)));
-    boolean isRoot = !span.top.mayHaveLocalParent();
+    boolean isRoot = !span.mayHaveLocalParent();
     // One that has its inner span with it must not take that of a concurrent request for its own.
     boolean byTime = isRoot && !span.surroundsServer;
     if (byTime) {

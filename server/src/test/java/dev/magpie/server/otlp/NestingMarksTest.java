@@ -71,6 +71,8 @@ class NestingMarksTest {
 
     assertCountsInAnyOrder(
         2, span(INTERNAL, 1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 1, 2, 98));
+    assertCountsInAnyOrder(
+        2, span(INTERNAL, 1, CALLER, 0, 100) + "," + server(2, 1, 1, 99), server(3, 1, 2, 98));
     assertCountsInAnyOrder(2, server(2, CALLER, 1, 99), server(3, CALLER, 2, 98));
   }
 
