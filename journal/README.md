@@ -95,6 +95,7 @@ Read these first:
 | [the-close](the-close.md) | How is a window closed without a burst? | Pool what is exact, cut counters before copying them, and fold busy regions just before the end. |
 | [measured-again](measured-again.md) | Did the rules for overload cost anything? | No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy. |
 | [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |
+| [storage-protocol](storage-protocol.md) | How does a bookie's answer prove which request it is for? | By frames of our own, in place of BookKeeper's client and server. |
 | [append-path](append-path.md) | What does an entry cost on its way to the disks? | Mostly wake-ups. The beat is now 50 ms everywhere, and the writers share their sockets' thread. That halved it; the aim was a third. |
 | [wake-ups](wake-ups.md) | Why were a thousand nodes slow? | They woke too often. Beyond 128 members the beat is 50 ms. |
 | [cold-starts](cold-starts.md) | Why were cores full for 40 s after a start? | The optimising compiler. Less inlining, a warm-up that gives way to senders, and an archive of classes. |

@@ -1,6 +1,6 @@
 # A resumed node took old answers for those to its new requests
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -19,11 +19,10 @@ The quorums' proofs assume that an answer is to the question that was asked. A c
 A request's id now holds a CRC32C of the request beside the counter, and the asker closes a connection whose answer has the right number and another checksum. The answerer echoes the id as before.
 A random id would not do, since its generator goes back too. The cost is one pass of CRC32C over each request, which was not measured.
 
-## What remains
+## The other connections
 
-BookKeeper's client matches an acknowledgement by ledger and entry id, and ZooKeeper's by a counter. So a storage node or a voter that was paused from the snapshot until after the resume could likewise answer the forgotten request, and the answer would count for other bytes.
-A link that is cut for that time should do the same. That is by reading, and was not shown. The models do not have it. A bookie's answer has no field for a checksum, so a fix needs a change to that protocol or a second question.
-TLS should break such a connection, since the records no longer fit, but that was not tried. A hypervisor that [tells the machine](vmclock.md) prevents it, because the node halts before it sends.
+BookKeeper's client matched an acknowledgement by ledger and entry id, and ZooKeeper's by a counter. So a storage node or a voter that was paused or cut off from the snapshot until after the resume could likewise answer the forgotten request, and the answer counted for other bytes.
+A bookie's answer had no field for a checksum, so storage now has [a protocol of its own](storage-protocol.md).
 
 The nodes' own messages, ZooKeeper's sessions and the voters' links are now closed to this by [one check below them all](forgotten-bytes.md), which replaced the checksum in the id. TLS alone would not have done it.
 

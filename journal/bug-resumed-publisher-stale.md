@@ -1,6 +1,6 @@
 # A publisher that is resumed from a snapshot names an old result as the latest
 
-Status: partly fixed.
+Status: fixed. With three copies one case remains, for which there is no fix.
 
 ## How it showed
 
@@ -20,12 +20,27 @@ the publisher waited for parts that the groups had dropped, so it never came to 
 
 With both, the tester's reproduction of the hang went on in four resumes of four, each time through the new end of the tenure.
 
-What remains is the time until its storage notices, which takes one mark. The tester saw that in three resumes of eight, for about a second. A publisher without the role `storage` notices only at its next append.
-A hypervisor that [tells the machine](vmclock.md) ends it for the other nodes, whose questions then halt it.
+That left the time until its storage notices, which takes one mark. The tester saw that in three resumes of eight, for about a second. A publisher without the role `storage` noticed only at its next append.
 
-A whole fix is possible with four copies, and is not built: the proof must also ask three members whether they hold an entry beyond the writer's end. That needs a read which does not fence and which tells "none" from a failure, and `latest` would then get 503 while the results log is out of reach.
+So the proof now also asks the members of the results log how far that reaches (`EndCheck`), without fencing it. The publisher may have forgotten three things:
+
+| It has forgotten | What shows it |
+|---|---|
+| Entries of its ledger | A member has more entries than the writer has made. |
+| A roll-over, or its own next takeover | The old members synced the new manifest's tail before anything counted in the new segment. During a roll-over, the members of both ledgers are asked. |
+| That a pending entry was acknowledged, and shown | Nothing does. So the proof waits until those entries are durable, and names them. |
+
+Three of four members had synced whatever was shown. Two of those are among any three that answer, and only one can have gone back. A writer that is found out fails, so its tenure ends at once.
+
+The question goes out beside the one to the voters, and takes one round trip. A member that has restarted answers from its disk, so no single failure makes `latest` unavailable. It now gets 503 while two members of the results log are out of reach, when no result can be published either.
+
 Recording each window in the metadata before it is shown would do too, but would [put the voters on a result's path](reserved-windows.md).
+
+## Three copies
+
+A result may be on the resumed machine and on one other, B. So the proof hears all three, and gives the third 200 ms if it seems to be up. It is then stale only if B is silent and C has missed every result since the snapshot.
+To the publisher and to C, that is exactly the same as a plain failure of B, without any resume: they have the same state, and get the same messages. So no rule can refuse the first and answer in the second, unless a further machine hears of each result, which is a fourth copy.
 
 ## Test
 
-`PublisherTest` has the two parts that are fixed. The rest has no test, since the simulation cannot resume a machine.
+`TwoVersionsTest` has real bookies with forgotten entries, a forgotten segment, and members that are down or have restarted. `PublisherTest` shows that the publisher confirms nothing without that proof.

@@ -35,8 +35,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Partly fixed
 
-- [A resumed node took old answers for those to its new requests](bug-resumed-forwarder-false-receipts.md)
-- [A publisher that is resumed from a snapshot names an old result as the latest](bug-resumed-publisher-stale.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
 - [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
@@ -296,6 +294,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [A resumed bookie dropped the last copy of entries](bug-resumed-bookie-drops-last-copy.md)
 - [A leader that was resumed from a snapshot served without committed writes](bug-resumed-leader-two-versions.md)
 - [A resumed writer could still add to a segment that it had closed](bug-resumed-writer-escapes-tail.md)
+- [A resumed node took old answers for those to its new requests](bug-resumed-forwarder-false-receipts.md)
+- [A publisher that is resumed from a snapshot names an old result as the latest](bug-resumed-publisher-stale.md)
 - [A resumed writer added to a segment that it had closed](bug-resumed-writer-forgets-roll-over.md)
 - [More regions could be retired in a window's life than a result has room for](bug-retiring-limit-by-own-file.md)
 - [A sender that tried the failed node again missed its window](bug-retry-after-failover-redated.md)

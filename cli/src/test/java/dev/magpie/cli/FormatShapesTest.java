@@ -9,6 +9,11 @@ import dev.magpie.protocol.Version;
 import dev.magpie.server.net.MessageSamples;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.storage.fleet.Addressee;
+import dev.magpie.server.storage.fleet.BookieFrames;
+import dev.magpie.server.storage.fleet.Bookies;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -16,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +38,7 @@ class FormatShapesTest {
   private static final Set<String> STORED =
       Set.of(
           "Attendance$Notes",
+          "Bookies$Extent",
           "Charter",
           "Fleet$Report",
           "Guidance",
@@ -71,7 +76,7 @@ class FormatShapesTest {
         .forEach(
             (name, type) ->
                 shapes.add(name + " asks " + shapeOf(type) + " for " + shapeOf(replyTo(type))));
-    shapes.add(layoutOfAnAppendsKey());
+    shapes.addAll(framesOfStorage());
     shapes.sort(null);
 
     assertIsRecorded(".txt", shapes);
@@ -119,18 +124,23 @@ class FormatShapesTest {
     return TypeToken.of(request).resolveType(Peers.Request.class.getTypeParameters()[0]).getType();
   }
 
-  /** Storage nodes read the key by position, so each field is shown by the bytes that it takes. */
-  private static String layoutOfAnAppendsKey() {
-    byte[] key = new Addressee("cluster", "node").key(1);
-    byte[] positions = new byte[key.length];
-    for (int i = 0; i < positions.length; i++) {
-      positions[i] = (byte) i;
-    }
-    return "Addressee makes the key %s, with the roll-overs at %08x and the run at %016x"
-        .formatted(
-            HexFormat.of().formatHex(key),
-            Addressee.rollOversIn(positions),
-            Addressee.runIn(positions));
+  /** Storage nodes read their frames by position, and know operations and outcomes by number. */
+  private static List<String> framesOfStorage() {
+    ByteBuf request = Unpooled.buffer();
+    ByteBuf reply = Unpooled.buffer();
+    Addressee to = new Addressee("cluster", "node");
+    BookieFrames.Ticket ticket =
+        new BookieFrames.Request(BookieFrames.Operation.RESTORE, to, 2, 3, 4, 5, 6)
+            .writeTo(request, 7, 0);
+    new BookieFrames.Reply(ticket, 8).writeTo(reply, 0);
+    return List.of(
+        "Storage is asked %s as %s"
+            .formatted(shapeOf(BookieFrames.Operation.class), ByteBufUtil.hexDump(request)),
+        "Storage replies %s or %s as %s"
+            .formatted(
+                shapeOf(Bookies.Added.class),
+                shapeOf(Bookies.Knows.class),
+                ByteBufUtil.hexDump(reply)));
   }
 
   private static String shapeOf(Type type) {

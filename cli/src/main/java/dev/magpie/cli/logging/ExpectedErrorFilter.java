@@ -27,12 +27,10 @@ public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
   private static final List<Expected> EXPECTED =
       List.of(
           // The other node has stopped. Magpie logs that once, and not for each connection.
-          new Expected("PerChannelBookieClient$|BookieRequestHandler$", "", PEER_GONE),
+          new Expected("PerChannelBookieClient$", "", PEER_GONE),
           new Expected("\\.quorum\\.(Learner|Leader|Follower|QuorumCnxManager)", "", PEER_GONE),
           // A follower lost its leader as it passed a request on. The next term gets a new thread.
           new Expected("ZooKeeperCriticalThread$", "FollowerRequestProcessor", PEER_GONE),
-          // Our own answer to a request that was meant for an earlier run of this bookie.
-          new Expected("EntryProcessor$", "", "BookieUnauthorizedAccessException"),
           // A cluster may have a single voter.
           new Expected("QuorumPeerConfig$", "only one server specified", ""),
           // Work that arrives while an engine shuts down.

@@ -14,6 +14,13 @@ public interface LogWriter {
    */
   CompletableFuture<Void> append(byte[] entry);
 
+  /**
+   * Gives an index below which all entries are durable, and from which on none was called durable
+   * before this call. A writer cannot know that by itself, since its machine may have been resumed
+   * from a snapshot. Fails unless a quorum of the log's storage nodes agrees. Thread-safe.
+   */
+  CompletableFuture<Long> confirmEnd();
+
   /** Thread-safe. */
   DurableMark mark();
 

@@ -9,10 +9,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -36,23 +38,27 @@ public final class EventLoops implements AutoCloseable {
 
   /** For the few messages between nodes, which should not wait. */
   public EventLoops() {
-    this(Runtime.getRuntime().availableProcessors(), 2);
+    this("magpie-io", Runtime.getRuntime().availableProcessors(), () -> new Pacing(2));
   }
 
-  private EventLoops(int threads, int roundMs) {
+  private EventLoops(String name, int threads, SelectStrategyFactory strategy) {
     group =
         new MultiThreadIoEventLoopGroup(
             Math.min(MAX_THREADS, threads),
-            new DefaultThreadFactory("magpie-io", true),
-            EPOLL
-                ? EpollIoHandler.newFactory(0, () -> new Pacing(roundMs))
-                : NioIoHandler.newFactory());
+            new DefaultThreadFactory(name, true),
+            EPOLL ? EpollIoHandler.newFactory(0, strategy) : NioIoHandler.newFactory());
     Threads.watch(group);
   }
 
   /** For thousands of small batches, which are cheaper the more of them one wake-up finds. */
   public static EventLoops forClients() {
-    return new EventLoops((Runtime.getRuntime().availableProcessors() + 1) / 2, 8);
+    return new EventLoops(
+        "magpie-io", (Runtime.getRuntime().availableProcessors() + 1) / 2, () -> new Pacing(8));
+  }
+
+  /** For entries and their acknowledgements, which come in bursts anyway. */
+  public static EventLoops unpaced(String name, int threads) {
+    return new EventLoops(name, threads, DefaultSelectStrategyFactory.INSTANCE);
   }
 
   public EventLoopGroup group() {
@@ -89,7 +95,7 @@ public final class EventLoops implements AutoCloseable {
         .maxMessagesPerRead(ACCEPTS_PER_ROUND);
   }
 
-  static Bootstrap dialer(EventLoop loop, Consumer<Channel> setUp) {
+  public static Bootstrap dialer(EventLoop loop, Consumer<Channel> setUp) {
     return new Bootstrap()
         .group(loop)
         .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)

@@ -510,19 +510,26 @@ public final class ResultFeed {
   private CompletableFuture<Latest> confirmAsPublisher() {
     Tenure tenure = publisher;
     Refusal deposed = Refusal.unavailable("the publisher is changing");
-    // Storage closes the writer when it finds that this machine has gone back within its epoch.
     if (tenure == null || !tenure.canWrite()) {
       return CompletableFuture.failedFuture(deposed);
     }
     return context
         .directory()
         .isCurrent(tenure.log(), tenure.epoch())
-        .thenApply(
-            current -> {
+        .thenCombine(
+            // The epoch is still current if this machine was resumed from a snapshot.
+            tenure
+                .confirmEnd()
+                .exceptionallyCompose(
+                    failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure))),
+            (current, end) -> {
               if (!current) {
                 throw deposed;
               }
-              return latestWithoutResult();
+              // The tenure's loop may not have heard yet that the last entry is durable.
+              Expired gone = expired();
+              long window = Math.max(latest(), context.firstWindow() + end - 1);
+              return new Latest(window, null, gone, Map.of());
             });
   }
 

@@ -21,7 +21,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Guards the connections between nodes: ours, BookKeeper's and those of ZooKeeper's clients.
+ * Guards the connections between nodes: ours, and those of ZooKeeper's clients.
  *
  * <p>Netty shows this class every channel that the process makes, a library's too. So all get the
  * same TLS from their first byte, and a port that nobody thought of is closed to strangers rather

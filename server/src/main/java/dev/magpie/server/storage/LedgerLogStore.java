@@ -10,6 +10,7 @@ import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.log.LostEntries;
+import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
@@ -25,7 +26,7 @@ import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -107,10 +108,10 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
       Directory directory,
       Documents documents,
       LogSettings settings) {
-    EventLoopGroup sockets = BookieConnections.newSockets();
-    ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT, sockets.next());
+    EventLoop sockets = EventLoops.unpaced("log", 1).group().next();
+    ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT, sockets);
     LedgerIds ids = new LedgerIds(documents, loop, new Random());
-    BookieConnections bookies = BookieConnections.toMembers(sockets, clusterId, directory, ids);
+    BookieConnections bookies = new BookieConnections(sockets, clusterId, directory, ids);
     return start(
         new OwnFleet(nodeId, clusterId, directory::view, documents, ids, bookies, loop)
             .heeding(new Histories(documents)),

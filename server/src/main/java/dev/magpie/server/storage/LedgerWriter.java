@@ -210,6 +210,11 @@ final class LedgerWriter {
     return durable;
   }
 
+  /** How many entries it has been given, counting the marker. */
+  long added() {
+    return added;
+  }
+
   boolean isFenced() {
     return fenced;
   }

@@ -147,6 +147,57 @@ final class SegmentWriter implements LogWriter {
   }
 
   @Override
+  public CompletableFuture<Long> confirmEnd() {
+    CompletableFuture<Long> end = new CompletableFuture<>();
+    shared.loop().execute(() -> confirmEnd(end));
+    return end;
+  }
+
+  /** During a roll-over, forgotten entries may lie in either ledger. */
+  private void confirmEnd(CompletableFuture<Long> end) {
+    long newest = newestLedger();
+    List<CompletableFuture<Boolean>> checks =
+        (next == null ? Stream.of(current) : Stream.of(current, next))
+            .map(open -> new EndCheck(shared, log, open.ledger(), newest).run())
+            .toList();
+    shared
+        .loop()
+        .after(
+            Futures.valuesOf(checks),
+            agreed -> {
+              if (agreed.contains(false) && newestLedger() != newest) {
+                // The members may only have heard of its own next segment.
+                confirmEnd(end);
+                return;
+              }
+              if (agreed.contains(false)) {
+                fail("was taken over, or has been put back to an earlier state");
+              }
+              completeAfterPending(end);
+            },
+            end::completeExceptionally);
+  }
+
+  private long newestLedger() {
+    return (next == null ? current : next).segment().ledger();
+  }
+
+  /** An entry that is pending here may have been acknowledged before a resume. */
+  private void completeAfterPending(CompletableFuture<Long> end) {
+    long index = reported + pending.size();
+    if (failure != null) {
+      end.completeExceptionally(failure);
+    } else if (pending.isEmpty()) {
+      end.complete(index);
+    } else {
+      shared
+          .loop()
+          .after(
+              pending.getLast().durable(), done -> end.complete(index), end::completeExceptionally);
+    }
+  }
+
+  @Override
   public DurableMark mark() {
     return mark;
   }

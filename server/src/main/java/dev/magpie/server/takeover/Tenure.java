@@ -309,6 +309,11 @@ public final class Tenure {
     return taken != null && !taken.hasFailed() && !hasEnded();
   }
 
+  /** See {@link LogWriter#confirmEnd}. */
+  public CompletableFuture<Long> confirmEnd() {
+    return writer().confirmEnd();
+  }
+
   public boolean isServing() {
     return serving && !hasEnded();
   }

@@ -14,6 +14,7 @@ import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.retention.Stamp;
@@ -39,6 +40,7 @@ class PublisherTest {
   private final SteppedLoop loop = new SteppedLoop();
   private final Tenure tenure = new Tenure(Context.RESULTS_LOG, 1, loop);
   private boolean writerClosed;
+  private CompletableFuture<Long> confirmedEnd = completedFuture(LATEST + 1);
 
   /** The log says that 5 results have expired, and whoever the feed follows says that 90 have. */
   @Test
@@ -60,6 +62,16 @@ class PublisherTest {
     assertThat(confirm()).isCompleted();
 
     writerClosed = true;
+
+    assertThat(confirm()).isCompletedExceptionally();
+  }
+
+  @Test
+  void aPublisherConfirmsNoLatestResultUnlessStorageConfirmsTheEndOfItsLog() {
+    startPublisher();
+    loop.runUntil(1000);
+
+    confirmedEnd = LogException.failed("it has been put back to an earlier state");
 
     assertThat(confirm()).isCompletedExceptionally();
   }
@@ -131,6 +143,7 @@ class PublisherTest {
             (proxy, method, arguments) ->
                 switch (method.getName()) {
                   case "start" -> LATEST + 1;
+                  case "confirmEnd" -> confirmedEnd;
                   case "copies" -> 3;
                   case "hasRoom" -> true;
                   case "hasFailed" -> writerClosed;

@@ -279,6 +279,11 @@ class FollowerTest {
     }
 
     @Override
+    public CompletableFuture<Long> confirmEnd() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public DurableMark mark() {
       return new DurableMark(writer, entries.size(), writer);
     }

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One process's requests to the bookies. Any may overtake another, and may take effect after its
@@ -69,13 +70,22 @@ final class BookieLinks implements Bookies {
 
   @Override
   public CompletableFuture<Report> probe(String node) {
-    CompletableFuture<Optional<Report>> report =
+    return ask(node, SimulatedBookie::report);
+  }
+
+  @Override
+  public CompletableFuture<Extent> extent(String node, String log, long ledger) {
+    return ask(node, bookie -> bookie.extent(ledger));
+  }
+
+  private <T> CompletableFuture<T> ask(String node, Function<SimulatedBookie, T> question) {
+    CompletableFuture<Optional<T>> outcome =
         call(
             node,
             false,
             Optional.empty(),
-            (bookie, reply) -> reply.accept(Optional.of(bookie.report())));
-    return report.thenApply(answer -> answer.orElseThrow(() -> new Outage("no answer")));
+            (bookie, reply) -> reply.accept(Optional.of(question.apply(bookie))));
+    return outcome.thenApply(answer -> answer.orElseThrow(() -> new Outage("no answer")));
   }
 
   @Override

@@ -58,6 +58,11 @@ final class SimulatedBookie {
     return new Report(guard.trustedFrom(), disk.hasRoom(), disk.isSpent(), Long.MAX_VALUE, null);
   }
 
+  /** It keeps no tails. */
+  Bookies.Extent extent(long ledger) {
+    return new Bookies.Extent(disk.lastEntryOf(ledger) + 1, 0);
+  }
+
   /** Whether the sender knows of no later run. */
   boolean isAddressee(long run) {
     return !guard.hearOf(run);

@@ -271,6 +271,11 @@ final class WatchedLogStore implements LogStore {
     }
 
     @Override
+    public CompletableFuture<Long> confirmEnd() {
+      return writer.confirmEnd();
+    }
+
+    @Override
     public DurableMark mark() {
       return writer.mark();
     }

@@ -2,12 +2,14 @@ package dev.magpie.server.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +20,9 @@ final class Link implements AutoCloseable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Socket> doomed = ConcurrentHashMap.newKeySet();
   private final Set<Socket> stalled = ConcurrentHashMap.newKeySet();
+  // By the near end of each connection, what it has been sent since the snapshot.
+  private final Map<Socket, ByteArrayOutputStream> answers = new ConcurrentHashMap<>();
+  private volatile boolean resumedFromSnapshot;
   private volatile int port;
   private volatile CompletableFuture<Void> flowing = completedFuture(null);
 
@@ -42,6 +47,20 @@ final class Link implements AutoCloseable {
   /** Each present connection goes on taking bytes, and delivers none. New ones work. */
   void stall() {
     stalled.addAll(sockets);
+  }
+
+  void takeSnapshot() {
+    sockets.stream()
+        .filter(socket -> socket.getLocalPort() == listener.getLocalPort())
+        .forEach(near -> answers.put(near, new ByteArrayOutputStream()));
+  }
+
+  /**
+   * The connections of the snapshot now behave as if their near end had gone back to it: new bytes
+   * are dropped as duplicates, and are met by the answers to the forgotten ones.
+   */
+  void resumeFromSnapshot() {
+    resumedFromSnapshot = true;
   }
 
   boolean isInUse() {
@@ -104,7 +123,14 @@ final class Link implements AutoCloseable {
       to.setTcpNoDelay(true);
       for (int n; (n = from.getInputStream().read(buffer)) > 0 && !doomed.remove(from); ) {
         flowing.join();
-        if (!stalled.contains(from)) {
+        ByteArrayOutputStream forgotten = resumedFromSnapshot ? answers.get(from) : null;
+        if (forgotten != null) {
+          forgotten.writeTo(from.getOutputStream());
+        } else if (!stalled.contains(from)) {
+          ByteArrayOutputStream sent = answers.get(to);
+          if (sent != null) {
+            sent.write(buffer, 0, n);
+          }
           to.getOutputStream().write(buffer, 0, n);
         }
       }

@@ -72,7 +72,7 @@ class LiveCopyTest extends StorageFixture {
 
       assertThat(bookies.read("c", rehearser.manifest(LOG).openLedger(), 0, 1).join()).isEmpty();
       Answer tail =
-          bookies.fenceAndRead("c", OwnFleet.REPORT_LEDGER, ManifestTail.keyOf(LOG)).join();
+          bookies.fenceAndRead("c", OwnFleet.TAILS_LEDGER, ManifestTail.keyOf(LOG)).join();
       assertThat(ManifestTail.parse(requireNonNull(tail.entry()).payload()).open().ledger())
           .isEqualTo(real);
     }

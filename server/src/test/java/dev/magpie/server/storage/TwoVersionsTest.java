@@ -43,6 +43,34 @@ class TwoVersionsTest extends FourCopiesFixture {
   }
 
   @Test
+  void aResumedWriterDoesNotConfirmItsOldEndBesideAMemberThatMissedAll() throws Exception {
+    put(FORGOTTEN, 1, "b", "c");
+    cluster.stop("b");
+
+    assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("put back");
+    assertThat(writer.hasFailed()).isTrue();
+  }
+
+  @Test
+  void aResumedWriterDoesNotConfirmItsEndInASegmentThatItHasLeft() throws Exception {
+    cluster.client().takeOver(LOG, 1).append(FORGOTTEN).join();
+
+    assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("put back");
+  }
+
+  @Test
+  void anEndIsConfirmedByThreeMembersAndNotByTwo() throws Exception {
+    cluster.stop("b");
+    assertThat(writer.confirmEnd().join()).isEqualTo(10);
+
+    cluster.stop("c");
+    assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("storage node b or c");
+
+    cluster.start("b");
+    await(() -> writer.confirmEnd().exceptionally(failure -> 0L).join() == 10);
+  }
+
+  @Test
   void aResumedWriterAcknowledgesNothingBesideAMemberThatMissedAll() throws Exception {
     put(FORGOTTEN, 5, "b", "c");
     cluster.stop("b");

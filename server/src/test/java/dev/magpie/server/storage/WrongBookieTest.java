@@ -43,11 +43,10 @@ class WrongBookieTest extends StorageFixture {
     writeToThree(client, 1);
     Segment open = client.manifest(LOG).segments().get(0);
     LedgerEntry entry = LedgerEntry.of(open.ledger(), 11, 10, 0, new byte[1]);
-    // Its connection for restoring is not open yet.
     Client other = cluster.client();
     await(() -> other.store.health().of("a").isUp());
     Bookies bookies = other.store.fleet().bookies();
-    other.to("a").divert(cluster.node("b").port);
+    other.to("a").reset(cluster.node("b").port);
     assertThat(bookies.restore("a", entry).join()).isEqualTo(Added.REFUSED);
     other.to("a").divert(cluster.node("a").port);
 

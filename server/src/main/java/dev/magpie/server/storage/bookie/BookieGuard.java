@@ -217,6 +217,17 @@ public final class BookieGuard {
     witnessed.remove(ledger);
   }
 
+  /** This run has taken no entry of the ledger from this id on. */
+  long takenBelow(long ledger) {
+    Witness witness = witnessed.get(ledger);
+    if (witness == null) {
+      return 0;
+    }
+    synchronized (witness) {
+      return witness.taken.length();
+    }
+  }
+
   boolean hasTaken(long ledger, long entryId) {
     Witness witness = witnessed.get(ledger);
     if (witness == null) {

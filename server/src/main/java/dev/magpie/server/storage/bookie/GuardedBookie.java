@@ -1,16 +1,14 @@
 package dev.magpie.server.storage.bookie;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.magpie.protocol.Json;
-import dev.magpie.server.runtime.ResumeGuard;
 import dev.magpie.server.storage.bookie.LedgerFiles.DamagedException;
-import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.Bookies;
+import dev.magpie.server.storage.fleet.Bookies.Added;
+import dev.magpie.server.storage.fleet.Bookies.Extent;
+import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.fleet.LedgerEntry;
-import dev.magpie.server.storage.fleet.OwnFleet;
 import dev.magpie.server.storage.manifest.History.Mark;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.Manifest;
@@ -19,42 +17,28 @@ import dev.magpie.server.storage.manifest.Progress;
 import dev.magpie.server.storage.manifest.Segment;
 import dev.magpie.server.storage.manifest.Stretch;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.PrimitiveIterator;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.apache.bookkeeper.bookie.Bookie;
-import org.apache.bookkeeper.bookie.BookieException;
-import org.apache.bookkeeper.bookie.ExitCode;
-import org.apache.bookkeeper.bookie.LastAddConfirmedUpdateNotification;
-import org.apache.bookkeeper.bookie.LedgerStorage;
-import org.apache.bookkeeper.bookie.StateManager;
-import org.apache.bookkeeper.common.util.Watcher;
-import org.apache.bookkeeper.proto.BookieProtocol;
-import org.apache.bookkeeper.proto.BookieRequestHandler;
-import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * What BookKeeper's server calls: takes and says only what its {@link BookieGuard} allows. It has
- * the part of BookKeeper's protocol that Magpie's nodes speak, which is to add, fence and read.
- */
-final class GuardedBookie implements Bookie, LocalStore {
+/** A bookie: takes and says only what its {@link BookieGuard} allows. Thread-safe. */
+final class GuardedBookie implements LocalStore {
+  /** What it knows of an entry. The caller releases that. */
+  record Found(Knows knows, @Nullable ByteBuf entry) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(GuardedBookie.class);
   // How far back from a ledger's end it looks for an intact entry.
   private static final int TAIL_ENTRIES = 1000;
 
   private final LedgerStore store;
   private final Disk disk;
-  private final Addressee self;
   private final Contact contact;
   private final TailStore tails;
   private final SyncedAppends synced = new SyncedAppends();
@@ -63,11 +47,10 @@ final class GuardedBookie implements Bookie, LocalStore {
   private final Object offers = new Object();
   private volatile @Nullable MetadataGuard metadata;
 
-  GuardedBookie(LedgerStore store, Disk disk, Addressee self, Contact contact) {
+  GuardedBookie(LedgerStore store, Disk disk, Contact contact) {
     this.contact = contact;
     this.store = store;
     this.disk = disk;
-    this.self = self;
     this.tails = new TailStore(store);
   }
 
@@ -105,158 +88,131 @@ final class GuardedBookie implements Bookie, LocalStore {
     return guard;
   }
 
-  @Override
-  public void addEntry(
-      ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object context, byte[] to)
-      throws IOException, BookieException, InterruptedException {
-    try {
-      admit(entry, to);
-      long ledger = LedgerEntry.ledgerOf(entry);
-      if (ManifestTail.isStoredAs(ledger)) {
-        // A writer that is resumed from a snapshot may have forgotten that it rolled over.
-        guard.fenceBefore(ManifestTail.openLedgerOf(ledger));
-        tails.add(entry, context, answerTo(entry, callback, context));
-        return;
-      }
-      int rollOvers = Addressee.rollOversIn(to);
-      if (LedgerEntry.isAnnouncement(entry)) {
-        guard.hearOfRollOvers(ledger, rollOvers);
-        answerTo(entry, callback, context).accept(true);
-        // Answers to appends otherwise wait for the journal's next sync.
-        ((BookieRequestHandler) context).flushPendingResponse();
-        return;
-      }
-      long id = LedgerEntry.idOf(entry);
-      if (contradictsAnEarlierAppend(entry)) {
-        guard.fence(ledger);
-      } else if (ledger < contact.appendsFrom()) {
-        throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
-      }
-      Consumer<Boolean> answer = answerTo(entry, callback, context);
-      Consumer<Boolean> noteAndAnswer =
-          ok -> {
-            // A run that is ending gives no answer. Nothing failed, and its connections close next.
-            if (!ok || synced.add(ledger, id)) {
-              answer.accept(ok);
-            }
-          };
-      BookieGuard.Verdict verdict =
-          guard.append(ledger, id, rollOvers, () -> take(entry, false, context, noteAndAnswer));
-      if (verdict != BookieGuard.Verdict.TAKEN) {
-        throw BookieException.create(
-            verdict == BookieGuard.Verdict.FENCED
-                ? BookieException.Code.LedgerFencedException
-                : BookieException.Code.UnauthorizedAccessException);
-      }
-      contact.note();
-    } finally {
-      entry.release();
-    }
-  }
-
-  @Override
-  public void recoveryAddEntry(ByteBuf entry, WriteCallback callback, Object context, byte[] to)
-      throws IOException, BookieException, InterruptedException {
-    try {
-      admit(entry, to);
-      Consumer<Boolean> answer = answerTo(entry, callback, context);
-      if (!Addressee.isOffer(to)) {
-        writeBack(entry, context, answer);
-        return;
-      }
-      // Neither an append nor another offer may come between the look and the write.
-      guard.fence(LedgerEntry.ledgerOf(entry));
-      synchronized (offers) {
-        if (hasAnotherVersionOf(entry)) {
-          throw BookieException.create(BookieException.Code.LedgerFencedException);
-        }
-        writeBack(entry, context, answer);
-      }
-    } finally {
-      entry.release();
-    }
-  }
-
-  private void writeBack(ByteBuf entry, Object context, Consumer<Boolean> answer)
+  /**
+   * Takes an intact entry from its writer. It reads the disk only if the entry {@link #isRepeated}.
+   *
+   * @param answer hears once, unless this throws or the run ends first
+   */
+  void append(ByteBuf entry, int rollOvers, Consumer<Added> answer)
       throws IOException, InterruptedException {
+    long ledger = LedgerEntry.ledgerOf(entry);
+    if (ManifestTail.isStoredAs(ledger)) {
+      // A writer that is resumed from a snapshot may have forgotten that it rolled over.
+      guard.fenceBefore(ManifestTail.openLedgerOf(ledger));
+      tails.add(entry, whenSynced(answer));
+      return;
+    }
+    if (LedgerEntry.isAnnouncement(entry)) {
+      guard.hearOfRollOvers(ledger, rollOvers);
+      answer.accept(Added.SYNCED);
+      return;
+    }
+    long id = LedgerEntry.idOf(entry);
+    // Only a writer that was put back with its memory sends other bytes under the same id.
+    if (isRepeated(ledger, id) && hasAnotherVersionOf(entry)) {
+      guard.fence(ledger);
+    } else if (ledger < contact.appendsFrom()) {
+      answer.accept(Added.REFUSED);
+      return;
+    }
+    Consumer<Boolean> noteAndAnswer =
+        ok -> {
+          // A run that is ending gives no answer. Nothing failed, and its connections close next.
+          if (!ok || synced.add(ledger, id)) {
+            whenSynced(answer).accept(ok);
+          }
+        };
+    switch (guard.append(ledger, id, rollOvers, () -> take(entry, false, noteAndAnswer))) {
+      case TAKEN -> contact.note();
+      case FENCED -> answer.accept(Added.FENCED);
+      case UNTRUSTED -> answer.accept(Added.REFUSED);
+    }
+  }
+
+  /** Whether this run has taken an entry under that id before. A marker is always the same. */
+  boolean isRepeated(long ledger, long id) {
+    return id > 0 && id <= Integer.MAX_VALUE && guard.hasTaken(ledger, id);
+  }
+
+  /** See {@link Bookies#offer}. */
+  void offer(ByteBuf entry, Consumer<Added> answer) throws IOException, InterruptedException {
+    // Neither an append nor another offer may come between the look and the write.
+    guard.fence(LedgerEntry.ledgerOf(entry));
+    synchronized (offers) {
+      if (hasAnotherVersionOf(entry)) {
+        answer.accept(Added.FENCED);
+      } else {
+        restore(entry, answer);
+      }
+    }
+  }
+
+  /** See {@link Bookies#restore}. */
+  void restore(ByteBuf entry, Consumer<Added> answer) throws IOException, InterruptedException {
     if (isNeedless(entry)) {
-      store.confirm(context, answer);
+      store.confirm(whenSynced(answer));
     } else {
       guard.restore(
           LedgerEntry.ledgerOf(entry),
           LedgerEntry.idOf(entry),
-          () -> take(entry, true, context, answer));
+          () -> take(entry, true, whenSynced(answer)));
     }
   }
 
-  private void take(ByteBuf entry, boolean isWriteBack, Object context, Consumer<Boolean> answer)
+  private void take(ByteBuf entry, boolean isWriteBack, Consumer<Boolean> answer)
       throws IOException, InterruptedException {
-    store.add(entry, isWriteBack, context, answer);
+    store.add(entry, isWriteBack, answer);
     chains.computeIfAbsent(LedgerEntry.ledgerOf(entry), ledger -> new Chain()).add(entry);
   }
 
-  @Override
-  public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] to)
-      throws IOException, BookieException {
-    if (!isAddressee(to)) {
-      // This tells a probe to hang up. For a real ledger the same code would mean damage.
-      if (ledger == OwnFleet.REPORT_LEDGER) {
-        throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
-      }
-      throw new IOException("the fence is meant for another node, or a later run");
-    }
-    guard.fence(ledger);
-    return completedFuture(true);
+  Report report() throws IOException {
+    MetadataGuard heeded = metadata;
+    Mark mark = heeded == null ? null : heeded.mark();
+    return new Report(appendsFrom(), disk.hasRoom(), disk.isSpent(), disk.fittingBytes(), mark);
   }
 
-  @Override
-  public ByteBuf readEntry(long idOrAlias, long entryId) throws IOException, BookieException {
-    try {
-      return answerRead(idOrAlias, entryId);
-    } finally {
-      ResumeGuard.haltIfResumed();
-    }
+  /** The tail of the log with this key, or no bytes. */
+  byte[] tail(long key) throws IOException {
+    appendsFrom();
+    return tails.bytesOf(key);
   }
 
-  private ByteBuf answerRead(long idOrAlias, long entryId) throws IOException, BookieException {
-    long ledger = self.ledgerOf(idOrAlias);
+  /** Throws if there is no such ledger. Writers would otherwise choose it again and again. */
+  private long appendsFrom() throws IOException {
     store.checkRunning();
-    if (ledger == OwnFleet.REPORT_LEDGER) {
-      long appendsFrom = Math.max(guard.trustedFrom(), contact.appendsFrom());
-      if (appendsFrom == Long.MAX_VALUE) {
-        // Writers would otherwise choose it for one new ledger after another.
-        throw new IOException("it takes no appends until it has reached the metadata store");
-      }
-      MetadataGuard heeded = metadata;
-      Mark mark = heeded == null ? null : heeded.mark();
-      byte[] report =
-          entryId != 0
-              ? tails.bytesOf(entryId)
-              : Json.toBytes(
-                  new Report(
-                      appendsFrom, disk.hasRoom(), disk.isSpent(), disk.fittingBytes(), mark));
-      return LedgerEntry.of(ledger, entryId, -1, 0, report).writeTo(Unpooled.buffer());
+    long lowest = Math.max(guard.trustedFrom(), contact.appendsFrom());
+    if (lowest == Long.MAX_VALUE) {
+      throw new IOException("it takes no appends until it has reached the metadata store");
     }
+    return lowest;
+  }
+
+  /** See {@link Bookies#extent}. It reads the disk only for a ledger of an earlier run. */
+  Extent extent(long ledger, long tailKey) throws IOException {
+    store.checkRunning();
+    long taken = guard.takenBelow(ledger);
+    long entries = guard.isTrusted(ledger) ? taken : store.lastId(ledger) + 1;
+    return new Extent(entries, tails.openLedgerOf(tailKey));
+  }
+
+  /** Throws if it cannot tell just now. */
+  Found find(long ledger, long entryId) throws IOException {
+    store.checkRunning();
     if (guard.neverHad(ledger, entryId)) {
-      throw new Bookie.NoEntryException(ledger, entryId);
+      return new Found(Knows.NEVER_HAD_IT, null);
     }
     boolean damaged;
     try {
       ByteBuf entry =
           entryId == Bookies.LAST_ENTRY ? readLast(ledger) : store.read(ledger, entryId);
       if (entry != null) {
-        return entry;
+        return new Found(Knows.HAS_IT, entry);
       }
       damaged = disk.hasSetAside() || store.hasLostSlots(ledger);
     } catch (DamagedException e) {
       damaged = true;
     }
-    if (guard.explainAbsence(ledger, entryId, damaged) == Bookies.Knows.DAMAGED) {
-      // This reaches the client as "damaged".
-      throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
-    }
-    // The protocol's own "unknown" reaches a client as an I/O error, like no answer at all.
-    throw new Bookie.NoLedgerException(ledger);
+    return new Found(guard.explainAbsence(ledger, entryId, damaged), null);
   }
 
   @Override
@@ -357,119 +313,8 @@ final class GuardedBookie implements Bookie, LocalStore {
     return disk.hasRoom();
   }
 
-  @Override
-  public boolean isRunning() {
+  boolean isRunning() {
     return store.failure() == null;
-  }
-
-  @Override
-  public boolean isReadOnly() {
-    return false;
-  }
-
-  @Override
-  public boolean isAvailableForHighPriorityWrites() {
-    return true;
-  }
-
-  // The store is opened before the server starts, and closed after it stops.
-
-  @Override
-  public void start() {}
-
-  @Override
-  public void join() {}
-
-  @Override
-  public int shutdown() {
-    return ExitCode.OK;
-  }
-
-  @Override
-  public int getExitCode() {
-    return ExitCode.OK;
-  }
-
-  // Only BookKeeper's own ledger client and tools ask for the rest.
-
-  @Override
-  public void forceLedger(long ledger, WriteCallback callback, Object context) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void setExplicitLac(ByteBuf entry, WriteCallback callback, Object context, byte[] key) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public ByteBuf getExplicitLac(long ledger) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public long readLastAddConfirmed(long ledger) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public boolean waitForLastAddConfirmedUpdate(
-      long ledger, long known, Watcher<LastAddConfirmedUpdateNotification> watcher) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void cancelWaitForLastAddConfirmedUpdate(
-      long ledger, Watcher<LastAddConfirmedUpdateNotification> watcher) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public PrimitiveIterator.OfLong getListOfEntriesOfLedger(long ledger) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public long getTotalDiskSpace() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public long getTotalFreeSpace() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public StateManager getStateManager() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public LedgerStorage getLedgerStorage() {
-    throw new UnsupportedOperationException();
-  }
-
-  private boolean isAddressee(byte[] to) {
-    return self.isNamedIn(to) && !guard.hearOf(Addressee.runIn(to));
-  }
-
-  private void admit(ByteBuf entry, byte[] to) throws IOException, BookieException {
-    if (!isAddressee(to)) {
-      throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
-    }
-    if (!LedgerEntry.isIntact(entry)) {
-      throw new IOException("the entry was damaged on its way");
-    }
-  }
-
-  /**
-   * Only a writer that was put back with its memory sends other bytes under the same id. This reads
-   * the disk only for an entry that comes a second time, and never for the marker.
-   */
-  private boolean contradictsAnEarlierAppend(ByteBuf entry) throws IOException {
-    long ledger = LedgerEntry.ledgerOf(entry);
-    long id = LedgerEntry.idOf(entry);
-    return id > 0 && guard.hasTaken(ledger, id) && hasAnotherVersionOf(entry);
   }
 
   private boolean hasAnotherVersionOf(ByteBuf entry) throws IOException {
@@ -498,14 +343,8 @@ final class GuardedBookie implements Bookie, LocalStore {
         : !disk.hasRoom() && check(ledger, id) > TOMBSTONE;
   }
 
-  private static Consumer<Boolean> answerTo(ByteBuf entry, WriteCallback callback, Object context) {
-    long ledger = LedgerEntry.ledgerOf(entry);
-    long id = LedgerEntry.idOf(entry);
-    return synced -> {
-      ResumeGuard.haltIfResumed();
-      callback.writeComplete(
-          synced ? BookieProtocol.EOK : BookieProtocol.EIO, ledger, id, null, context);
-    };
+  private static Consumer<Boolean> whenSynced(Consumer<Added> answer) {
+    return synced -> answer.accept(synced ? Added.SYNCED : Added.FAILED);
   }
 
   /** Null says that the disk does not have it, which a passing failure must not be taken for. */

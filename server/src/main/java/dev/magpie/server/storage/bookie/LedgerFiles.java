@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.magpie.server.storage.fleet.BookieConnections;
+import dev.magpie.server.storage.fleet.BookieFrames;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.ManifestTail;
 import io.netty.buffer.ByteBuf;
@@ -54,7 +54,7 @@ record LedgerFiles(Path folder, long ledger) {
 
     boolean liesWithin(long fileBytes) {
       return size > 0
-          && size <= BookieConnections.MAX_FRAME_BYTES
+          && size <= BookieFrames.MAX_FRAME_BYTES
           && offset >= 0
           && offset <= fileBytes - size;
     }

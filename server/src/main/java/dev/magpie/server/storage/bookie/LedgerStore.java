@@ -145,11 +145,9 @@ final class LedgerStore implements AutoCloseable {
   /**
    * Copies the entry and serves it from now on. Never blocks.
    *
-   * @param context BookKeeper's handler of the connection, whose answers the journal then sends
    * @param whenDone hears whether the entry is synced, unless the store stops first
    */
-  synchronized void add(
-      ByteBuf entry, boolean isWriteBack, Object context, Consumer<Boolean> whenDone)
+  synchronized void add(ByteBuf entry, boolean isWriteBack, Consumer<Boolean> whenDone)
       throws IOException, InterruptedException {
     checkKeepingUp();
     if (!disk.admit(entry.readableBytes(), unwrittenBytes, isWriteBack)) {
@@ -160,15 +158,14 @@ final class LedgerStore implements AutoCloseable {
     unwritten.add(added);
     unwrittenBytes += added.record.writerIndex();
     bytesSinceCheckpoint += added.record.writerIndex();
-    log(added.record, context, whenDone);
+    log(added.record, whenDone);
   }
 
   /** Like {@link #add}, for an entry that is served already, but may not be synced yet. */
-  synchronized void confirm(Object context, Consumer<Boolean> whenDone)
-      throws IOException, InterruptedException {
+  synchronized void confirm(Consumer<Boolean> whenDone) throws IOException, InterruptedException {
     checkKeepingUp();
     bytesSinceCheckpoint += HEADER_BYTES;
-    logEmptyRecord(context, whenDone);
+    logEmptyRecord(whenDone);
   }
 
   private void checkKeepingUp() throws IOException {
@@ -182,11 +179,10 @@ final class LedgerStore implements AutoCloseable {
   }
 
   /** Gives its number. */
-  private synchronized long logEmptyRecord(Object context, Consumer<Boolean> whenDone)
-      throws InterruptedException {
+  private synchronized long logEmptyRecord(Consumer<Boolean> whenDone) throws InterruptedException {
     ByteBuf record = Unpooled.buffer(HEADER_BYTES);
     new JournalRecord(records, synced, checkpointed, 0, 0, 0).writeTo(record, tag);
-    log(record, context, whenDone);
+    log(record, whenDone);
     return records - 1;
   }
 
@@ -327,8 +323,7 @@ final class LedgerStore implements AutoCloseable {
   }
 
   /** The journal answers in the order of the records. */
-  private void log(ByteBuf record, Object context, Consumer<Boolean> whenDone)
-      throws InterruptedException {
+  private void log(ByteBuf record, Consumer<Boolean> whenDone) throws InterruptedException {
     long number = records++;
     journal.logAddEntry(
         0,
@@ -342,7 +337,7 @@ final class LedgerStore implements AutoCloseable {
           }
           whenDone.accept(ok);
         },
-        context);
+        this);
   }
 
   /** Writes what the journal has synced, so that a ledger's file holds nothing else. */
@@ -448,7 +443,7 @@ final class LedgerStore implements AutoCloseable {
   /** Writes a record without an entry, waits until it is synced, and gives its number. */
   private long report() throws IOException, InterruptedException {
     CountDownLatch done = new CountDownLatch(1);
-    long number = logEmptyRecord(this, ok -> done.countDown());
+    long number = logEmptyRecord(ok -> done.countDown());
     while (!done.await(POLL_MS, MILLISECONDS)) {
       checkRunning();
     }

@@ -39,13 +39,11 @@ final class TailStore {
   }
 
   /** A tail is true whatever has happened since, so no fence stops it. Never blocks. */
-  void add(ByteBuf entry, Object context, Consumer<Boolean> whenDone)
-      throws IOException, InterruptedException {
+  void add(ByteBuf entry, Consumer<Boolean> whenDone) throws IOException, InterruptedException {
     ManifestTail tail = ManifestTail.parse(LedgerEntry.payloadOf(entry));
     store.add(
         entry,
         true,
-        context,
         synced -> {
           if (synced) {
             keep(tail);
@@ -58,6 +56,12 @@ final class TailStore {
   byte[] bytesOf(long key) {
     ManifestTail tail = byKey.get(key);
     return tail == null ? new byte[0] : tail.toBytes();
+  }
+
+  /** The newest ledger that it knows the log with this key to list, or 0. */
+  long openLedgerOf(long key) {
+    ManifestTail tail = byKey.get(key);
+    return tail == null ? 0 : tail.open().ledger();
   }
 
   List<ManifestTail> all() {

@@ -3,15 +3,14 @@ package dev.magpie.server.storage.fleet;
 import dev.magpie.server.storage.fleet.Fleet.Report;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.bookkeeper.proto.BookieProtocol;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Requests to single bookies. Thread-safe. Each future completes within a few seconds, and only a
- * probe's can fail.
+ * Requests to single bookies. Thread-safe. Each future completes within a few seconds, and only
+ * those of {@link #probe} and {@link #extent} can fail.
  */
 public interface Bookies extends AutoCloseable {
-  long LAST_ENTRY = BookieProtocol.LAST_ADD_CONFIRMED;
+  long LAST_ENTRY = -1;
 
   /** What became of an append. */
   enum Added {
@@ -36,6 +35,14 @@ public interface Bookies extends AutoCloseable {
   }
 
   record Answer(Knows knows, @Nullable LedgerEntry entry) {}
+
+  /**
+   * How far a bookie knows a log to reach.
+   *
+   * @param entries it has no entry of the ledger in question from this id on
+   * @param openLedger that of the log's newest tail which it has synced, or 0
+   */
+  record Extent(long entries, long openLedger) {}
 
   CompletableFuture<Added> append(String node, LedgerEntry entry);
 
@@ -64,7 +71,9 @@ public interface Bookies extends AutoCloseable {
   /** As many intact entries of {@code [from, to)} as the bookie gives in a row, maybe none. */
   CompletableFuture<List<LedgerEntry>> read(String node, long ledger, long from, long to);
 
-  /** Only the cluster's own bookies answer this. */
+  /** Asks about one of the log's ledgers, without fencing it. */
+  CompletableFuture<Extent> extent(String node, String log, long ledger);
+
   CompletableFuture<Report> probe(String node);
 
   /** Whatever is under way fails, and the next request connects again. */

@@ -37,10 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's storage nodes. They read the manifests themselves, to repair and to delete. */
 public final class OwnFleet implements Fleet {
-  /**
-   * Not a ledger: its entry 0 is the bookie's {@link Report}, and others are {@link ManifestTail}s.
-   */
-  public static final long REPORT_LEDGER = 0;
+  /** Not a ledger: its entries are the {@link ManifestTail}s, by the keys of their logs. */
+  public static final long TAILS_LEDGER = 0;
 
   private static final int TOMBSTONES_AT_ONCE = 64;
 

@@ -83,7 +83,7 @@ final class TailSurvey {
         unused ->
             fleet
                 .bookies()
-                .fenceAndRead(node, OwnFleet.REPORT_LEDGER, ManifestTail.keyOf(log))
+                .fenceAndRead(node, OwnFleet.TAILS_LEDGER, ManifestTail.keyOf(log))
                 .thenApply(
                     answer -> {
                       LedgerEntry entry = answer.entry();

@@ -2,11 +2,9 @@ package dev.magpie.server.storage.bookie;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.storage.StorageCluster;
-import dev.magpie.server.storage.fleet.Addressee;
+import dev.magpie.server.storage.fleet.Bookies.Added;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,10 +17,10 @@ class CleanStopTest {
     try (TestBookie stopping = new TestBookie(folder)) {
       GuardedBookie bookie = stopping.run.bookie();
       bookie.guard().trustFrom(LEDGER);
-      assertThat(append(bookie, 0).get()).isZero();
+      assertThat(append(bookie, 0).get()).isEqualTo(Added.SYNCED);
       bookie.synced().stop();
 
-      CompletableFuture<Integer> late = append(bookie, 1);
+      CompletableFuture<Added> late = append(bookie, 1);
 
       // The journal answers in order, so the append's turn has come when this is synced.
       assertThat(stopping.add(LEDGER + 1, 0, 100).get()).isTrue();
@@ -30,11 +28,9 @@ class CleanStopTest {
     }
   }
 
-  private CompletableFuture<Integer> append(GuardedBookie bookie, long id) throws Exception {
-    CompletableFuture<Integer> answer = new CompletableFuture<>();
-    WriteCallback callback = (code, ledger, entry, address, context) -> answer.complete(code);
-    byte[] to = new Addressee(StorageCluster.ID, "a").key(0);
-    bookie.addEntry(TestBookie.entryOf(LEDGER, id, 100), false, callback, this, to);
+  private CompletableFuture<Added> append(GuardedBookie bookie, long id) throws Exception {
+    CompletableFuture<Added> answer = new CompletableFuture<>();
+    bookie.append(TestBookie.entryOf(LEDGER, id, 100), 0, answer::complete);
     return answer;
   }
 }

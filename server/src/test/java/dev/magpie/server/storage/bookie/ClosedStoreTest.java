@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.bookie;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.server.storage.StorageCluster;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.Bookies;
+import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -19,7 +21,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
-import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,7 +73,7 @@ class ClosedStoreTest {
         BookieRun run = new BookieRun(settings, disk, SELF)) {
       GuardedBookie bookie = run.bookie();
       bookie.guard().trustFrom(LEDGER);
-      assertThat(append(bookie, 0).get()).isZero();
+      assertThat(append(bookie, 0).get()).isEqualTo(Added.SYNCED);
       // From here on, a read goes through the index.
       while (new LedgerFiles(disk.store().resolve("ledgers"), LEDGER).slots() == 0) {
         Thread.sleep(10);
@@ -89,7 +90,6 @@ class ClosedStoreTest {
       reading.await();
       stop(run);
 
-      // The answers "never had it" and "may have lost it" are subclasses of IOException.
       for (FutureTask<IOException> reader : readers) {
         assertThat(reader.get()).isExactlyInstanceOf(IOException.class);
       }
@@ -97,9 +97,9 @@ class ClosedStoreTest {
           List.<Callable<?>>of(
               () -> bookie.check(LEDGER, 0),
               () -> bookie.check(LEDGER - 1, 0),
-              () -> bookie.readEntry(LEDGER, 1),
-              () -> bookie.readEntry(LEDGER - 1, 0),
-              () -> bookie.readEntry(LEDGER, Bookies.LAST_ENTRY),
+              () -> bookie.find(LEDGER, 1),
+              () -> bookie.find(LEDGER - 1, 0),
+              () -> bookie.find(LEDGER, Bookies.LAST_ENTRY),
               () -> append(bookie, 1))) {
         assertThatThrownBy(use::call).isExactlyInstanceOf(IOException.class);
       }
@@ -114,24 +114,23 @@ class ClosedStoreTest {
   private static IOException readUntilRefused(
       GuardedBookie bookie, long entry, CountDownLatch reading) throws Exception {
     try {
-      bookie.readEntry(LEDGER, entry).release();
+      requireNonNull(bookie.find(LEDGER, entry).entry()).release();
     } finally {
       reading.countDown();
     }
     try {
       while (true) {
-        bookie.readEntry(LEDGER, entry).release();
+        requireNonNull(bookie.find(LEDGER, entry).entry()).release();
       }
     } catch (IOException e) {
       return e;
     }
   }
 
-  private static CompletableFuture<Integer> append(GuardedBookie bookie, long id) throws Exception {
-    CompletableFuture<Integer> synced = new CompletableFuture<>();
-    WriteCallback callback = (code, ledger, entry, address, context) -> synced.complete(code);
+  private static CompletableFuture<Added> append(GuardedBookie bookie, long id) throws Exception {
+    CompletableFuture<Added> synced = new CompletableFuture<>();
     LedgerEntry entry = LedgerEntry.of(LEDGER, id, -1, 100, new byte[100]);
-    bookie.addEntry(entry.writeTo(Unpooled.buffer()), false, callback, synced, SELF.key(0));
+    bookie.append(entry.writeTo(Unpooled.buffer()), 0, synced::complete);
     return synced;
   }
 }

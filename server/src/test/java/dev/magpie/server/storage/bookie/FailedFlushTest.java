@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.storage.StorageCluster;
 import dev.magpie.server.storage.fleet.Addressee;
+import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import io.netty.buffer.Unpooled;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,10 +32,9 @@ class FailedFlushTest {
       try (BookieRun run = new BookieRun(settings, disk, SELF)) {
         run.bookie().guard().trustFrom(LEDGER);
         Path obstacle = Files.createDirectory(disk.store().resolve("ledgers/" + LEDGER + ".index"));
-        CompletableFuture<Integer> synced = new CompletableFuture<>();
-        WriteCallback callback = (code, ledger, id, bookie, context) -> synced.complete(code);
-        run.bookie().addEntry(entry.writeTo(Unpooled.buffer()), false, callback, this, SELF.key(0));
-        assertThat(synced.get()).isZero();
+        CompletableFuture<Added> synced = new CompletableFuture<>();
+        run.bookie().append(entry.writeTo(Unpooled.buffer()), 0, synced::complete);
+        assertThat(synced.get()).isEqualTo(Added.SYNCED);
         // Long enough for the flush that fails, and for a checkpoint after it.
         Thread.sleep(5000);
         assertThatThrownBy(run::checkRunning).hasMessageContaining(".index");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.server.Folders;
 import dev.magpie.server.storage.StorageCluster;
 import dev.magpie.server.storage.fleet.Addressee;
+import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import io.netty.buffer.Unpooled;
 import java.io.FileInputStream;
@@ -15,9 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.bookkeeper.bookie.Bookie;
-import org.apache.bookkeeper.bookie.BookieException;
-import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,9 +62,8 @@ final class OutOfFilesTest {
       try (BookieRun run = new BookieRun(settings, disk, SELF)) {
         run.bookie().guard().begin(LEDGER);
         LedgerEntry entry = LedgerEntry.of(LEDGER, 0, -1, 100, new byte[100]);
-        CompletableFuture<Integer> synced = new CompletableFuture<>();
-        WriteCallback callback = (code, ledger, id, bookie, context) -> synced.complete(code);
-        run.bookie().addEntry(entry.writeTo(Unpooled.buffer()), false, callback, run, SELF.key(0));
+        CompletableFuture<Added> synced = new CompletableFuture<>();
+        run.bookie().append(entry.writeTo(Unpooled.buffer()), 0, synced::complete);
         synced.join();
       }
       // After a restart, the entry is in a file that is not open.
@@ -87,12 +84,13 @@ final class OutOfFilesTest {
     }
   }
 
-  private static String read(BookieRun run, long entryId) throws BookieException {
+  private static String read(BookieRun run, long entryId) {
     try {
-      run.bookie().readEntry(LEDGER, entryId).release();
-      return "served";
-    } catch (Bookie.NoLedgerException | Bookie.NoEntryException e) {
-      return "lost";
+      return switch (run.bookie().find(LEDGER, entryId).knows()) {
+        case HAS_IT -> "served";
+        case NEVER_HAD_IT, MAY_HAVE_LOST_IT -> "lost";
+        default -> "damaged";
+      };
     } catch (IOException e) {
       return "no answer";
     }

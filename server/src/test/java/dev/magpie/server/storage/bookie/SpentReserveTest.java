@@ -50,8 +50,8 @@ class SpentReserveTest {
 
       assertThatCode(
               () -> {
-                store.add(TestBookie.entryOf(NEW_LEDGER, 0, 10), false, this, synced -> {});
-                store.add(TestBookie.entryOf(NEW_LEDGER, 1, SEAL_BYTES), false, this, synced -> {});
+                store.add(TestBookie.entryOf(NEW_LEDGER, 0, 10), false, synced -> {});
+                store.add(TestBookie.entryOf(NEW_LEDGER, 1, SEAL_BYTES), false, synced -> {});
               })
           .doesNotThrowAnyException();
     }

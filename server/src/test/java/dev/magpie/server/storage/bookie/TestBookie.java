@@ -2,6 +2,7 @@ package dev.magpie.server.storage.bookie;
 
 import dev.magpie.server.storage.StorageCluster;
 import dev.magpie.server.storage.fleet.Addressee;
+import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import io.netty.buffer.ByteBuf;
@@ -12,9 +13,6 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.apache.bookkeeper.bookie.Bookie;
-import org.apache.bookkeeper.bookie.BookieException;
-import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 
 /** One run of a real bookie, without the network. Its journal has files of 1 MB. */
 final class TestBookie implements AutoCloseable {
@@ -66,32 +64,27 @@ final class TestBookie implements AutoCloseable {
 
   /** The answer comes on the thread that syncs the journal. */
   void add(long ledger, long id, int size, Consumer<Boolean> answer) throws Exception {
-    WriteCallback callback = (code, l, e, address, context) -> answer.accept(code == 0);
-    run.bookie().recoveryAddEntry(entryOf(ledger, id, size), callback, this, SELF.key(0));
+    run.bookie().restore(entryOf(ledger, id, size), added -> answer.accept(added == Added.SYNCED));
   }
 
   CompletableFuture<Boolean> addTombstone(long ledger, long id) throws Exception {
     CompletableFuture<Boolean> synced = new CompletableFuture<>();
-    WriteCallback callback = (code, l, e, address, context) -> synced.complete(code == 0);
     ByteBuf tombstone = LedgerEntry.tombstone(ledger, id).writeTo(Unpooled.buffer());
-    run.bookie().recoveryAddEntry(tombstone, callback, this, SELF.key(0));
+    run.bookie().restore(tombstone, added -> synced.complete(added == Added.SYNCED));
     return synced;
   }
 
   /** What it would tell a recovery. An entry that it serves must have the right bytes. */
   Knows ask(long ledger, long id, int size) throws IOException {
-    try {
-      ByteBuf entry = run.bookie().readEntry(ledger, id);
+    GuardedBookie.Found found = run.bookie().find(ledger, id);
+    ByteBuf entry = found.entry();
+    if (entry != null) {
       if (!entry.equals(entryOf(ledger, id, size))) {
         throw new AssertionError("entry " + id + " of ledger " + ledger + " has changed");
       }
       entry.release();
-      return Knows.HAS_IT;
-    } catch (Bookie.NoLedgerException e) {
-      return Knows.MAY_HAVE_LOST_IT;
-    } catch (BookieException e) {
-      return Knows.DAMAGED;
     }
+    return found.knows();
   }
 
   @Override

@@ -51,8 +51,8 @@ class TombstoneTest {
       try (LedgerStore store = new LedgerStore(bookie.disk)) {
         ByteBuf tombstone = LedgerEntry.tombstone(LEDGER, 0).writeTo(Unpooled.buffer());
         CompletableFuture<Boolean> synced = new CompletableFuture<>();
-        store.add(TestBookie.entryOf(LEDGER, 0, 100), true, this, ok -> {});
-        store.add(tombstone, true, this, synced::complete);
+        store.add(TestBookie.entryOf(LEDGER, 0, 100), true, ok -> {});
+        store.add(tombstone, true, synced::complete);
         assertThat(synced.join()).isTrue();
       }
     }
