@@ -33,5 +33,6 @@ A check of 32 bits errs once in four billion, and only after the ids have met as
 
 - Probes are answered on the socket's thread. They used to share four threads with the fences, so reads of a hung disk could make a bookie seem dead.
 - An append reads the disk only if its id comes a second time. That now happens on another thread than the socket's.
+- A probe and its answer have over 1,500 bytes. A bookie behind a link that lost full packets used to pass for well, and was chosen for new segments.
 - Timeouts are counted in ticks, so a pause of the asking process fails nothing.
 - A plain read names the bookie's run, like every other request.

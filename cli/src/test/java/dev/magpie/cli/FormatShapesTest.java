@@ -11,6 +11,8 @@ import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.BookieFrames;
 import dev.magpie.server.storage.fleet.Bookies;
+import dev.magpie.server.storage.fleet.Fleet;
+import dev.magpie.server.storage.manifest.History;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -40,7 +42,6 @@ class FormatShapesTest {
           "Attendance$Notes",
           "Bookies$Extent",
           "Charter",
-          "Fleet$Report",
           "Guidance",
           "Handovers$Leaver",
           "History",
@@ -133,6 +134,7 @@ class FormatShapesTest {
         new BookieFrames.Request(BookieFrames.Operation.RESTORE, to, 2, 3, 4, 5, 6)
             .writeTo(request, 7, 0);
     new BookieFrames.Reply(ticket, 8).writeTo(reply, 0);
+    byte[] report = new Fleet.Report(1, true, false, 2, new History.Mark(3, 4, 5)).toBytes();
     return List.of(
         "Storage is asked %s as %s"
             .formatted(shapeOf(BookieFrames.Operation.class), ByteBufUtil.hexDump(request)),
@@ -140,7 +142,8 @@ class FormatShapesTest {
             .formatted(
                 shapeOf(Bookies.Added.class),
                 shapeOf(Bookies.Knows.class),
-                ByteBufUtil.hexDump(reply)));
+                ByteBufUtil.hexDump(reply)),
+        "Storage reports " + ByteBufUtil.hexDump(report).replaceAll("(00)+$", ""));
   }
 
   private static String shapeOf(Type type) {

@@ -111,8 +111,12 @@ final class BookieService implements AutoCloseable {
         case OFFER -> bookie.offer(body, added);
         case FENCE_AND_READ -> fenceAndRead(ledger, request.entryId(), responder);
         case READ -> reply(responder, Reply.DONE, readRow(request));
-        case PROBE -> replyWithJson(responder, bookie.report());
-        case EXTENT -> replyWithJson(responder, bookie.extent(ledger, request.entryId()));
+        case PROBE -> reply(responder, Reply.DONE, madeUp(0, bookie.report().toBytes()));
+        case EXTENT ->
+            reply(
+                responder,
+                Reply.DONE,
+                madeUp(0, Json.toBytes(bookie.extent(ledger, request.entryId()))));
       }
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.atLevel(e instanceof RuntimeException ? Level.WARN : Level.DEBUG)
@@ -152,10 +156,6 @@ final class BookieService implements AutoCloseable {
       LOG.debug("Could not carry out all of {}", request, e);
     }
     return row;
-  }
-
-  private static void replyWithJson(Responder responder, Object value) {
-    reply(responder, Reply.DONE, madeUp(0, Json.toBytes(value)));
   }
 
   private static List<ByteBuf> madeUp(long id, byte[] payload) {

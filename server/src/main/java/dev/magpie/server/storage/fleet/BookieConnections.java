@@ -38,6 +38,8 @@ public final class BookieConnections implements Bookies {
   private static final int MAX_READ_ENTRIES = 10_000;
   private static final long RESTORE_RETRY_FOR_MS = 400;
   private static final long RESTORE_PAUSE_MS = 50;
+  private static final LedgerEntry PADDING =
+      LedgerEntry.of(0, 0, -1, 0, new byte[BookieFrames.PROBE_BYTES]);
   private static final Added[] ADDED = Added.values();
   private static final Knows[] KNOWS = Knows.values();
 
@@ -182,24 +184,26 @@ public final class BookieConnections implements Bookies {
 
   @Override
   public CompletableFuture<Report> probe(String node) {
-    return ask(node, requestTo(node, Operation.PROBE, 0, 0, 0, 0), Report.class);
+    return ask(node, requestTo(node, Operation.PROBE, 0, 0, 0, PADDING.checksum()), PADDING)
+        .thenApply(Report::parse);
   }
 
   @Override
   public CompletableFuture<Extent> extent(String node, String log, long ledger) {
     Request request = requestTo(node, Operation.EXTENT, ledger, ManifestTail.keyOf(log), 0, 0);
-    return ask(node, request, Extent.class);
+    return ask(node, request, null).thenApply(json -> Json.read(json, Extent.class));
   }
 
-  /** For a reply that is JSON, in an entry that the bookie makes up. */
-  private <T> CompletableFuture<T> ask(String node, Request request, Class<T> type) {
+  /** Gives the payload of an entry that the bookie makes up. */
+  private CompletableFuture<byte[]> ask(
+      String node, Request request, @Nullable LedgerEntry padding) {
     CompletableFuture<@Nullable LedgerEntry> answer = new CompletableFuture<>();
-    send(node, request, null, (outcome, body) -> answer.complete(nextEntry(body)));
+    send(node, request, padding, (outcome, body) -> answer.complete(nextEntry(body)));
     return answer.thenCompose(
         entry ->
             entry == null
                 ? LogException.failed(node + " does not answer")
-                : completedFuture(Json.read(entry.payload(), type)));
+                : completedFuture(entry.payload()));
   }
 
   private Request requestTo(

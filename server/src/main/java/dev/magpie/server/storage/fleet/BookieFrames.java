@@ -22,6 +22,12 @@ public final class BookieFrames {
   /** Enough for either kind of header. */
   public static final int HEADER_BYTES = 64;
 
+  /**
+   * A probe and its answer are longer than a packet. So a link that loses full packets, as with a
+   * wrong MTU, fails them just as it fails entries.
+   */
+  public static final int PROBE_BYTES = 1500;
+
   /** Each stands for the method of {@link Bookies} with its name. */
   public enum Operation {
     APPEND,

@@ -5,6 +5,8 @@ import dev.magpie.server.storage.manifest.History.Mark;
 import dev.magpie.server.storage.manifest.Manifest;
 import dev.magpie.server.storage.manifest.Manifests;
 import dev.magpie.server.storage.manifest.Segment;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,28 @@ public interface Fleet extends AutoCloseable {
       long trustedFrom, boolean hasRoom, boolean spent, long fittingBytes, @Nullable Mark mark) {
     public Report(long trustedFrom, boolean hasRoom, long fittingBytes) {
       this(trustedFrom, hasRoom, false, fittingBytes, null);
+    }
+
+    public byte[] toBytes() {
+      ByteBuf out = Unpooled.wrappedBuffer(new byte[BookieFrames.PROBE_BYTES]).clear();
+      out.writeLong(trustedFrom).writeBoolean(hasRoom).writeBoolean(spent).writeLong(fittingBytes);
+      if (mark != null) {
+        out.writeBoolean(true)
+            .writeLong(mark.run())
+            .writeLong(mark.token())
+            .writeLong(mark.count());
+      }
+      return out.array();
+    }
+
+    static Report parse(byte[] bytes) {
+      ByteBuf in = Unpooled.wrappedBuffer(bytes);
+      return new Report(
+          in.readLong(),
+          in.readBoolean(),
+          in.readBoolean(),
+          in.readLong(),
+          in.readBoolean() ? new Mark(in.readLong(), in.readLong(), in.readLong()) : null);
     }
   }
 
