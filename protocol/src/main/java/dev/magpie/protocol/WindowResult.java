@@ -190,7 +190,8 @@ public record WindowResult(
   /**
    * The events of one region.
    *
-   * @param slowUs an event that took longer is slow. A new region has none, nor has a range
+   * @param slowUs an event that took longer is slow. A new region has none, nor has a range in
+   *     which it changed
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Region(

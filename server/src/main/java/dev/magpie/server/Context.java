@@ -122,7 +122,8 @@ public record Context(
         SharedSettings.longest(view, SharedSettings::graceMs, settings.graceMs()),
         SharedSettings.longest(view, SharedSettings::partialAfterMs, settings.partialAfterMs()),
         maxWaitMs(),
-        retentionMs());
+        retentionMs(),
+        settings.slowMs());
   }
 
   public long timeMs() {

@@ -2,6 +2,7 @@ package dev.magpie.summary;
 
 import dev.magpie.summary.RegionLatencies.Size;
 import dev.magpie.summary.counter.CounterSummary;
+import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.counter.Recount;
 import dev.magpie.summary.counter.Shortlist;
 import dev.magpie.summary.counter.TopKeys;
@@ -237,6 +238,16 @@ public final class Contribution {
         latencies().answer(quantiles),
         new Answer.Tree(settings.counterShape().name(), counters.depth()),
         new Answer.Tree(settings.latencyShape().name(), latencies.depth()));
+  }
+
+  /** Any merchant's bounds, given its column. */
+  public KeyCount countOf(byte[] merchant, int column) {
+    return counters().countOf(merchant, column);
+  }
+
+  /** Of a region that has events. */
+  public LatencySummary latenciesOf(String region) {
+    return latencies().summaryOf(region).orElseThrow();
   }
 
   /** What each level of the counters' tree did, from the shards up. */

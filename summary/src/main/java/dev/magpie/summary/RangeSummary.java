@@ -5,6 +5,7 @@ import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.counter.TopKeys;
 import dev.magpie.summary.latency.LatencySettings;
 import dev.magpie.summary.latency.LatencySummary;
+import dev.magpie.summary.suspect.RangeLimits;
 import dev.magpie.summary.tree.MergePlan;
 import dev.magpie.summary.wire.Envelope;
 import dev.magpie.summary.wire.WireReader;
@@ -75,6 +76,7 @@ public final class RangeSummary {
   private final long redated;
   private final long sampled;
   private final Failures failures;
+  private final RangeLimits limits;
   // The most folds between a window and this range.
   private final int folds;
   private final byte[] counters;
@@ -89,6 +91,7 @@ public final class RangeSummary {
       long redated,
       long sampled,
       Failures failures,
+      RangeLimits limits,
       int folds,
       byte[] counters,
       byte[] latencies) {
@@ -100,6 +103,7 @@ public final class RangeSummary {
     this.redated = redated;
     this.sampled = sampled;
     this.failures = failures;
+    this.limits = limits;
     this.folds = folds;
     this.counters = counters;
     this.latencies = latencies;
@@ -120,6 +124,7 @@ public final class RangeSummary {
         redated,
         0,
         Failures.NONE,
+        RangeLimits.NONE,
         0,
         root.counters(),
         root.latencies());
@@ -164,6 +169,7 @@ public final class RangeSummary {
         parts.stream().mapToLong(part -> part.redated).sum(),
         parts.stream().mapToLong(part -> part.sampled).sum(),
         Failures.sum(parts.stream().map(part -> part.failures).toList()),
+        RangeLimits.sum(parts.stream().map(part -> part.limits).toList()),
         below + 1,
         execute(
             settings.counterShape().plan(weights),
@@ -210,6 +216,7 @@ public final class RangeSummary {
         redated,
         sampled,
         failures,
+        limits,
         folds,
         counters,
         latencies);
@@ -218,7 +225,19 @@ public final class RangeSummary {
   /** The same, with so many of its events noted as sampled spans, and as failed. */
   public RangeSummary withFlagged(long spans, Failures failed) {
     return new RangeSummary(
-        from, to, gaps, cutShort, events, redated, spans, failed, folds, counters, latencies);
+        from, to, gaps, cutShort, events, redated, spans, failed, limits, folds, counters,
+        latencies);
+  }
+
+  /** The same, with the limits for slow events that its result states. */
+  public RangeSummary withLimits(RangeLimits stated) {
+    return new RangeSummary(
+        from, to, gaps, cutShort, events, redated, sampled, failures, stated, folds, counters,
+        latencies);
+  }
+
+  public RangeLimits limits() {
+    return limits;
   }
 
   public long from() {
@@ -308,6 +327,7 @@ public final class RangeSummary {
         redated,
         sampled,
         failures,
+        limits,
         folds,
         counters,
         LATENCIES.wrap(latencies().withoutRanks()::writeTo));
@@ -335,6 +355,7 @@ public final class RangeSummary {
   public long heapBytes() {
     return 200L
         + failures.heapBytes()
+        + limits.heapBytes()
         + counters.length
         + latencies.length
         + 128L * gaps.size()
@@ -391,6 +412,7 @@ public final class RangeSummary {
         0,
         0,
         Failures.NONE,
+        RangeLimits.NONE,
         0,
         none.counters(),
         none.latencies());
@@ -404,6 +426,7 @@ public final class RangeSummary {
       long redated,
       long sampled,
       Failures failures,
+      RangeLimits limits,
       int folds,
       CounterSummary counters,
       RegionLatencies latencies) {
@@ -419,6 +442,7 @@ public final class RangeSummary {
         redated,
         sampled,
         failures,
+        limits,
         folds,
         counters.toBytes(),
         LATENCIES.wrap(latencies::writeTo));
@@ -468,6 +492,7 @@ public final class RangeSummary {
     out.writeVarint(redated);
     out.writeVarint(sampled);
     failures.writeTo(out);
+    limits.writeTo(out);
     out.writeVarint(folds);
     for (byte[] summary : List.of(counters, latencies)) {
       out.writeVarint(summary.length);
@@ -514,6 +539,7 @@ public final class RangeSummary {
         in.readLong("the number of redated events", 0, events),
         version > 1 ? in.readLong("the number of sampled events", 0, events) : 0,
         version > 1 ? Failures.readFrom(in) : Failures.NONE,
+        version > 1 ? RangeLimits.readFrom(in) : RangeLimits.NONE,
         in.readInt("the number of folds", 0, MAX_FOLDS),
         in.readBytes(in.readCount("the counts' length", 1)),
         in.readBytes(in.readCount("the latencies' length", 1)));

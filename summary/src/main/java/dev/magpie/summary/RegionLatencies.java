@@ -139,7 +139,7 @@ final class RegionLatencies {
     return LatencySummary.merge(parts.stream().map(part -> part.relaxedTo(looser)).toList());
   }
 
-  private Optional<LatencySummary> summaryOf(String region) {
+  Optional<LatencySummary> summaryOf(String region) {
     return Optional.ofNullable(byName.get(region)).map(Held::get);
   }
 

@@ -103,6 +103,7 @@ class OpenApiIT {
     for (String path :
         List.of(
             "/v1/windows/latest?complete_only=true",
+            "/v1/changes",
             "/v1/windows/" + window,
             "/v1/stream?from=" + window,
             "/v1/replay?from=" + window + "&to=" + window,

@@ -191,14 +191,17 @@ public final class Bench {
     return Optional.empty();
   }
 
-  /** Receipts do not tell the truth about some shards only, or about batches that got none. */
+  /**
+   * Receipts do not tell the truth about some shards only, or about batches that got none. Nor do
+   * they about suspects, since the limits for slow events come with the result.
+   */
   private @Nullable Verdict check(WindowResult result, ReceiptTally tally)
       throws InterruptedException {
     if (!result.complete()) {
       tally.leaveOpen(result.window(), result.missingShards());
     }
     Optional<ExactTally> truth = tally.take(result.window(), result.complete() ? PATIENCE_MS : 0);
-    if (result.complete() && truth.isPresent()) {
+    if (result.complete() && truth.isPresent() && result.suspects().isEmpty()) {
       return ResultChecker.check(layout, result, truth.get());
     }
     progress.accept("checking window " + result.window() + " against a replay");

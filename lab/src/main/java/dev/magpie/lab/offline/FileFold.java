@@ -5,12 +5,15 @@ import dev.magpie.lab.csv.Progress;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.baseline.Baseline;
 import dev.magpie.server.publish.Results;
+import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.wire.WireReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ public final class FileFold {
   private final Sink results;
   private final Consumer<String> notes;
   private final Progress progress;
+  private final Baseline baseline;
   private long readEvents;
   private long foldedEvents;
   private @Nullable WindowFold open;
@@ -46,6 +50,7 @@ public final class FileFold {
     this.results = results;
     this.notes = notes;
     this.progress = new Progress(notes);
+    this.baseline = new Baseline(layout, Map.of());
   }
 
   /**
@@ -90,14 +95,16 @@ public final class FileFold {
   private void record(long window, WireReader events) throws IOException {
     WindowFold fold = advanceTo(window);
     while (events.remaining() > 0) {
-      ShardRecorder shard = fold.shard((int) events.readVarint());
-      fold.noteSource(events.readString());
+      int number = (int) events.readVarint();
+      ShardRecorder shard = fold.shard(number);
+      String source = events.readString();
+      fold.noteSource(source);
       byte[] merchant = events.readBytes((int) events.readVarint());
       String region = events.readString();
-      shard.add(merchant, 0, merchant.length, shard.region(region), events.readVarint());
-      if (events.readByte() != 0) {
-        fold.noteFailure(region);
-      }
+      long latencyUs = events.readVarint();
+      shard.add(merchant, 0, merchant.length, shard.region(region), latencyUs);
+      boolean slow = fold.isSlow(number, region, latencyUs, baseline.limits());
+      fold.noteOutcome(number, source, merchant, region, slow, events.readByte() != 0);
       foldedEvents++;
     }
     progress.report(foldedEvents, () -> "folded " + foldedEvents + " of " + readEvents + " events");
@@ -121,6 +128,8 @@ public final class FileFold {
   }
 
   private WindowResult resultOf(WindowFold fold) {
-    return Results.of(layout, fold.root(), fold.sources(), fold.failures());
+    Contribution root = fold.root();
+    return baseline.assess(
+        Results.of(layout, root, fold.sources(), fold.failures()), root, fold.suspects());
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFlags;
+import dev.magpie.protocol.WindowResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,14 @@ public final class ExactTally {
   private long events;
   private long redatedEvents;
   private long sampledEvents;
+  private @Nullable SuspectTally suspects;
+
+  /** One that can also judge this result's suspects, if it is given batches. */
+  static ExactTally judging(WindowResult result) {
+    ExactTally tally = new ExactTally();
+    tally.suspects = result.suspects().isEmpty() ? null : new SuspectTally(result);
+    return tally;
+  }
 
   /** Counts one event. {@code redated} says that this window is not the one of its own time. */
   public void add(
@@ -55,6 +65,9 @@ public final class ExactTally {
         event.latencyUs(),
         redated);
     sampledEvents += (batch.flagsOf(event.index()) & EventFlags.SAMPLED) == 0 ? 0 : 1;
+    if (suspects != null) {
+      suspects.add(batch, event);
+    }
     if (event.failed()) {
       addFailure(event.region());
     }
@@ -87,7 +100,17 @@ public final class ExactTally {
     events += other.events;
     redatedEvents += other.redatedEvents;
     sampledEvents += other.sampledEvents;
+    if (other.suspects != null) {
+      suspects = Objects.requireNonNullElseGet(suspects, SuspectTally::new).addAll(other.suspects);
+    }
     return this;
+  }
+
+  /** Only a tally that is {@link #judging} the result, or is a sum of such, can find any. */
+  List<String> wrongSuspectsIn(WindowResult result) {
+    return suspects == null
+        ? List.of()
+        : suspects.violationsOf(result.suspects(), events, this::countOf);
   }
 
   public long events() {

@@ -12,11 +12,12 @@ public final class GroupTally {
   private final long window;
   private final BitSet missingShards = new BitSet();
   private final boolean included;
-  private final ExactTally tally = new ExactTally();
+  private final ExactTally tally;
 
   public GroupTally(Layout layout, int group, WindowResult result) {
     this.layout = layout;
     window = result.window();
+    tally = ExactTally.judging(result);
     result.missingShards().stream().filter(shard -> shard >= 0).forEach(missingShards::set);
     included =
         missingShards.nextClearBit(layout.firstShardOf(group)) < layout.firstShardOf(group + 1);

@@ -31,7 +31,8 @@ public final class ResultChecker {
   public static Verdict check(Layout layout, WindowResult result, ExactTally truth) {
     return checkClaims(layout, result.window(), result.window(), result.complete(), result, truth)
         .with(checkShards(layout, result))
-        .with(checkSources(result, truth));
+        .with(checkSources(result, truth))
+        .with(truth.wrongSuspectsIn(result));
   }
 
   /** Who was behind leaves no trace in the events. A result of version 0.2 counts no sources. */

@@ -37,7 +37,7 @@ final class ConfigReader {
         file.table("cluster")
             .only(
                 "window shards spread groups counter_tree latency_tree histogram_only"
-                    + " second_round grace partial_after max_wait retention results_retention region_limit");
+                    + " second_round grace partial_after max_wait retention results_retention region_limit slow");
     List<Endpoint> voters = file.tables("voters").stream().map(ConfigReader::voter).toList();
     Endpoint self = self(file, voters);
     if (!file.has("voters")) {
@@ -165,7 +165,11 @@ final class ConfigReader {
         cluster.parsed("grace", Durations::parseMs, 500L),
         cluster.parsed("partial_after", Durations::parseLimitMs, 8_000L),
         cluster.parsed("max_wait", Durations::parseMs, ClusterSettings.DEFAULT_MAX_WAIT_MS),
-        cluster.parsed("retention", Durations::parseLimitMs, 3_600_000L));
+        cluster.parsed("retention", Durations::parseLimitMs, 3_600_000L),
+        // Judges requests by an objective, such as 300 ms, and costs nothing. Off, since Magpie
+        // cannot know the objective, and the usual p99 needs no setting. Set it where there is one.
+        // See journal/suspects.md.
+        cluster.table("slow").parsedByKey(Durations::parseMs));
   }
 
   private static SpanAttributes spanAttributes(TomlTable otlp) {

@@ -83,6 +83,7 @@ final class ConfigWriter {
     text("retention", Durations.format(settings.retentionMs()));
     text("results_retention", Durations.format(config.resultsRetentionMs()));
     bare("region_limit", config.regionLimit());
+    settings.slowMs().forEach((region, ms) -> text("slow." + quote(region), Durations.format(ms)));
   }
 
   private void otlp(SpanAttributes keys) {

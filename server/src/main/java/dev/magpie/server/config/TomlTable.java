@@ -6,6 +6,7 @@ import dev.magpie.protocol.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,13 @@ final class TomlTable {
 
   <T> T parsed(String key, Function<String, T> parser, T fallback) {
     return has(key) ? convert(key, text(key), parser) : fallback;
+  }
+
+  /** Every key, with its value. */
+  <T> Map<String, T> parsedByKey(Function<String, T> parser) {
+    Map<String, T> all = new TreeMap<>();
+    values.fieldNames().forEachRemaining(key -> all.put(key, convert(key, text(key), parser)));
+    return all;
   }
 
   int number(String key, int fallback) {

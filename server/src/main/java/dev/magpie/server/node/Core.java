@@ -89,7 +89,7 @@ public final class Core {
     this.groupLoops = groupLoops;
     logs = Context.logsOf(context.layout());
     feed = new ResultFeed(context, control, resultsRetentionMs);
-    groups = new Groups(context, control, feed::latest, feed::showsWatermarks);
+    groups = new Groups(context, control, feed::latest, feed::showsWatermarks, feed::slowLimits);
     ingest = new Ingest(context, groupLoops, groups, regions);
     Capacity capacity =
         Capacity.of(context.heap(), ownsShards, groupLoops.size(), context.layout());

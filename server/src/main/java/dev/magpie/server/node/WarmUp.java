@@ -1,12 +1,15 @@
 package dev.magpie.server.node;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.baseline.Baseline;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.publish.Results;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.shard.Rehearsal;
 import dev.magpie.server.shard.WindowPart;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -62,7 +65,10 @@ final class WarmUp {
     long beganNanos = System.nanoTime();
     try {
       WindowPart root = Rehearsal.run(() -> needless.getAsBoolean());
-      Json.toBytes(Results.of(Rehearsal.LAYOUT, root.summaries(), root.counts(), false, 0));
+      WindowResult result = Results.of(Rehearsal.LAYOUT, root.summaries(), root.counts(), false, 0);
+      Json.toBytes(
+          new Baseline(Rehearsal.LAYOUT, Map.of())
+              .assess(result, root.summaries(), root.suspects()));
       LOG.info("Warmed up in {} ms", (System.nanoTime() - beganNanos) / 1_000_000);
     } catch (CancellationException e) {
       LOG.info("Real traffic has come, so the warm-up ends early");

@@ -27,7 +27,7 @@ final class Overflow {
    */
   record Ref(long index, int bytes) {}
 
-  /** For a result and the summary beside it. It leaves room in the entry for all else. */
+  /** For a result with its summary and the baseline. It leaves room in the entry for all else. */
   private static final int MAX_INLINE_BYTES = 3 << 20;
 
   private static final int CHUNK_BYTES = 1 << 20;
@@ -47,33 +47,36 @@ final class Overflow {
     return mark == null || mark.end() == 0 ? null : mark;
   }
 
-  /** Runs the task once the chunks are durable, or at once if none are needed. */
-  void put(byte[] json, SummaryRef summary, Consumer<Ref> then) {
-    if (json.length + summary.inline().length <= MAX_INLINE_BYTES) {
+  /**
+   * Runs the task once the chunks are durable, or at once if none are needed. {@code besideBytes}
+   * is the size of what shares the entry.
+   */
+  void put(byte[] json, int besideBytes, Consumer<Ref> then) {
+    if (json.length + besideBytes <= MAX_INLINE_BYTES) {
       then.accept(new Ref(log.end(), 0));
     } else if (log.isOpen()) {
       // Even if the disks are nearly full, since nothing is trimmed until it is published.
-      append(json, summary, new Ref(log.end(), json.length), 0, then);
+      append(json, besideBytes, new Ref(log.end(), json.length), 0, then);
     } else {
-      tenure.schedule(RETRY_PAUSE_MS, () -> put(json, summary, then));
+      tenure.schedule(RETRY_PAUSE_MS, () -> put(json, besideBytes, then));
     }
   }
 
-  private void append(byte[] json, SummaryRef summary, Ref ref, int offset, Consumer<Ref> then) {
+  private void append(byte[] json, int besideBytes, Ref ref, int offset, Consumer<Ref> then) {
     if (offset == json.length) {
       then.accept(ref);
       return;
     }
     // The log may have replaced a failed writer since the last chunk.
     if (!log.isOpen()) {
-      put(json, summary, then);
+      put(json, besideBytes, then);
       return;
     }
     int end = Math.min(json.length, offset + CHUNK_BYTES);
     log.append(
         Arrays.copyOfRange(json, offset, end),
-        index -> tenure.schedule(0, () -> append(json, summary, ref, end, then)),
-        () -> tenure.schedule(0, () -> put(json, summary, then)));
+        index -> tenure.schedule(0, () -> append(json, besideBytes, ref, end, then)),
+        () -> tenure.schedule(0, () -> put(json, besideBytes, then)));
   }
 
   /** The result whose entry names these chunks. Thread-safe. */

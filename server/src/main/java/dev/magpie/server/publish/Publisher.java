@@ -61,7 +61,7 @@ public final class Publisher {
    */
   private static final long REBUILD_MS = 3000;
 
-  private record Prepared(byte[] json, SummaryRef summary) {}
+  private record Prepared(byte[] json, SummaryRef summary, byte[] baseline) {}
 
   private final Context context;
   private final Layout layout;
@@ -73,6 +73,7 @@ public final class Publisher {
   private final Overflow overflow;
   private final Ration ration;
   private final Reservation reservation;
+  private final LoggedBaseline usual;
   // Consecutive windows, of which the first is the next to publish.
   private final Deque<Gathering> gatherings = new ArrayDeque<>();
   // For each group, since when it could have been delivering the next window to publish.
@@ -95,7 +96,9 @@ public final class Publisher {
       Tenure tenure,
       Reservation reservation,
       ResultFeed feed,
-      ResultEntry.Head last) {
+      ResultEntry.Head last,
+      LoggedBaseline usual) {
+    this.usual = usual;
     this.reservation = reservation;
     this.context = context;
     this.layout = context.layout();
@@ -129,11 +132,18 @@ public final class Publisher {
   private static void takeOverLog(
       Context context, Tenure tenure, Reservation reservation, ResultFeed feed) {
     Runnable resume =
-        () ->
-            tenure.after(
-                feed.headOf(context.firstWindow() + tenure.nextIndex() - 1),
-                last ->
-                    new Publisher(context, tenure, reservation, feed, last).begin(last.expired()));
+        () -> {
+          long window = context.firstWindow() + tenure.nextIndex() - 1;
+          CompletableFuture<LoggedBaseline> baseline = LoggedBaseline.read(context, feed, window);
+          tenure.after(
+              feed.headOf(window),
+              last ->
+                  tenure.after(
+                      baseline,
+                      usual ->
+                          new Publisher(context, tenure, reservation, feed, last, usual)
+                              .begin(last.expired())));
+        };
     // If the log's end is lost, any reserved window may have been published. So may any that has
     // ended, if the operator has given up the latest metadata with it.
     long reserved = reservation.belowWindow();
@@ -144,6 +154,7 @@ public final class Publisher {
 
   private void begin(Expired expired) {
     nextToGather = context.firstWindow() + tenure.nextIndex();
+    feed.learnLimits(nextToGather - 1, usual.baseline().limits());
     feed.publishFrom(tenure, overflow, nextToGather - 1, expired);
     lastTickMs = loop.nowMs();
     boolean late = context.timeMs() - layout.endOf(nextToGather) > REBUILD_MS;
@@ -344,7 +355,9 @@ public final class Publisher {
             .thenComposeAsync(all -> prepare(window, all), context.compute()),
         prepared ->
             overflow.put(
-                prepared.json(), prepared.summary(), ref -> append(gathering, prepared, ref)));
+                prepared.json(),
+                prepared.summary().inline().length + prepared.baseline().length,
+                ref -> append(gathering, prepared, ref)));
   }
 
   private void append(Gathering gathering, Prepared prepared, Overflow.Ref chunks) {
@@ -358,8 +371,10 @@ public final class Publisher {
     }
     explainIfLate(gathering);
     ResultEntry.Head head = expiry.head(ration.spell());
+    LoggedBaseline.Ref baseline = usual.refFor(window, prepared.baseline(), head.expired());
+    feed.learnLimits(window, usual.baseline().limits());
     tenure.append(
-        ResultEntry.of(window, head, json, prepared.summary(), chunks),
+        ResultEntry.of(window, head, json, prepared.summary(), chunks, baseline),
         () -> feed.learnFromLog(window, json, head.expired()));
     tenure.afterAppends(() -> expiry.published(window, head.stamp()));
     if (tenure.isSpent()) {
@@ -381,7 +396,7 @@ public final class Publisher {
     FoldSettings settings = context.foldSettings();
     if (parts.isEmpty()) {
       return store(
-          Results.withoutShards(layout, settings, window),
+          usual.baseline().assessWithoutShards(Results.withoutShards(layout, settings, window)),
           RangeSummary.withoutShards(settings, window));
     }
     WindowPart root = WindowPart.root(parts, settings, FoldLimits.of(context).largePartBytes());
@@ -391,25 +406,35 @@ public final class Publisher {
     if (!context.settings().secondRound()
         || !first.complete()
         || Results.isRanked(first, root.summaries())) {
-      return store(first, SummaryWriter.summaryOf(root.summaries(), root.counts()));
+      return assessAndStore(first, root.summaries(), root);
     }
     return SecondRound.run(context, loop, root.summaries(), top.get(top.size() - 1).lower())
         .thenComposeAsync(
             second -> {
               Contribution best = second.map(Narrowed::root).orElse(root.summaries());
               long allBytes = bytes + second.map(Narrowed::bytes).orElse(0L);
-              return store(
+              return assessAndStore(
                   Results.of(layout, best, root.counts(), second.isPresent(), allBytes),
-                  SummaryWriter.summaryOf(best, root.counts()));
+                  best,
+                  root);
             },
             context.compute());
   }
 
+  private CompletableFuture<Prepared> assessAndStore(
+      WindowResult result, Contribution best, WindowPart root) {
+    return store(
+        usual.baseline().assess(result, best, root.suspects()),
+        SummaryWriter.summaryOf(best, root.counts()));
+  }
+
   /** The result and the summary must come from one root. The summary is stored meanwhile. */
   private CompletableFuture<Prepared> store(WindowResult result, RangeSummary summary) {
+    byte[] baseline = usual.baseline().toBytes();
+    RangeSummary marked = result.cutShort() ? summary.asCutShort() : summary;
     CompletableFuture<SummaryRef> stored =
-        summaries.put(result.cutShort() ? summary.asCutShort() : summary);
+        summaries.put(marked.withLimits(SummaryWriter.limitsIn(result)), baseline.length);
     byte[] json = Json.toBytes(result);
-    return stored.thenApply(place -> new Prepared(json, place));
+    return stored.thenApply(place -> new Prepared(json, place, baseline));
   }
 }

@@ -6,7 +6,8 @@ import dev.magpie.server.retention.Stamp;
 
 /**
  * The format of the results log: a version, the window, a {@link Head}, the result, where its
- * summary is, and where the result is instead if it is too large: see {@link Overflow}.
+ * summary is, where the result is instead if it is too large (see {@link Overflow}), and the
+ * baseline, which the entries of 0.3 lack.
  */
 final class ResultEntry {
   /** What decides when earlier windows expire. */
@@ -17,18 +18,33 @@ final class ResultEntry {
   private ResultEntry() {}
 
   static byte[] of(
-      long window, Head head, byte[] result, SummaryRef summary, Overflow.Ref overflow) {
+      long window,
+      Head head,
+      byte[] result,
+      SummaryRef summary,
+      Overflow.Ref overflow,
+      LoggedBaseline.Ref baseline) {
     byte[] json = overflow.bytes() == 0 ? result : new byte[0];
-    int size = json.length + summary.inline().length + 160;
+    int size = json.length + summary.inline().length + baseline.bytes().length + 180;
     ByteSink entry = new ByteSink(size).unsigned(VERSION).signed(window);
     head.stamp().writeTo(entry);
     entry.signed(head.expired().resultsBelow()).signed(head.expired().summariesBelow()).sized(json);
     summary.writeTo(entry);
-    return entry.unsigned(overflow.index()).unsigned(overflow.bytes()).toBytes();
+    entry.unsigned(overflow.index()).unsigned(overflow.bytes());
+    return entry.signed(baseline.window()).sized(baseline.bytes()).toBytes();
   }
 
   static Overflow.Ref overflowIn(byte[] entry, long window) {
+    return readOverflow(new ByteSource(entry), window);
+  }
+
+  static LoggedBaseline.Ref baselineIn(byte[] entry, long window) {
     ByteSource in = new ByteSource(entry);
+    readOverflow(in, window);
+    return in.hasMore() ? new LoggedBaseline.Ref(in.signed(), in.sized()) : LoggedBaseline.Ref.NONE;
+  }
+
+  private static Overflow.Ref readOverflow(ByteSource in, long window) {
     readJson(in, window);
     SummaryRef.readFrom(in);
     return new Overflow.Ref(in.unsigned(), (int) in.unsigned());

@@ -3,6 +3,7 @@ package dev.magpie.server.publish;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.SharedSettings;
@@ -41,9 +42,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: every window up to {@link #latest} has a durable result.
  */
 public final class ResultFeed {
-  /** Asks for the latest result, waiting a while for one after this window. */
+  /**
+   * Asks for the latest result, waiting a while for one after this window, and for the limits if
+   * there are newer ones than those of the second.
+   */
   @Peers.Named("publish.follow")
-  record Follow(long after) implements Peers.Request<Latest> {}
+  record Follow(long after, long limitsAfter) implements Peers.Request<Latest> {}
 
   /**
    * Asks the publisher to prove that it still is, and then to name its latest window. Another node
@@ -65,7 +69,16 @@ public final class ResultFeed {
    * keyed by log, the others can be read while the voters have no quorum.
    */
   record Latest(
-      long window, byte @Nullable [] json, Expired expired, Map<String, DurableMark> marks) {}
+      long window,
+      byte @Nullable [] json,
+      Expired expired,
+      Map<String, DurableMark> marks,
+      @Nullable LimitNews limits) {}
+
+  /** The {@link SlowLimits} as this window's result has left them. */
+  record LimitNews(long window, byte[] bytes) {}
+
+  private record KnownLimits(long window, SlowLimits limits) {}
 
   private record Waiter(long window, CompletableFuture<Void> published) {}
 
@@ -105,6 +118,7 @@ public final class ResultFeed {
   // As the publisher: each proof costs the metadata store a vote.
   private final SharedQuestion<Latest> proofs;
   private final Map<String, DurableMark> heardMarks = new ConcurrentHashMap<>();
+  private volatile KnownLimits limits = new KnownLimits(Long.MIN_VALUE, SlowLimits.NONE);
   private volatile long learnedMs = Long.MIN_VALUE;
   private volatile OptionalLong freshnessMs = OptionalLong.empty();
   private volatile @Nullable Tenure publisher;
@@ -295,7 +309,7 @@ public final class ResultFeed {
         .thenCompose(kept -> headOf(window - first > kept ? window - 1 : first - 1));
   }
 
-  private CompletableFuture<byte[]> entryOf(long window) {
+  CompletableFuture<byte[]> entryOf(long window) {
     long index = window - context.firstWindow();
     return context
         .logs()
@@ -391,6 +405,23 @@ public final class ResultFeed {
     return sources != null && sources.reporting() > sources.behind();
   }
 
+  /** The newest that this node has heard of. */
+  public SlowLimits slowLimits() {
+    return limits.limits();
+  }
+
+  /** Before the window's result is made known, so that they go out together with it. */
+  synchronized void learnLimits(long window, SlowLimits planned) {
+    if (window >= limits.window()) {
+      limits = new KnownLimits(window, planned);
+    }
+  }
+
+  private @Nullable LimitNews limitsAfter(long window) {
+    KnownLimits known = limits;
+    return known.window() > window ? new LimitNews(known.window(), known.limits().toBytes()) : null;
+  }
+
   private void remember(long window, byte[] json) {
     cache.put(window, json);
     cache.headMap(latest() - CACHED).clear();
@@ -413,7 +444,11 @@ public final class ResultFeed {
           long window = latest();
           byte[] json = window > request.after() ? cache.get(window) : null;
           return new Latest(
-              window, json != null && json.length <= MAX_SENT_BYTES ? json : null, gone, marks());
+              window,
+              json != null && json.length <= MAX_SENT_BYTES ? json : null,
+              gone,
+              marks(),
+              limitsAfter(request.limitsAfter()));
         });
   }
 
@@ -433,12 +468,17 @@ public final class ResultFeed {
         direct ? relays.parent(view, loop.nowMs()) : relays.helper(view, followFailures / 2);
     if (source != null) {
       following =
-          context.peers().ask(source.peerAddress(), new Follow(latest()), FOLLOW_TIMEOUT_MS);
+          context
+              .peers()
+              .ask(source.peerAddress(), new Follow(latest(), limits.window()), FOLLOW_TIMEOUT_MS);
       boolean firstHand = source.equals(view.ownerOf(Context.RESULTS_LOG));
       loop.after(
           following,
           reply -> {
             reply.marks().forEach(this::hear);
+            if (reply.limits() != null) {
+              learnLimits(reply.limits().window(), SlowLimits.fromBytes(reply.limits().bytes()));
+            }
             learn(reply.window(), reply.json(), reply.expired());
             followFailures = firstHand || (direct && !isOverdue()) ? 0 : followFailures + 1;
           },
@@ -529,12 +569,12 @@ public final class ResultFeed {
               // The tenure's loop may not have heard yet that the last entry is durable.
               Expired gone = expired();
               long window = Math.max(latest(), context.firstWindow() + end - 1);
-              return new Latest(window, null, gone, Map.of());
+              return new Latest(window, null, gone, Map.of(), null);
             });
   }
 
   private Latest latestWithoutResult() {
     Expired gone = expired();
-    return new Latest(latest(), null, gone, Map.of());
+    return new Latest(latest(), null, gone, Map.of(), null);
   }
 }

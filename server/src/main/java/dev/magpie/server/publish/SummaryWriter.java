@@ -1,11 +1,16 @@
 package dev.magpie.server.publish;
 
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.log.LogStore;
 import dev.magpie.server.shard.WindowCounts;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.suspect.RangeLimits;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,6 +24,9 @@ public final class SummaryWriter {
 
   /** With room to spare in a log's entry. Only many hundreds of regions can exceed it. */
   public static final int MAX_BYTES = 3 << 20;
+
+  /** For a summary and the baseline in a result's entry. Only thousands of regions exceed it. */
+  private static final int MAX_SHARED_BYTES = LogStore.MAX_ENTRY_BYTES - (64 << 10);
 
   /** A larger summary keeps only its histograms. It takes some 100 busy regions to get here. */
   private static final int MAX_BYTES_WITH_RANKS = 1 << 20;
@@ -47,21 +55,34 @@ public final class SummaryWriter {
         .withFlagged(counts.sampled(), counts.failures());
   }
 
+  static RangeLimits limitsIn(WindowResult result) {
+    SortedMap<String, RangeLimits.Use> uses = new TreeMap<>();
+    for (WindowResult.Region region : result.regions()) {
+      if (region.slowUs() != null) {
+        uses.put(region.region(), new RangeLimits.Use(region.slowUs(), region.events()));
+      }
+    }
+    return new RangeLimits(uses);
+  }
+
   /** The form in which a summary is stored. It depends on nothing but the summary. */
   public static RangeSummary fit(RangeSummary summary) {
     return summary.heapBytes() > MAX_BYTES_WITH_RANKS ? summary.withoutRanks() : summary;
   }
 
   /** Thread-safe. The future never fails, and completes promptly unless the tenure ends. */
-  CompletableFuture<SummaryRef> put(RangeSummary summary) {
+  CompletableFuture<SummaryRef> put(RangeSummary summary, int baselineBytes) {
     byte[] bytes = fit(summary).toBytes();
     CompletableFuture<SummaryRef> ref = new CompletableFuture<>();
-    tenure.schedule(0, () -> store(bytes, ref));
+    tenure.schedule(0, () -> store(bytes, baselineBytes, ref));
     return ref;
   }
 
-  private void store(byte[] bytes, CompletableFuture<SummaryRef> ref) {
-    SummaryRef here = new SummaryRef(SummaryRef.Place.HERE, log.end(), bytes);
+  private void store(byte[] bytes, int baselineBytes, CompletableFuture<SummaryRef> ref) {
+    SummaryRef here =
+        bytes.length + baselineBytes > MAX_SHARED_BYTES
+            ? SummaryRef.nowhere(log.end())
+            : new SummaryRef(SummaryRef.Place.HERE, log.end(), bytes);
     if (bytes.length <= TINY_BYTES) {
       ref.complete(here);
     } else if (bytes.length > MAX_BYTES || !tenure.hasRoom()) {

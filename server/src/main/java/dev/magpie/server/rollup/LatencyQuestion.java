@@ -48,7 +48,7 @@ public record LatencyQuestion(List<Double> quantiles, @Nullable Long underUs) {
                         name,
                         region.count(),
                         range.failures().in(name),
-                        null,
+                        range.limits().commonTo(name, region.count()),
                         percentilesOf(region, known.getOrDefault(name, List.of())),
                         underOf(region))));
     return new Answer(

@@ -41,7 +41,7 @@ final class Admission {
   /** Charges for the batch, which must then be appended, or throws a {@link Refusal}. */
   void admit(Batch batch, OpenWindows open) {
     List<WindowRecorder> recorders = state.recordersFor(batch, open);
-    Growth worst = Growth.atWorst(batch.size(), batch.bytes().length, batch.regions());
+    Growth worst = Growth.atWorst(batch);
     if (tryCharge(batch, open, claims(recorders, recorder -> worst))) {
       return;
     }

@@ -16,7 +16,7 @@ public final class BatchSize {
   public static boolean exceeds(long limitBytes, Batch batch, int group, Layout layout) {
     WindowCharge empty =
         new WindowCharge(layout.firstShardOf(group + 1) - layout.firstShardOf(group));
-    Growth worst = Growth.atWorst(batch.size(), batch.bytes().length, batch.regions());
+    Growth worst = Growth.atWorst(batch);
     return bytesOf(worst, empty) > limitBytes
         && bytesOf(Growth.of(batch, layout, timeMs -> true), empty) > limitBytes;
   }

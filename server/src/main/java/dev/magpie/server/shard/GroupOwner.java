@@ -9,6 +9,7 @@ import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.Context;
+import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.Beat;
 import dev.magpie.server.cluster.Ownership;
@@ -42,6 +43,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +110,7 @@ final class GroupOwner {
   private final GroupLog log;
   private final LongSupplier published;
   private final BooleanSupplier marksAreUsed;
+  private final Supplier<SlowLimits> slowLimits;
   private final Follower follower;
   private final RollCall rollCall;
   private final Inbox inbox;
@@ -128,7 +131,7 @@ final class GroupOwner {
   private volatile long sealedBelow = Long.MIN_VALUE;
   private volatile SessionUsage sessionUsage = SessionUsage.NONE;
 
-  /** See {@link Groups} for the last two. */
+  /** See {@link Groups} for the last three. */
   GroupOwner(
       Context context,
       int group,
@@ -137,7 +140,8 @@ final class GroupOwner {
       GroupMemory memory,
       RollCall rollCall,
       LongSupplier published,
-      BooleanSupplier marksAreUsed) {
+      BooleanSupplier marksAreUsed,
+      Supplier<SlowLimits> slowLimits) {
     this.marksAreUsed = marksAreUsed;
     this.follower = follower;
     this.memory = memory;
@@ -154,6 +158,7 @@ final class GroupOwner {
             PROOF_PAUSE_MS,
             () -> context.directory().isCurrent(tenure.log(), tenure.epoch()));
     this.published = published;
+    this.slowLimits = slowLimits;
     this.inbox = new Inbox(this::scheduleSave);
     this.lastAppendMs = loop.nowMs();
     loop.execute(this::start);
@@ -821,7 +826,8 @@ final class GroupOwner {
 
     private void append(List<Batch> batches, OpenWindows open) {
       lastEventsMs = loop.nowMs();
-      state.append(batches, open, entry -> tenure.append(entry.toBytes(), () -> {}));
+      state.append(
+          batches, open, slowLimits.get(), entry -> tenure.append(entry.toBytes(), () -> {}));
     }
 
     private void sealBelow(long window) {

@@ -7,11 +7,13 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
+import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.server.shard.entry.SourcesBehind;
 import dev.magpie.server.shard.session.Laggard;
 import dev.magpie.server.shard.session.Sessions;
@@ -242,12 +244,21 @@ final class GroupState {
    * Gives the log an entry of batches that were added to the sessions with these open windows. It
    * is summarised while the log writes it, and while its events are still in the cache.
    */
-  void append(List<Batch> batches, OpenWindows open, Consumer<GroupEntry> log) {
+  void append(List<Batch> batches, OpenWindows open, SlowLimits planned, Consumer<GroupEntry> log) {
     for (Batch batch : batches) {
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
     Columns columns = Columns.of(batches);
-    GroupEntry entry = newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, columns.items());
+    List<NewLimits.Limit> limits = new ArrayList<>();
+    for (long window = Math.max(recordedFrom, open.oldest()); window <= reached; window++) {
+      limits.addAll(
+          recorders
+              .computeIfAbsent(window, this::newRecorder)
+              .limitsToState(columns, open, planned));
+    }
+    GroupEntry entry =
+        newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, columns.items())
+            .stating(NewLimits.of(limits));
     bytesSinceCheckpoint += entry.itemBytes();
     log.accept(entry);
     summarise(columns, entry);
@@ -397,7 +408,9 @@ final class GroupState {
     }
     // Also those beyond what is reached. A batch that only spans a window was charged to it, and
     // that charge cannot be lowered until its recorder has seen the batch.
-    recorders.values().forEach(recorder -> recorder.add(columns, entry.open(), entry.timeMs()));
+    recorders
+        .values()
+        .forEach(recorder -> recorder.add(columns, entry.open(), entry.limits(), entry.timeMs()));
   }
 
   /** The recorders of the windows in which the batch may have events. */

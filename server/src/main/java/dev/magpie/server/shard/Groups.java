@@ -6,6 +6,7 @@ import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Role;
@@ -28,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** The groups that this node runs, which may be none. Thread-safe, except where it says. */
 public final class Groups {
@@ -89,6 +91,7 @@ public final class Groups {
   private final Map<Integer, Following> followers = new HashMap<>();
   private final LongSupplier published;
   private final BooleanSupplier marksAreUsed;
+  private final Supplier<SlowLimits> slowLimits;
   private final AtomicReferenceArray<GroupOwner> owners;
   private final AtomicLongArray events;
   private final AtomicLongArray toldOfBackpressureMs;
@@ -102,11 +105,17 @@ public final class Groups {
    * @param published gives the latest window that this node knows to have a result
    * @param marksAreUsed whether that result shows that some sources send watermarks
    */
-  public Groups(Context context, Loop loop, LongSupplier published, BooleanSupplier marksAreUsed) {
+  public Groups(
+      Context context,
+      Loop loop,
+      LongSupplier published,
+      BooleanSupplier marksAreUsed,
+      Supplier<SlowLimits> slowLimits) {
     this.marksAreUsed = marksAreUsed;
     this.context = context;
     this.loop = loop;
     this.published = published;
+    this.slowLimits = slowLimits;
     this.owners = new AtomicReferenceArray<>(context.layout().groups());
     this.toldOfBackpressureMs = new AtomicLongArray(context.layout().groups());
     this.events = new AtomicLongArray(context.layout().groups());
@@ -222,7 +231,15 @@ public final class Groups {
   public void start(int group, Tenure tenure) {
     GroupOwner owner =
         new GroupOwner(
-            context, group, tenure, takeFollower(group), memory, rollCall, published, marksAreUsed);
+            context,
+            group,
+            tenure,
+            takeFollower(group),
+            memory,
+            rollCall,
+            published,
+            marksAreUsed,
+            slowLimits);
     owners.set(group, owner);
     tenure.loop().execute(() -> tenure.atEnd(() -> owners.compareAndSet(group, owner, null)));
   }

@@ -10,6 +10,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.server.shard.entry.SourcesBehind;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
@@ -41,6 +42,8 @@ public final class Rehearsal {
   private static final OpenWindows OPEN = new OpenWindows(WINDOW, WINDOW + 1);
   private static final List<String> REGIONS =
       IntStream.range(0, 16).mapToObj(i -> "r" + i).toList();
+  private static final NewLimits LIMITS =
+      NewLimits.of(List.of(new NewLimits.Limit(WINDOW, 0, 1 << 22)));
 
   // Enough calls for the last tier of the JIT, and enough events to fill a shard's tables.
   private static final int ENTRIES_PER_GROUP = 400;
@@ -109,7 +112,7 @@ public final class Rehearsal {
               SourcesBehind.NONE,
               Columns.of(batches).items());
       long timeMs = LAYOUT.startOf(WINDOW) + LAYOUT.windowMs() * sequence / ENTRIES_PER_GROUP;
-      recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN, timeMs);
+      recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN, LIMITS, timeMs);
       stopIfNeedless();
     }
     for (int fold = 1; fold < FOLDS; fold++) {

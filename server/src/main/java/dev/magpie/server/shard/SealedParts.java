@@ -302,7 +302,9 @@ final class SealedParts {
           recorders
               .tailMap(oldest)
               .values()
-              .forEach(recorder -> recorder.add(entry.columns(), entry.open(), entry.timeMs()));
+              .forEach(
+                  recorder ->
+                      recorder.add(entry.columns(), entry.open(), entry.limits(), entry.timeMs()));
           reserve(recorders, lease);
         };
     return log.scanWindows(window, last, sealedEnd)

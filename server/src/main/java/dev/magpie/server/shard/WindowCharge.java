@@ -8,6 +8,8 @@ import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.latency.LatencyRecorder;
+import dev.magpie.summary.suspect.Outcomes.Kind;
+import dev.magpie.summary.suspect.SuspectRecorder;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -26,14 +28,33 @@ final class WindowCharge {
    * The most that some events add.
    *
    * @param keyBytes to the counter tables
+   * @param slowBytes to the table of merchants with slow events. Any event may turn out to be slow
+   * @param failedBytes to that of merchants with failures
    * @param recorders the pairs of a shard and a region that may be new
    */
-  record Growth(long events, long keyBytes, long recorders, Collection<String> regions) {
-    static final Growth NONE = new Growth(0, 0, 0, Set.of());
+  record Growth(
+      long events,
+      long keyBytes,
+      long slowBytes,
+      long failedBytes,
+      long recorders,
+      Collection<String> regions) {
+    static final Growth NONE = new Growth(0, 0, 0, 0, 0, Set.of());
 
     /** If every event has a new merchant and a new recorder. */
     static Growth atWorst(long events, long nameBytes, Collection<String> regions) {
-      return new Growth(events, bytesForKeys(events, nameBytes), events, regions);
+      long badBytes = SuspectRecorder.bytesForMerchants(events, nameBytes);
+      return new Growth(
+          events, bytesForKeys(events, nameBytes), badBytes, badBytes, events, regions);
+    }
+
+    /** The same for a batch, which tells without a look at its events whether any has failed. */
+    static Growth atWorst(Batch batch) {
+      Growth worst = atWorst(batch.size(), batch.bytes().length, batch.regions());
+      return batch.hasFlags()
+          ? worst
+          : new Growth(
+              worst.events, worst.keyBytes, worst.slowBytes, 0, worst.recorders, worst.regions);
     }
 
     /** By a look at each event. Only those whose times are counted here add anything. */
@@ -44,18 +65,27 @@ final class WindowCharge {
       Set<String> used = new HashSet<>();
       long events = 0;
       long nameBytes = 0;
+      long failedBytes = 0;
       for (Batch.Cursor event = batch.cursor(); event.next(); ) {
         if (counted.test(event.timeMs())) {
           events++;
           int offset = event.merchantOffset();
           int length = event.merchantLength();
           nameBytes += merchants.add(event.merchant()) ? length : 0;
+          failedBytes += event.failed() ? SuspectRecorder.bytesForMerchants(1, length) : 0;
           int column = layout.columnOf(batch.bytes(), offset, length);
           recorders.add(event.regionIndex() * layout.columns() + column);
           used.add(event.region());
         }
       }
-      return new Growth(events, bytesForKeys(merchants.size(), nameBytes), recorders.size(), used);
+      long badBytes = SuspectRecorder.bytesForMerchants(merchants.size(), nameBytes);
+      return new Growth(
+          events,
+          bytesForKeys(merchants.size(), nameBytes),
+          badBytes,
+          Math.min(failedBytes, badBytes),
+          recorders.size(),
+          used);
     }
   }
 
@@ -82,6 +112,11 @@ final class WindowCharge {
   private final Set<String> regions = new HashSet<>();
   private long events;
   private long keyBytes;
+  private long slowBytes;
+  private long failedBytes;
+  private long sourceBytes;
+  // By how much the names of the regions that were measured are shorter than was charged.
+  private long spareNameBytes;
   private long recorders;
   private long latencyBytes;
   private long sources;
@@ -124,14 +159,25 @@ final class WindowCharge {
     long regionCount = (long) regions.size() + newRegions;
     return (long) SHARD_BYTES * shards
         + regionCount * (REGION_BYTES + 4L * shards)
+        - spareNameBytes
         + Math.min(keyBytes + growth.keyBytes(), MAX_TABLE_BYTES * shards + maxListBytes)
         + Math.min(recorders + growth.recorders(), regionCount * shards) * RECORDER_BYTES
         + (sources + Long.signum(growth.events())) * SourceRoll.BYTES_EACH
+        + suspectBytesWith(growth, regionCount)
         + latencyBytes
         + growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE
         + Math.min(
             (events + growth.events()) * UNPACKED_VALUE_BYTES,
             Contribution.maxUnpackedBytes(shards));
+  }
+
+  private long suspectBytesWith(Growth growth, long regionCount) {
+    return SuspectRecorder.EMPTY_BYTES
+        + regionCount * SuspectRecorder.REGION_BYTES
+        + sourceBytes
+        + Long.signum(growth.events()) * SuspectRecorder.MAX_SOURCE_BYTES
+        + Math.min(slowBytes + growth.slowBytes(), SuspectRecorder.MAX_MERCHANT_BYTES)
+        + Math.min(failedBytes + growth.failedBytes(), SuspectRecorder.MAX_MERCHANT_BYTES);
   }
 
   void add(Growth growth, int newRegions) {
@@ -140,8 +186,11 @@ final class WindowCharge {
     }
     events += growth.events();
     keyBytes += growth.keyBytes();
+    slowBytes += growth.slowBytes();
+    failedBytes += growth.failedBytes();
     recorders += growth.recorders();
     sources += Long.signum(growth.events());
+    sourceBytes += Long.signum(growth.events()) * SuspectRecorder.MAX_SOURCE_BYTES;
     latencyBytes += growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE;
     bytes = bytesWith(Growth.NONE, 0);
   }
@@ -149,6 +198,7 @@ final class WindowCharge {
   /** A growth is taken to be of one source. This is for one that has more. */
   void addSources(int more) {
     sources += more;
+    sourceBytes += more * SuspectRecorder.MAX_SOURCE_BYTES;
     bytes = bytesWith(Growth.NONE, 0);
   }
 
@@ -160,6 +210,7 @@ final class WindowCharge {
    */
   void measure(
       ShardRecorder[] recorded,
+      SuspectRecorder suspects,
       long foldedBytes,
       Set<String> usedRegions,
       int seenSources,
@@ -179,9 +230,16 @@ final class WindowCharge {
     if (coming == 0) {
       regions.retainAll(usedRegions);
     }
+    spareNameBytes =
+        usedRegions.stream().mapToLong(name -> 4L * (Names.MAX_BYTES - name.length())).sum();
     events = Math.min(events, seenEvents);
     sources = Math.min(sources, seenSources + coming);
     keyBytes = Math.min(keyBytes, seenKeyBytes + Math.min(listBytes, maxListBytes));
+    sourceBytes =
+        Math.min(sourceBytes, suspects.sourceBytes() + coming * SuspectRecorder.MAX_SOURCE_BYTES);
+    long comingBytes = SuspectRecorder.bytesForMerchants(coming, coming * Names.MAX_BYTES);
+    slowBytes = Math.min(slowBytes, suspects.reservedMerchantBytes(Kind.SLOW) + comingBytes);
+    failedBytes = Math.min(failedBytes, suspects.reservedMerchantBytes(Kind.FAILED) + comingBytes);
     recorders = Math.min(recorders, seenRecorders);
     latencyBytes = Math.min(latencyBytes, seenLatencyBytes);
     bytes = bytesWith(Growth.NONE, 0);

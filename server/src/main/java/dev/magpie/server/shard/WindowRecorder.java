@@ -5,14 +5,18 @@ import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.shard.WindowCharge.Growth;
 import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.Events;
+import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.ShardTable;
 import dev.magpie.summary.counter.CountQueue;
+import dev.magpie.summary.suspect.SuspectRecorder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +58,7 @@ final class WindowRecorder {
   private final Map<String, Handles> regions = new HashMap<>();
   private final WindowCharge charge;
   private final SourceRoll sources;
+  private final SuspectRecorder suspects = new SuspectRecorder();
   // The size of the batches that were charged for, and are not yet in an entry.
   private long coming;
   private boolean measured = true;
@@ -136,12 +141,19 @@ final class WindowRecorder {
     coming += batch.size();
   }
 
+  /** The limits for slow events that an entry of these batches must state for this window. */
+  List<NewLimits.Limit> limitsToState(Columns columns, OpenWindows open, SlowLimits planned) {
+    return columns.heads().stream().anyMatch(head -> mayCount(head, open))
+        ? BadEvents.limitsToState(suspects, window, columns.regions(), planned)
+        : List.of();
+  }
+
   /**
    * Records those of an entry's events that count in this window.
    *
    * @param timeMs as the entry has it, so that a replay folds early at the same entry
    */
-  void add(Columns columns, OpenWindows open, long timeMs) {
+  void add(Columns columns, OpenWindows open, NewLimits limits, long timeMs) {
     long events = 0;
     for (BatchHead head : columns.heads()) {
       events += mayCount(head, open) ? head.size() : 0;
@@ -159,10 +171,11 @@ final class WindowRecorder {
     }
     measured = false;
     Tally tally = new Tally(columns, layout, counts);
+    BadEvents bad = new BadEvents(suspects, window, columns.regions(), limits);
     int from = 0;
     for (BatchHead head : columns.heads()) {
       if (mayCount(head, open)) {
-        add(head, from, columns.events().timesMs, open, tally);
+        add(head, from, columns.events(), open, tally, bad);
       }
       from += head.size();
     }
@@ -179,16 +192,19 @@ final class WindowRecorder {
   }
 
   /** Takes the batch whose events begin at this index of the entry. */
-  private void add(BatchHead head, int from, long[] timesMs, OpenWindows open, Tally tally) {
+  private void add(
+      BatchHead head, int from, Events events, OpenWindows open, Tally tally, BadEvents bad) {
     String source = head.id().source();
     int rowStart = layout.rowStartOf(source) - firstShard;
+    boolean whole = !layout.spansGroups(firstShard + rowStart);
     int to = from + head.size();
     int skipped = 0;
     if (head.earliestMs() < layout.startOf(window) || head.latestMs() >= layout.endOf(window)) {
       for (int i = from; i < to; i++) {
-        long own = layout.windowOf(timesMs[i]);
+        long own = layout.windowOf(events.timesMs[i]);
         if (open.place(own) != window) {
           tally.add(rowStart, from, i);
+          bad.add(source, whole, events, from, i);
           from = i + 1;
           skipped++;
         } else if (own != window) {
@@ -197,6 +213,7 @@ final class WindowRecorder {
       }
     }
     tally.add(rowStart, from, to);
+    bad.add(source, whole, events, from, to);
     if (skipped < head.size()) {
       sources.add(source);
     }
@@ -210,7 +227,8 @@ final class WindowRecorder {
   void measure() {
     if (!measured) {
       flush();
-      charge.measure(shards, fold.reservedBytes(), regions.keySet(), sources.size(), coming);
+      charge.measure(
+          shards, suspects, fold.reservedBytes(), regions.keySet(), sources.size(), coming);
       measured = true;
     }
   }
@@ -251,6 +269,8 @@ final class WindowRecorder {
   private WindowPart fold(Consumer<String> whenFolded) {
     flush();
     return new WindowPart(
-        fold.seal(window, whenFolded), sources.counts(redated, sampled, new Failures(failed)));
+        fold.seal(window, whenFolded),
+        sources.counts(redated, sampled, new Failures(failed)),
+        suspects.summarize());
   }
 }

@@ -20,6 +20,7 @@ import dev.magpie.summary.Answer;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.Stage;
+import dev.magpie.summary.suspect.SuspectSummary;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,7 +111,7 @@ class GatheringTest {
         String name = "r" + region;
         dice.longs(1000, 0, 1L << 40).forEach(latency -> shard.add("m", name, latency));
       }
-      parts.add(new WindowPart(shard.seal(0), WindowCounts.NONE).toBytes());
+      parts.add(new WindowPart(shard.seal(0), WindowCounts.NONE, SuspectSummary.NONE).toBytes());
     }
   }
 

@@ -80,7 +80,7 @@ class OverflowTest {
     new Random(0).nextBytes(json);
     CompletableFuture<Overflow.Ref> stored = new CompletableFuture<>();
 
-    loop.schedule(putMs, () -> overflow.put(json, SummaryRef.inLog(0), stored::complete));
+    loop.schedule(putMs, () -> overflow.put(json, 0, stored::complete));
     loop.runUntil(10_000);
 
     assertThat(stored).isCompleted();
@@ -112,11 +112,11 @@ class OverflowTest {
         new SummaryRef(SummaryRef.Place.HERE, 0, new byte[SummaryWriter.MAX_BYTES]);
     CompletableFuture<Overflow.Ref> stored = new CompletableFuture<>();
 
-    loop.schedule(100, () -> overflow.put(json, summary, stored::complete));
+    loop.schedule(100, () -> overflow.put(json, summary.inline().length, stored::complete));
     loop.runUntil(10_000);
 
     ResultEntry.Head head = new ResultEntry.Head(Stamp.NONE, new Expired(0, 0));
-    byte[] entry = ResultEntry.of(7, head, json, summary, stored.join());
+    byte[] entry = ResultEntry.of(7, head, json, summary, stored.join(), LoggedBaseline.Ref.NONE);
     assertThat(ResultEntry.summaryIn(entry, 7).inline().length).isEqualTo(SummaryWriter.MAX_BYTES);
     assertThat(entry.length).isLessThanOrEqualTo(LogStore.MAX_ENTRY_BYTES);
   }

@@ -105,7 +105,7 @@ class PublisherTest {
                 method.getName().equals("serve")
                     ? handlers.put(arguments[0], arguments[1])
                     : completedFuture(
-                        new ResultFeed.Latest(LATEST, null, new Expired(90, 90), Map.of())));
+                        new ResultFeed.Latest(LATEST, null, new Expired(90, 90), Map.of(), null)));
     Member self = new Member("n", "m", null, Set.of(Role.SHARD), "", "n:1", "", Availability.READY);
     ClusterView view =
         new ClusterView(
@@ -151,7 +151,13 @@ class PublisherTest {
                 });
     ResultEntry.Head head = new ResultEntry.Head(Stamp.NONE, new Expired(5, 5));
     byte[] last =
-        ResultEntry.of(LATEST, head, new byte[1], SummaryRef.nowhere(0), new Overflow.Ref(0, 0));
+        ResultEntry.of(
+            LATEST,
+            head,
+            new byte[1],
+            SummaryRef.nowhere(0),
+            new Overflow.Ref(0, 0),
+            LoggedBaseline.Ref.NONE);
     return Reflection.newProxy(
         LogStore.class,
         (proxy, method, arguments) -> {

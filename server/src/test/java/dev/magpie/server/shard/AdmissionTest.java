@@ -13,6 +13,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.Context;
+import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
@@ -323,7 +324,7 @@ class AdmissionTest {
         admission.admit(batch, open);
         state.sessions().add(batch, open);
       }
-      state.append(batches, open, entry -> {});
+      state.append(batches, open, SlowLimits.NONE, entry -> {});
     }
   }
 }

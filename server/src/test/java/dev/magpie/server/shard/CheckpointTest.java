@@ -10,6 +10,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
@@ -162,7 +163,7 @@ class CheckpointTest {
   private void save(List<Batch> batches) {
     OpenWindows open = owner.openWindows();
     batches.forEach(batch -> owner.sessions().add(batch, open));
-    owner.append(batches, open, log::add);
+    owner.append(batches, open, SlowLimits.NONE, log::add);
   }
 
   private void seal(boolean hasRoom) {

@@ -13,6 +13,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
@@ -167,7 +168,11 @@ class FollowerTest {
     Batch marked =
         Batch.of(new BatchId("web", "s", 0), List.of(new Event(0, "m", "r", 1)))
             .withWatermark(20_000);
-    owner.append(List.of(marked), owner.openWindows(), entry -> log.append(entry.toBytes()));
+    owner.append(
+        List.of(marked),
+        owner.openWindows(),
+        SlowLimits.NONE,
+        entry -> log.append(entry.toBytes()));
     if (byAnEarlierOwner) {
       GroupState.Replayer earlier = new GroupState(context, 0, 0).new Replayer(0);
       log.entries.forEach(entry -> earlier.apply(GroupEntry.parse(entry), -1));
@@ -197,7 +202,8 @@ class FollowerTest {
 
   private void save(String session) {
     Batch batch = batchOf(session);
-    owner.append(List.of(batch), owner.openWindows(), entry -> log.append(entry.toBytes()));
+    owner.append(
+        List.of(batch), owner.openWindows(), SlowLimits.NONE, entry -> log.append(entry.toBytes()));
   }
 
   private static @Nullable OpenWindows datingOf(Sessions sessions, String session) {

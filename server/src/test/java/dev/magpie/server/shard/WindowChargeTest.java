@@ -9,12 +9,14 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.shard.WindowCharge.Growth;
 import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,10 @@ class WindowChargeTest {
             120_000,
             (i, dice) -> new Event(0, "%0128d".formatted(i), wide(i % 4096), dice.nextInt(9))),
         new Traffic(
+            "the longest names, all new, slow and failed",
+            30_000,
+            (i, dice) -> new Event(0, "%0128d".formatted(i), "r", 1, true)),
+        new Traffic(
             "names that just need a tail",
             200_000,
             (i, dice) -> new Event(0, "%025d".formatted(i), "r", 1)),
@@ -115,7 +121,11 @@ class WindowChargeTest {
       expect(careful, batch, careful.growthOf(batch, OPEN));
       long charged = careful.charge().bytes();
       for (WindowRecorder recorder : List.of(neverMeasured, careful, replay)) {
-        recorder.add(Columns.of(List.of(batch)), OPEN, sent > traffic.foldEarlyAfter() ? 9990 : 0);
+        recorder.add(
+            Columns.of(List.of(batch)),
+            OPEN,
+            allSlow(batch),
+            sent > traffic.foldEarlyAfter() ? 9990 : 0);
       }
       replay.measure();
       assertThat(replay.charge().bytes())
@@ -138,10 +148,12 @@ class WindowChargeTest {
     System.out.printf(
         "%s: %,d bytes held, %,d charged, and a part of %,d%n",
         traffic, held, replay.charge().bytes(), sizeOf(part));
-    assertThat(sizeOf(part)).isLessThanOrEqualTo(part.summaries().heapBytes());
+    assertThat(sizeOf(List.of(part.summaries(), part.counts())))
+        .isLessThanOrEqualTo(part.summaries().heapBytes());
+    assertThat(sizeOf(part.suspects())).isLessThanOrEqualTo(part.suspects().heapBytes());
     assertThat(sizeOf(replay.tables())).isLessThanOrEqualTo(tables);
     assertThat(sizeOf(List.of(part, replay))).isLessThanOrEqualTo(replay.charge().bytes());
-    assertThat(part.summaries().toBytes()).isEqualTo(neverMeasured.seal().summaries().toBytes());
+    assertThat(part.toBytes()).isEqualTo(neverMeasured.seal().toBytes());
   }
 
   @Test
@@ -154,6 +166,13 @@ class WindowChargeTest {
       Batch batch = Batch.of(new BatchId(wide(i), wide(i), i), events);
       assertThat(sizeOf(batch)).isLessThanOrEqualTo(batch.heapBytes());
     }
+  }
+
+  private static NewLimits allSlow(Batch batch) {
+    return NewLimits.of(
+        IntStream.range(0, batch.regions().size())
+            .mapToObj(region -> new NewLimits.Limit(0, region, 0))
+            .toList());
   }
 
   private static void expect(WindowRecorder recorder, Batch batch, Growth growth) {

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
@@ -60,8 +61,8 @@ class WindowRecorderTest {
         batches.add(Batch.of(new BatchId(source, "t", entry), events));
       }
       Columns columns = Columns.of(batches);
-      owner.add(columns, open, 0);
-      replay.add(Columns.parse(new ArrayList<>(columns.items())), open, 0);
+      owner.add(columns, open, NewLimits.NONE, 0);
+      replay.add(Columns.parse(new ArrayList<>(columns.items())), open, NewLimits.NONE, 0);
     }
 
     byte[] expected = new GroupFold(oneByOne, settings).seal(5, region -> {}).toBytes();
@@ -80,7 +81,7 @@ class WindowRecorderTest {
       List<Event> events =
           IntStream.range(0, 1000).mapToObj(j -> new Event(0, "m" + j % 99, "r", 31L * j)).toList();
       Batch batch = Batch.of(new BatchId("s", "t", i), events);
-      recorder.add(Columns.of(List.of(batch)), new OpenWindows(0, 1), 100L * i);
+      recorder.add(Columns.of(List.of(batch)), new OpenWindows(0, 1), NewLimits.NONE, 100L * i);
       recorder.measure();
       charges[i] = recorder.charge().bytes();
     }
@@ -105,7 +106,7 @@ class WindowRecorderTest {
     for (int i = 0; i < 400; i++) {
       Columns columns = Columns.of(List.of(batch));
       entries.add(new WeakReference<>(columns));
-      recorder.add(columns, new OpenWindows(0, 1), 0);
+      recorder.add(columns, new OpenWindows(0, 1), NewLimits.NONE, 0);
     }
     System.gc();
 

@@ -45,6 +45,7 @@ final class ExactAnswer {
           one.sources() != null && one.sources().reporting() == sources,
           Promise.COUNTED_ONCE,
           () -> sources + " sources have events, but " + one.sources());
+      ExactSuspects.check(judge, one, events);
     }
     checkMerchants(judge, result, counts);
     checkRegions(judge, result.regions(), events);

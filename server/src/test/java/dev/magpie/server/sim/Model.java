@@ -314,6 +314,9 @@ final class Model {
     skipStamp(in);
     long ownersTimeMs = in.signed();
     skipShortfalls(in);
+    for (long numbers = kind == 0 ? 3 * in.unsigned() : 0; numbers > 0; numbers--) {
+      in.unsigned(); // Limits for slow events. A result is judged by those that it states itself.
+    }
     serviceOf(groupLogs.get(number)).wrote(oldest);
     scheduler.check(
         oldest >= group.sealedBelow && (oldest == firstWindow || isOlderThan(oldest - 1, 0)),

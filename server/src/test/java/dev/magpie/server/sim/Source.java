@@ -155,7 +155,8 @@ final class Source {
       String name = "m" + merchant.getAsLong();
       String region = scheduler.pick(Regions.NAMES);
       long latencyUs = scheduler.upTo(10_000_000);
-      events.add(new Event(timeMs, name, region, latencyUs, latencyUs % 11 == 0));
+      events.add(
+          new Event(timeMs, name, region, latencyUs, latencyUs % 11 == 0 || name.equals("m2")));
     }
     send(events);
   }

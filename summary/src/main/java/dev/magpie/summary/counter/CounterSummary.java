@@ -116,6 +116,14 @@ public final class CounterSummary {
     return TopKeys.of(entries, maxError(), k);
   }
 
+  /** The keys that provably have so many events, in the order of their bytes. None is ranked. */
+  public List<KeyCount> countedAtLeast(long events) {
+    return entries.stream()
+        .filter(entry -> entry.lower() >= events)
+        .map(entry -> new KeyCount(entry.key().clone(), entry.lower(), entry.upper(), false))
+        .toList();
+  }
+
   /** Any key's bounds, given its column. It is not ranked, and so never certain. */
   public KeyCount countOf(byte[] key, int column) {
     int place = Collections.binarySearch(entries, new Entry(key, column, 0, 0), Entry.BY_KEY);

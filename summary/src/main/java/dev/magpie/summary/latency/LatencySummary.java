@@ -137,6 +137,12 @@ public final class LatencySummary {
     return count;
   }
 
+  /** How many of the values exceed the limit. */
+  public CountBounds countAbove(long limit) {
+    CountBounds others = atMost(Math.min(limit, MAX_VALUE));
+    return new CountBounds(count - others.upper(), count - others.lower());
+  }
+
   /**
    * The ceil(q·n)-th smallest value, or the minimum at q = 0. Estimates and both ends of the
    * interval never fall as q rises.

@@ -30,7 +30,21 @@ public record GroupEntry(
     Stamp stamp,
     long timeMs,
     SourcesBehind behind,
+    NewLimits limits,
     List<byte[]> items) {
+  /** One that states no limits. */
+  public GroupEntry(
+      Kind kind,
+      OpenWindows open,
+      long reached,
+      long checkpoint,
+      Stamp stamp,
+      long timeMs,
+      SourcesBehind behind,
+      List<byte[]> items) {
+    this(kind, open, reached, checkpoint, stamp, timeMs, behind, NewLimits.NONE, items);
+  }
+
   /** The order is part of the format. */
   public enum Kind {
     BATCHES,
@@ -62,6 +76,9 @@ public record GroupEntry(
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     stamp.writeTo(out);
     behind.writeTo(out.signed(timeMs));
+    if (kind == Kind.BATCHES) {
+      limits.writeTo(out, open.oldest());
+    }
     stored.forEach(out::sized);
     return out.toBytes();
   }
@@ -83,6 +100,7 @@ public record GroupEntry(
         head.stamp,
         head.timeMs,
         head.behind,
+        head.limits,
         items);
   }
 
@@ -107,7 +125,14 @@ public record GroupEntry(
         Stamp.readFrom(in),
         in.signed(),
         SourcesBehind.readFrom(in, version == OLDEST_VERSION),
+        version == OLDEST_VERSION || kind != Kind.BATCHES
+            ? NewLimits.NONE
+            : NewLimits.readFrom(in, open.oldest()),
         List.of());
+  }
+
+  public GroupEntry stating(NewLimits stated) {
+    return new GroupEntry(kind, open, reached, checkpoint, stamp, timeMs, behind, stated, items);
   }
 
   /** Their size when they are unpacked. */

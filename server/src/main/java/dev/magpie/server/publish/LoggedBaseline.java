@@ -1,0 +1,75 @@
+package dev.magpie.server.publish;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.server.Context;
+import dev.magpie.server.baseline.Baseline;
+import dev.magpie.server.log.LostEntries;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps the {@link Baseline} in the results log, so that each publisher goes on where the last one
+ * stopped. It is part of each result's own entry, and so the two can never disagree.
+ */
+final class LoggedBaseline {
+  /**
+   * What an entry has of the baseline. While nothing changes, as in a long outage, entries only
+   * point to the last one that has its bytes.
+   *
+   * @param window whose entry has the bytes. It has not expired
+   * @param bytes empty unless that is this entry
+   */
+  record Ref(long window, byte[] bytes) {
+    /** As in the entries of 0.3. */
+    static final Ref NONE = new Ref(Long.MIN_VALUE, new byte[0]);
+  }
+
+  private final Baseline baseline;
+  private Ref stored;
+
+  private LoggedBaseline(ClusterSettings settings, Ref stored) {
+    this.stored = stored;
+    this.baseline =
+        stored.bytes.length == 0
+            ? new Baseline(settings.layout(), settings.slowMs())
+            : Baseline.fromBytes(stored.bytes, settings.layout(), settings.slowMs());
+  }
+
+  /** As of this window. If its entry was given up, the baseline begins anew. */
+  static CompletableFuture<LoggedBaseline> read(Context context, ResultFeed feed, long window) {
+    return bytesAsOf(window, context, feed)
+        .thenApply(stored -> new LoggedBaseline(context.settings(), stored));
+  }
+
+  private static CompletableFuture<Ref> bytesAsOf(long window, Context context, ResultFeed feed) {
+    if (window < context.firstWindow()) {
+      return completedFuture(Ref.NONE);
+    }
+    return feed.entryOf(window)
+        .thenApply(entry -> ResultEntry.baselineIn(entry, window))
+        .thenCompose(
+            ref ->
+                ref.window == window ? completedFuture(ref) : bytesAsOf(ref.window, context, feed))
+        .exceptionallyCompose(
+            failure ->
+                LostEntries.in(failure) == null
+                    ? CompletableFuture.failedFuture(failure)
+                    : completedFuture(Ref.NONE));
+  }
+
+  /** For one window after another, each before its {@link #refFor}. */
+  Baseline baseline() {
+    return baseline;
+  }
+
+  /** For the window's entry, given the baseline's bytes and what that entry says has expired. */
+  Ref refFor(long window, byte[] bytes, Expired expired) {
+    if (stored.window >= expired.resultsBelow() && Arrays.equals(bytes, stored.bytes)) {
+      return new Ref(stored.window, Ref.NONE.bytes);
+    }
+    stored = new Ref(window, bytes);
+    return stored;
+  }
+}
