@@ -53,7 +53,7 @@ So the marks fell on just the windows that lacked events. One healthy window at 
 ## What it cannot know
 
 - Events that a client dropped, or that a sender without watermarks sent late in a healthy cluster.
-- A sender that has been silent for two windows is no longer awaited, so later windows are not marked for it, even if Magpie's backpressure keeps it silent.
+- A sender that stays away for over a minute after it was last refused. It looks exactly like one that has ended.
 - With senders that have no watermarks it errs the other way: after an outage of over 3 s their windows are marked even if every event came.
 
 ## What a second tester found
@@ -64,3 +64,25 @@ Three kinds of window lacked events and had no mark, all with senders that have 
   A window that begins after the outage is still not marked, since nothing tells those senders from ones that have stopped.
 - **A group answered one exporter with 429 for lack of memory,** and windows held none of its spans. This is open. Treating every such refusal as an interruption would let one small sender mark every window. It needs the refused events counted once each, and held against the 1%.
 - **The first senders of an idle cluster began during an outage of 12 s.** This is open. Marking every window of every outage would mend it, and would also mark groups that never have a sender.
+
+## Senders that were turned away
+
+All three are now fixed. The cause was one: the mark went by the senders that a group had *heard*, and a sender that is turned away is not heard.
+
+- **Every 429 or 503 for events reaches the group.** `Credits` sees the outcome of each request in every protocol, and the port tells it of those that never got that far.
+  `RefusalReports` sums them by sender, and tells the owners at most ten times a second, and each new owner again.
+- **The group keeps such a sender as an absentee** (`Absentees`) until its current events come again, or for a minute. The collector's longest pause is 45 s.
+  It counts for its refused events, or for what it usually sends and has not, whichever is more. The root holds the sum against the same 1%.
+- **Where nobody can say who was turned away,** all live senders without watermarks become absentees: after an outage, when a node goes missing, and when a request is refused unread.
+  Each is cleared by its next batch, so ordinary traffic marks nothing.
+- **An outage of an idle cluster marks its windows.** The fear was for groups that never have a sender. They stay unmarked if the latest result shows that the cluster's senders use watermarks.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What does a refusal weigh? | Its events; or the sender's usual ones | The larger. One refused export of 512 spans can stop a large exporter for 25 s, and one that was never let in has no usual figure. |
+| Where do exporters' usual events come from? | A figure for each in the checkpoint; or 1,024 counters by the source's hash | The counters. They take 8 KB and no budget, and a collision can only mark more. |
+| A sender that is refused for ever | Mark for ever; never mark for a sender's own limit; or mark for a while | Ten minutes, twice the time for which exporters retry. The tester's exporter was refused for its own limit, so that reason cannot be exempt. Later it marks only windows that lack over half of what it used to save, as its empty ones did. |
+| A log moves while senders back off | Log the absentees; or log the windows to mark | The windows, in the seal's existing ranges. The next owner marks them even if the senders return. |
+
+These were decided by reasoning, and nothing was measured. `CutShortScenariosTest` has a scenario for each.
+What remains cannot be known: a sender that never reached any node while the groups served, and one that pauses for longer than a minute, both leave the same trace as a sender that has ended.

@@ -40,6 +40,9 @@ public final class Credits {
 
     /** This node keeps a batch waiting, which the group's windows may want to wait for. */
     void noteHeld(int group, BatchId batch);
+
+    /** This node has told a sender to try again later, with about so many events. */
+    void noteRefused(Claim claim, long events);
   }
 
   /** The patience of a request that waits for as long as its sender does. */
@@ -53,6 +56,9 @@ public final class Credits {
 
   /** Roughly what the smallest request takes on its way. */
   private static final long LEAST_BYTES = 1024;
+
+  /** About what an event takes in JSON, by which those of an unread request are estimated. */
+  private static final long BYTES_PER_EVENT = 100;
 
   private static final long TICK_MS = 50;
 
@@ -129,6 +135,20 @@ public final class Credits {
     }
     tellOutcomes();
     return credit;
+  }
+
+  /** For a request with events that has failed before it could ask for credit. */
+  public void noteUnread(String token, long bytes, Throwable failure) {
+    noteFailure(new Claim(token, "", null, bytes, Claim.UNKNOWN_TIME), -1, failure);
+  }
+
+  /**
+   * @param events negative if the request was not parsed
+   */
+  private void noteFailure(Claim claim, long events, Throwable failure) {
+    if (!(Loop.cause(failure) instanceof Refusal refusal) || refusal.retryable()) {
+      windows.noteRefused(claim, events < 0 ? 1 + claim.bytes() / BYTES_PER_EVENT : events);
+    }
   }
 
   boolean hasStalled(GroupQueue queue) {
@@ -213,7 +233,9 @@ public final class Credits {
   }
 
   private void refuse(Credit credit) {
-    refuse(credit, Refusal.overloaded("more is sent at once than the cluster can save"));
+    Refusal refusal = Refusal.overloaded("more is sent at once than the cluster can save");
+    outcomes.add(() -> noteFailure(credit.claim, -1, refusal));
+    refuse(credit, refusal);
   }
 
   private void refuse(Credit credit, Refusal refusal) {
@@ -260,6 +282,10 @@ public final class Credits {
     synchronized (this) {
       if (credit.state != State.GRANTED) {
         return;
+      }
+      if (failure != null) {
+        long events = credit.sent ? credit.events : -1;
+        outcomes.add(() -> noteFailure(credit.claim, events, failure));
       }
       long penaltyMs = credit.sent ? noteAnswer(credit, failure) : 0;
       if (penaltyMs >= LEAST_PENALTY_MS) {

@@ -6,6 +6,7 @@ import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.credit.Capacity;
+import dev.magpie.server.credit.Claim;
 import dev.magpie.server.credit.Credits;
 import dev.magpie.server.fold.NodeFold;
 import dev.magpie.server.fold.SecondRound;
@@ -269,6 +270,13 @@ public final class Core {
     @Override
     public void noteHeld(int group, BatchId batch) {
       groups.noteBackpressure(group, batch);
+    }
+
+    @Override
+    public void noteRefused(Claim claim, long events) {
+      groups
+          .refusals()
+          .note(claim.token(), claim.source(), claim.id(), claim.hasSequence(), events);
     }
   }
 }

@@ -103,6 +103,7 @@ final class GroupOwner {
   private final Throttle sealedQuestions = questions();
   private final Throttle limitQuestions = questions();
   private final Throttle attributeQuestions = questions();
+  private final Throttle refusalReports = questions();
   private final Context context;
   private final Layout layout;
   private final Tenure tenure;
@@ -113,6 +114,7 @@ final class GroupOwner {
   private final Supplier<SlowLimits> slowLimits;
   private final Follower follower;
   private final RollCall rollCall;
+  private final long nodeStartedMs;
   private final Inbox inbox;
   private final SharedQuestion<Boolean> isCurrent;
   private final GroupMemory memory;
@@ -139,6 +141,7 @@ final class GroupOwner {
       Follower follower,
       GroupMemory memory,
       RollCall rollCall,
+      long nodeStartedMs,
       LongSupplier published,
       BooleanSupplier marksAreUsed,
       Supplier<SlowLimits> slowLimits) {
@@ -146,6 +149,7 @@ final class GroupOwner {
     this.follower = follower;
     this.memory = memory;
     this.rollCall = rollCall;
+    this.nodeStartedMs = nodeStartedMs;
     this.lease = follower.lease();
     this.context = context;
     this.layout = context.layout();
@@ -201,6 +205,15 @@ final class GroupOwner {
   boolean isAdvancingTo(long window, long withinMs) {
     return sealedBelow <= window
         && Math.max(progressMs, follower.replayedMs()) >= loop.nowMs() - withinMs;
+  }
+
+  CompletableFuture<Groups.Noted> note(RefusalReports.Report report) {
+    return whenServing(
+        refusalReports,
+        group -> {
+          group.shortfalls.note(report);
+          return CompletableFuture.completedFuture(new Groups.Noted());
+        });
   }
 
   boolean isRebuilding(long withinMs) {
@@ -357,6 +370,7 @@ final class GroupOwner {
     private final SealedParts parts;
     private final Admission admission;
     private final SealPolicy policy;
+    private final Shortfalls shortfalls;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
     // The letters that were taken from the inbox, and are left for a further step.
     private final Deque<Letter> taken = new ArrayDeque<>();
@@ -394,6 +408,7 @@ final class GroupOwner {
       this.policy =
           new SealPolicy(
               context.settingsInForce(), state.oldestOpen(), state.lastEntryMs(), context.timeMs());
+      this.shortfalls = new Shortfalls(context, state, policy, rollCall, marksAreUsed);
       this.cameInTime =
           context.timeMs() < dueMs(state.oldestOpen()) + ResultDeadline.shownMs(context.graceMs());
       this.firstEndMs = beganMs + layout.endOf(state.oldestOpen()) - context.timeMs();
@@ -410,12 +425,14 @@ final class GroupOwner {
     }
 
     /**
-     * A log without live senders is silent anyway, so only a seal that is overdue shows an outage.
-     * A new log has had none.
+     * A log without live senders is silent anyway, so only a seal that is long overdue shows an
+     * outage, or that this node has started since. A new log has had none.
      */
     private void noteTakeover() {
       long sinceMs = dueMs(state.oldestOpen());
-      if (state.sessions().hasLiveSenders()) {
+      if (state.sessions().hasLiveSenders()
+          || context.timeMs() - sinceMs > Interruptions.ORDINARY_MS
+          || context.timeMs() - state.lastEntryMs() > loop.nowMs() - nodeStartedMs) {
         sinceMs = Math.min(sinceMs, state.lastEntryMs());
       }
       if (tenure.nextIndex() > 0) {
@@ -425,6 +442,7 @@ final class GroupOwner {
 
     void begin() {
       noteTakeover();
+      shortfalls.look(hasRoomForEvents());
       tenure.atEnd(() -> unanswered.forEach(GroupOwner.this::refuse));
       tenure.atEnd(() -> refuse(List.copyOf(taken)));
       // Every log begins with a checkpoint, and a new one may spare the next owner this replay.
@@ -450,7 +468,7 @@ final class GroupOwner {
       tenure.afterAppends(() -> progressMs = loop.nowMs());
       noteAnyBackpressure();
       noteAnyFailover();
-      policy.interruptions().look(context.timeMs(), hasRoomForEvents());
+      shortfalls.look(hasRoomForEvents());
       long waitMs = TICK_MS;
       long sinceEndMs = context.timeMs() - layout.endOf(state.oldestOpen());
       if (sinceEndMs >= 0) {
@@ -832,11 +850,15 @@ final class GroupOwner {
 
     private void sealBelow(long window) {
       stamp();
-      policy.interruptions().look(context.timeMs(), hasRoomForEvents());
+      shortfalls.look(hasRoomForEvents());
       Stamp stamp = state.stamp();
       Deque<GroupEntry> entries =
           state.sealBelow(
-              window, tenure.nextIndex(), tenure.hasRoom(), tenure.fittingBytes(), policy);
+              window,
+              tenure.nextIndex(),
+              tenure.hasRoom(),
+              tenure.fittingBytes(),
+              shortfalls::below);
       // Each part is let go once it is packed, so the heap holds one copy of the checkpoint.
       while (!entries.isEmpty()) {
         tenure.append(entries.remove().toBytes(), () -> {});

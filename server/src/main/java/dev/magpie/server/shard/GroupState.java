@@ -1,6 +1,5 @@
 package dev.magpie.server.shard;
 
-import com.google.common.collect.Range;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
@@ -15,7 +14,6 @@ import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.server.shard.entry.SourcesBehind;
-import dev.magpie.server.shard.session.Laggard;
 import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.summary.FoldSettings;
 import java.util.ArrayDeque;
@@ -28,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * What a group's log implies: the saved batches, the open windows and their summaries. It makes the
@@ -61,6 +60,8 @@ final class GroupState {
   private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
   // Invariant: the windows from this one on have all their durable events in the recorders.
   private long recordedFrom;
+  private final Absentees absentees;
+  private SourcesBehind lastSeal = SourcesBehind.NONE;
   private Sessions sessions;
   private long oldestOpen;
   private long reached;
@@ -81,6 +82,7 @@ final class GroupState {
     this.foldSettings = context.foldSettings();
     this.group = group;
 
+    this.absentees = new Absentees(context.layout());
     this.sessions = newSessions();
     this.oldestOpen = context.firstWindow();
     this.reached = oldestOpen;
@@ -172,6 +174,7 @@ final class GroupState {
         if (checkpointLoaded) {
           sessions.add(batch, entry.open());
         }
+        absentees.noteSaved(batch, entry.open());
       }
       summarise(columns, entry);
       next++;
@@ -196,6 +199,14 @@ final class GroupState {
   private long sessionBudget() {
     return GroupMemory.sessionBudget(
         context.heap(), context.layout(), () -> Groups.shardNodes(context));
+  }
+
+  Absentees absentees() {
+    return absentees;
+  }
+
+  SourcesBehind lastSeal() {
+    return lastSeal;
   }
 
   Sessions sessions() {
@@ -246,6 +257,7 @@ final class GroupState {
    */
   void append(List<Batch> batches, OpenWindows open, SlowLimits planned, Consumer<GroupEntry> log) {
     for (Batch batch : batches) {
+      absentees.noteSaved(batch, open);
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
     Columns columns = Columns.of(batches);
@@ -285,12 +297,16 @@ final class GroupState {
    * one is due, and otherwise a bare seal. They record what those windows still lack.
    */
   Deque<GroupEntry> sealBelow(
-      long window, long index, boolean hasRoom, long fittingBytes, SealPolicy policy) {
+      long window,
+      long index,
+      boolean hasRoom,
+      long fittingBytes,
+      LongFunction<SourcesBehind> lackBelow) {
     sessions.setBudget(sessionBudget());
     GroupEntry.Kind seal = GroupEntry.Kind.UNTIMELY_SEAL;
     SourcesBehind behind = SourcesBehind.NONE;
     if (window > oldestOpen) {
-      behind = sourcesBehind(window, policy);
+      behind = lackBelow.apply(window);
       noteSeal(window, behind);
       reached = Math.max(reached, window);
       // Windows are sealed in a burst when they are overdue, or lost. That must not pass for time.
@@ -332,27 +348,18 @@ final class GroupState {
     }
   }
 
-  /** For the open windows below this one. */
-  private SourcesBehind sourcesBehind(long window, SealPolicy policy) {
-    List<Laggard> laggards = sessions.laggardsAt(window - 1);
-    return Shortfalls.of(
-        laggards,
-        oldestOpen,
-        sessions.awaited(window - 1).owedShare() < SealPolicy.NEGLIGIBLE_SHARE,
-        this::speaksFor,
-        policy.cutShort(Range.closedOpen(oldestOpen, window), laggards, context.timeMs()));
-  }
-
   /**
    * All groups of a row hear of each batch. The first counts the source, so that it counts once.
    */
-  private boolean speaksFor(String source) {
+  boolean speaksFor(String source) {
     return context.layout().groupOf(context.layout().rowStartOf(source)) == group;
   }
 
   private void noteSeal(long below, SourcesBehind behind) {
     if (below > oldestOpen) {
       seals.put(below, behind);
+      lastSeal = behind;
+      absentees.noteSeal(below);
     }
     oldestOpen = below;
   }

@@ -88,6 +88,7 @@ public final class Groups {
 
   private final Context context;
   private final Loop loop;
+  private final long startedMs;
   private final Map<Integer, Following> followers = new HashMap<>();
   private final LongSupplier published;
   private final BooleanSupplier marksAreUsed;
@@ -97,6 +98,7 @@ public final class Groups {
   private final AtomicLongArray toldOfBackpressureMs;
   private final GroupMemory memory;
   private final RollCall rollCall;
+  private final RefusalReports refusals;
   // What the batches take that wait for an answer: by group, and of all together.
   private final AtomicLongArray unansweredBytes;
   private final AtomicLong allUnansweredBytes = new AtomicLong();
@@ -114,6 +116,7 @@ public final class Groups {
     this.marksAreUsed = marksAreUsed;
     this.context = context;
     this.loop = loop;
+    this.startedMs = loop.nowMs();
     this.published = published;
     this.slowLimits = slowLimits;
     this.owners = new AtomicReferenceArray<>(context.layout().groups());
@@ -123,7 +126,10 @@ public final class Groups {
     long openMs = 3 * context.layout().windowMs() + context.graceMs();
     this.memory = new GroupMemory(context.heap().groups(), loop::nowMs, openMs + FOLLOWER_IDLE_MS);
     this.rollCall = new RollCall(context, loop, this::served);
+    this.refusals = new RefusalReports(context, loop);
     Peers peers = context.peers();
+    peers.serve(
+        RefusalReports.Report.class, report -> ask(report.group(), owner -> owner.note(report)));
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
         SavedQuery.class,
@@ -171,6 +177,10 @@ public final class Groups {
       }
     }
     return served;
+  }
+
+  public RefusalReports refusals() {
+    return refusals;
   }
 
   public RollCall rollCall() {
@@ -237,6 +247,7 @@ public final class Groups {
             takeFollower(group),
             memory,
             rollCall,
+            startedMs,
             published,
             marksAreUsed,
             slowLimits);

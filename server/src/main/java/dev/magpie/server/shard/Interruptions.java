@@ -18,7 +18,7 @@ final class Interruptions {
    * An ordinary takeover is shorter. The nodes hold the batches meanwhile, so even a sender that
    * cannot say that it is done is taken to have lost none.
    */
-  private static final long ORDINARY_MS = 3000;
+  static final long ORDINARY_MS = 3000;
 
   /** An interruption that goes on is noted again at least this often. */
   private static final long JOIN_MS = 200;
@@ -54,6 +54,14 @@ final class Interruptions {
     lookedMs = nowMs;
   }
 
+  /** When the last one ended that was longer than an ordinary takeover. */
+  long lastOutageMs() {
+    return known.stream()
+        .filter(one -> one.endedMs - one.beganMs > ORDINARY_MS)
+        .mapToLong(Interruption::endedMs)
+        .reduce(Long.MIN_VALUE, Math::max);
+  }
+
   private void add(Interruption next) {
     Interruption last = known.peekLast();
     if (last != null && next.beganMs <= last.endedMs + JOIN_MS) {
@@ -71,11 +79,11 @@ final class Interruptions {
   /**
    * Of the windows that close now, those that may lack events because of an interruption.
    *
-   * @param oldestAllowed the windows below it close because they are too old to wait for anyone
+   * @param unheardBelow for the windows below it, no sender has been able to say that it is done
    * @param laggards those that are not done with the last of the windows
    */
   RangeSet<Long> cutShort(
-      Range<Long> closing, long oldestAllowed, long graceMs, List<Laggard> laggards) {
+      Range<Long> closing, long unheardBelow, long graceMs, List<Laggard> laggards) {
     known.removeIf(one -> layout.windowOf(one.endedMs) < closing.lowerEndpoint());
     if (laggards.stream().anyMatch(laggard -> !laggard.marked())) {
       List<Interruption> all = List.copyOf(known);
@@ -96,7 +104,7 @@ final class Interruptions {
       add(cut, Math.max(first, owedFrom), end);
       if (isLong) {
         // Senders that began meanwhile have had no chance to be heard.
-        add(cut, layout.windowOf(one.beganMs), Math.min(end, oldestAllowed));
+        add(cut, layout.windowOf(one.beganMs), Math.min(end, unheardBelow));
       }
     }
     return TreeRangeSet.create(cut.subRangeSet(closing));

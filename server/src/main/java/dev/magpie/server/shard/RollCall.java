@@ -126,6 +126,10 @@ public final class RollCall {
     return findings;
   }
 
+  Findings findings() {
+    return findings;
+  }
+
   private void askAll() {
     long calledMs = context.timeMs();
     ClusterView view = context.directory().view();

@@ -265,8 +265,11 @@ final class SealPolicy {
   }
 
   /** Of the windows that close now, those that the group's own trouble leaves short of events. */
-  RangeSet<Long> cutShort(Range<Long> closing, List<Laggard> laggards, long nowMs) {
-    RangeSet<Long> cut = interruptions.cutShort(closing, oldestAllowed(nowMs), graceMs, laggards);
+  RangeSet<Long> cutShort(
+      Range<Long> closing, List<Laggard> laggards, boolean sendersAreKnown, long nowMs) {
+    RangeSet<Long> cut =
+        interruptions.cutShort(
+            closing, sendersAreKnown ? oldestAllowed(nowMs) : Long.MAX_VALUE, graceMs, laggards);
     if (laggards.stream().anyMatch(laggard -> !laggard.marked())) {
       // Without watermarks, only its arrival shows that a backlog has not ended.
       lastArrivalMs.forEach(

@@ -1,6 +1,14 @@
 package dev.magpie.server.shard;
 
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
+import dev.magpie.server.cluster.Member;
+import dev.magpie.server.cluster.Role;
+import dev.magpie.server.shard.RefusalReports.Refusals;
 import dev.magpie.server.shard.entry.Shortfall.Source;
 import dev.magpie.server.shard.entry.Shortfall.Totals;
 import dev.magpie.server.shard.entry.SourcesBehind;
@@ -11,25 +19,107 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 
-/** Sums up, for a seal, the senders that its windows close without. */
+/**
+ * Works out what a group's windows lack when they close, from which the root decides {@code
+ * cut_short}. It has no say in when they close. Belongs to the tenure's loop.
+ */
 final class Shortfalls {
-  private Shortfalls() {}
+  /** Enough to learn of a silent node before a window closes. Its session may last much longer. */
+  private static final long ROLL_CALL_LEAD_MS = 1300;
 
-  /**
-   * For the windows from the oldest open one on.
-   *
-   * @param negligible whether the senders with watermarks owe too little to be waited for
-   * @param speaksFor whether this group is the one that counts and names a source. Each group adds
-   *     its own part of that source's events
-   */
-  static SourcesBehind of(
-      List<Laggard> laggards,
-      long oldestOpen,
-      boolean negligible,
-      Predicate<String> speaksFor,
-      RangeSet<Long> interrupted) {
+  private final Context context;
+  private final Layout layout;
+  private final GroupState state;
+  private final Absentees absentees;
+  private final SealPolicy policy;
+  private final RollCall rollCall;
+  private final BooleanSupplier marksAreUsed;
+  // The windows that the last owner would have marked, for senders that this one does not know.
+  private final RangeSet<Long> inherited;
+  private long outageMs = Long.MIN_VALUE;
+  private long calledForWindow;
+  private long silentMs;
+  private List<String> missingNodes = List.of();
+
+  Shortfalls(
+      Context context,
+      GroupState state,
+      SealPolicy policy,
+      RollCall rollCall,
+      BooleanSupplier marksAreUsed) {
+    this.context = context;
+    this.layout = context.layout();
+    this.state = state;
+    this.absentees = state.absentees();
+    this.policy = policy;
+    this.rollCall = rollCall;
+    this.silentMs = context.timeMs() - ROLL_CALL_LEAD_MS;
+    this.marksAreUsed = marksAreUsed;
+    this.inherited = state.lastSeal().interrupted();
+  }
+
+  /** To be called at each tick and before each seal. */
+  void look(boolean hasRoom) {
+    long nowMs = context.timeMs();
+    policy.interruptions().look(nowMs, hasRoom);
+    if (policy.interruptions().lastOutageMs() > outageMs) {
+      outageMs = policy.interruptions().lastOutageMs();
+      absentees.suspect(liveSenders(), outageMs, true);
+    }
+    lookForMissingNodes(nowMs);
+  }
+
+  /** A node that is cut off or starting cannot report whom it refuses. */
+  private void lookForMissingNodes(long nowMs) {
+    long window = layout.windowOf(nowMs + ROLL_CALL_LEAD_MS - context.graceMs());
+    if (window != calledForWindow && state.sessions().awaited(state.oldestOpen()).unmarked()) {
+      rollCall.call();
+    }
+    calledForWindow = window;
+    ClusterView view = context.directory().view();
+    List<String> missing =
+        view.members().values().stream()
+            .filter(node -> !view.present().contains(node.id()))
+            .filter(node -> node.has(Role.INGEST) && !node.leaving())
+            .map(Member::id)
+            .toList();
+    if (!missingNodes.containsAll(missing) || rollCall.findings().silentMs() > silentMs) {
+      silentMs = nowMs;
+      absentees.suspect(liveSenders(), nowMs, false);
+    } else if (!missing.isEmpty()) {
+      absentees.keepSuspecting(nowMs);
+    }
+    missingNodes = missing;
+  }
+
+  void note(RefusalReports.Report report) {
+    boolean mayBeAnyone = false;
+    for (Refusals told : report.refusals()) {
+      BatchId id = told.id();
+      if (id == null || !state.sessions().sendsWatermarks(id)) {
+        long events = state.speaksFor(told.sender().source()) ? told.events() : 0;
+        Refusals here =
+            new Refusals(told.sender(), id, told.onlyThatBatch(), told.lastMs(), events);
+        mayBeAnyone |= absentees.noteRefusals(report.node(), here) && id == null;
+      }
+    }
+    if (mayBeAnyone) {
+      absentees.suspect(liveSenders(), context.timeMs(), false);
+    }
+  }
+
+  private List<Laggard> liveSenders() {
+    return state.sessions().laggardsAt(state.oldestOpen());
+  }
+
+  /** For the open windows below this one. Each group adds its own part of a source's events. */
+  SourcesBehind below(long window) {
+    long oldestOpen = state.oldestOpen();
+    List<Laggard> laggards = state.sessions().laggardsAt(window - 1);
+    boolean negligible =
+        state.sessions().awaited(window - 1).owedShare() < SealPolicy.NEGLIGIBLE_SHARE;
     NavigableMap<Long, Totals> added = new TreeMap<>();
     Map<String, Named> sources = new HashMap<>();
     for (Laggard laggard : laggards) {
@@ -38,13 +128,39 @@ final class Shortfalls {
       if (laggard.marked() && !negligible) {
         added.merge(from, new Totals(0, usual, usual - laggard.recentEvents()), Totals::plus);
       }
-      if (speaksFor.test(laggard.source())) {
+      if (state.speaksFor(laggard.source())) {
         Source source = new Source(laggard.source(), laggard.marked(), usual);
         sources.merge(laggard.source(), new Named(source, from), Shortfalls::join);
       }
     }
+    for (Absentees.Lack lack : absentees.lacks()) {
+      if (lack.lastWindow() < oldestOpen) {
+        continue;
+      }
+      added.merge(oldestOpen, new Totals(0, lack.events(), lack.events()), Totals::plus);
+      if (lack.lastWindow() + 1 < window) {
+        added.merge(
+            lack.lastWindow() + 1, new Totals(0, -lack.events(), -lack.events()), Totals::plus);
+      }
+      if (!lack.source().equals(RefusalReports.UNKNOWN_SOURCE) && state.speaksFor(lack.source())) {
+        Source source = new Source(lack.source(), true, lack.events());
+        sources.put(lack.source(), new Named(source, oldestOpen));
+      }
+    }
     sources.values().forEach(one -> added.merge(one.from(), new Totals(1, 0, 0), Totals::plus));
-    return SourcesBehind.of(added, List.copyOf(sources.values()), interrupted);
+    return SourcesBehind.of(added, List.copyOf(sources.values()), interrupted(window, laggards));
+  }
+
+  /** It may reach beyond the windows that close, which tells the next owner. */
+  private RangeSet<Long> interrupted(long window, List<Laggard> laggards) {
+    long oldestOpen = state.oldestOpen();
+    boolean sendersAreKnown = state.sessions().hasLiveSenders() || marksAreUsed.getAsBoolean();
+    RangeSet<Long> windows =
+        policy.cutShort(
+            Range.closedOpen(oldestOpen, window), laggards, sendersAreKnown, context.timeMs());
+    Interruptions.add(windows, oldestOpen, layout.windowOf(absentees.lacksUnknownUntilMs()) + 1);
+    windows.addAll(inherited.subRangeSet(Range.atLeast(oldestOpen)));
+    return windows;
   }
 
   /** Two sessions of one source. */

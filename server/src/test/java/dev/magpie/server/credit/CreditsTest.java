@@ -452,6 +452,9 @@ class CreditsTest {
           }
 
           @Override
+          public void noteRefused(Claim claim, long events) {}
+
+          @Override
           public void noteHeld(int group, BatchId batch) {
             assertThat(group).isEqualTo(LAYOUT.groupOf(LAYOUT.rowStartOf(batch.source())));
             reportedHeld.add(batch);

@@ -52,6 +52,9 @@ public final class TestCredits {
     }
 
     @Override
+    public void noteRefused(Claim claim, long events) {}
+
+    @Override
     public void noteHeld(int group, BatchId batch) {}
   }
 }

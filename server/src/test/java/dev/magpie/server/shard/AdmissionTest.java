@@ -21,6 +21,7 @@ import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.shard.entry.SourcesBehind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -312,7 +313,7 @@ class AdmissionTest {
 
     void seal() {
       long window = layout.windowOf(nowMs);
-      state.sealBelow(window, 0, true, Long.MAX_VALUE, Policies.calm());
+      state.sealBelow(window, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
       state.dropRecordersBelow(window);
       admission.noteSeal();
       admission.settle();

@@ -13,6 +13,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.entry.SourcesBehind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -69,11 +70,14 @@ class CheckpointTest {
     for (int i = 0; i < RETAINED_WINDOWS + 10; i++) {
       window++;
       owner.advanceStamp(window * WINDOW_MS, window);
-      log.addAll(owner.sealBelow(window, log.size(), false, TABLE_BYTES / 10, Policies.calm()));
+      log.addAll(
+          owner.sealBelow(
+              window, log.size(), false, TABLE_BYTES / 10, below -> SourcesBehind.NONE));
     }
     assertThat(owner.checkpoint()).isEqualTo(checkpoint);
 
-    log.addAll(owner.sealBelow(++window, log.size(), false, 2 * TABLE_BYTES, Policies.calm()));
+    log.addAll(
+        owner.sealBelow(++window, log.size(), false, 2 * TABLE_BYTES, below -> SourcesBehind.NONE));
     assertThat(owner.checkpoint()).isGreaterThan(checkpoint);
   }
 
@@ -169,7 +173,8 @@ class CheckpointTest {
   private void seal(boolean hasRoom) {
     window++;
     owner.advanceStamp(window * WINDOW_MS, window);
-    log.addAll(owner.sealBelow(window, log.size(), hasRoom, Long.MAX_VALUE, Policies.calm()));
+    log.addAll(
+        owner.sealBelow(window, log.size(), hasRoom, Long.MAX_VALUE, below -> SourcesBehind.NONE));
   }
 
   private GroupState replay() {

@@ -21,6 +21,7 @@ import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.runtime.DirectLoop;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.entry.SourcesBehind;
 import dev.magpie.server.shard.session.Sessions;
 import dev.magpie.server.takeover.Tenure;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ class FollowerTest {
   @BeforeEach
   void followTheFirstWriter() {
     owner
-        .sealBelow(0, 0, true, Long.MAX_VALUE, Policies.calm())
+        .sealBelow(0, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
         .forEach(entry -> log.append(entry.toBytes()));
     save("first");
     follower.catchUp(log.mark()).join();
@@ -117,7 +118,7 @@ class FollowerTest {
     CompletableFuture<WindowPart> askedEarly = parts.partOf(0);
 
     state
-        .sealBelow(2, log.start(), true, Long.MAX_VALUE, Policies.calm())
+        .sealBelow(2, log.start(), true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
         .forEach(entry -> log.append(entry.toBytes()));
     parts.sealBelow(2, log.start());
     assertThat(askedEarly).isCompletedExceptionally();
@@ -148,7 +149,7 @@ class FollowerTest {
   void aScanThatFailsToUnpackAnEntrySkipsNothingAtTheNextTry() {
     save("second");
     owner
-        .sealBelow(1, log.start(), true, Long.MAX_VALUE, Policies.calm())
+        .sealBelow(1, log.start(), true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
         .forEach(e -> log.append(e.toBytes()));
     int last = log.entries.size() - 1;
     byte[] whole = log.entries.get(last);
@@ -178,7 +179,7 @@ class FollowerTest {
       log.entries.forEach(entry -> earlier.apply(GroupEntry.parse(entry), -1));
       earlier
           .finish()
-          .sealBelow(99, log.start(), true, Long.MAX_VALUE, Policies.calm())
+          .sealBelow(99, log.start(), true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
           .forEach(e -> log.append(e.toBytes()));
     }
     GroupState state = stateAfterTakeOver();
@@ -188,7 +189,7 @@ class FollowerTest {
     SealedParts parts =
         new SealedParts(context, tenure, new GroupLog(context, 0), state, memory, () -> {});
     state
-        .sealBelow(99, log.start(), true, Long.MAX_VALUE, Policies.calm())
+        .sealBelow(99, log.start(), true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
         .forEach(e -> log.append(e.toBytes()));
     parts.sealBelow(99, log.start());
 

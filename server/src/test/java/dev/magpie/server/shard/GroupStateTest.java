@@ -10,6 +10,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.Spans;
 import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.shard.entry.SourcesBehind;
 import dev.magpie.server.shard.session.Fingerprints;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,15 +46,15 @@ class GroupStateTest {
     state.sessions().add(export, state.openWindows());
 
     for (long window = 95; window <= 100; window++) {
-      state.sealBelow(window, 0, true, Long.MAX_VALUE, Policies.calm());
+      state.sealBelow(window, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
     }
     for (nowMs++; nowMs <= savedMs + Fingerprints.REMEMBERED_MS; nowMs += windowMs) {
-      state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE, Policies.calm());
+      state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
     }
     assertThat(state.sessions().hasSaved(export.id(), export.spans())).isTrue();
 
     for (int more = 0; more < 2; more++, nowMs += windowMs) {
-      state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE, Policies.calm());
+      state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
     }
     assertThat(state.sessions().newSpansOf(export, state.openWindows()).rejection())
         .hasMessageContaining("too old");
@@ -85,7 +86,7 @@ class GroupStateTest {
       long window = layout.windowOf(nowMs - (layout.windowOf(nowMs) == 2 ? 6500 : 500));
       slowMs = nowMs > 45_000 ? 0 : slowMs;
       if (window > state.oldestOpen()) {
-        state.sealBelow(window, 0, true, Long.MAX_VALUE, Policies.calm());
+        state.sealBelow(window, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
         punctual.add(state.sessions().wasPunctual(id));
       }
       Event event = new Event(nowMs - slowMs, "m", "r", 1);
@@ -117,7 +118,7 @@ class GroupStateTest {
     state.sessions().add(export, state.openWindows());
 
     for (long window = 1; window < 1000; window++) {
-      state.sealBelow(window, 0, true, Long.MAX_VALUE, Policies.calm());
+      state.sealBelow(window, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
     }
     assertThat(state.sessions().hasSaved(export.id(), export.spans())).isTrue();
   }

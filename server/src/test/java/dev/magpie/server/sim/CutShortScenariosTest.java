@@ -4,13 +4,19 @@ import static dev.magpie.server.sim.Scenario.resultsWithin;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Reason;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.credit.Claim;
+import dev.magpie.server.credit.Credit;
+import dev.magpie.server.credit.Credits;
 import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.sim.Model.Published;
@@ -107,24 +113,133 @@ class CutShortScenariosTest {
     assertThat(results.get(0).window()).isEqualTo(first);
     assertThat(results.subList(1, 6))
         .allMatch(result -> result.complete() && result.events() == 0 && result.cutShort());
-    assertThat(results.get(0).cutShort()).isEqualTo(senders > 0);
+    assertThat(results.get(0).cutShort()).isTrue();
     // Those within max_wait got their events, but only a watermark can show that.
-    assertThat(results.subList(7, 12)).extracting(WindowResult::cutShort).containsOnly(!watermarks);
+    assertThat(results.subList(7, 12))
+        .extracting(WindowResult::cutShort)
+        .containsOnly(!watermarks || senders == 0);
     assertRangesList(results);
     assertNoneIsCutShort(2 * WINDOW_MS);
   }
 
   @Test
-  void everyWindowOfAnOutageIsMarkedThoughItsSendersBackOffUntilTheyAreForgotten() {
+  void windowsAreMarkedForAMinuteAfterAnOutageWhileItsSendersMayBeBackingOff() {
     addSenders(3, false);
     world.scheduler.runFor(2 * WINDOW_MS);
     runUntilWindowEnd(1000);
     world.hosts.forEach(host -> host.paused.lastFor(2 * WINDOW_MS + 2000));
     fleet.senders.forEach(sender -> sender.dead = true);
 
-    assertThat(results(5 * WINDOW_MS + 5000))
+    List<WindowResult> results = results(11 * WINDOW_MS + 5000);
+
+    assertThat(results.subList(0, 9)).allMatch(WindowResult::cutShort);
+    assertThat(results.subList(9, 11)).noneMatch(WindowResult::cutShort);
+  }
+
+  @Test
+  void theNextOwnersStillMarkWindowsForSendersThatBackOffAfterAnOutage() {
+    addSenders(1, false);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(1000);
+    world.hosts.forEach(host -> host.paused.lastFor(WINDOW_MS));
+    fleet.senders.get(0).dead = true;
+    world.scheduler.runFor(4 * WINDOW_MS);
+    for (Host host : world.hosts) {
+      host.crash();
+      world.start(host);
+      world.scheduler.runFor(2500);
+    }
+
+    assertThat(results(3 * WINDOW_MS)).isNotEmpty().allMatch(WindowResult::cutShort);
+  }
+
+  @Test
+  void anIdleClusterMarksItsOutageSinceItsFirstSendersMayHaveBegunMeanwhile() {
+    runUntilWindowEnd(5000);
+    for (Host host : world.hosts) {
+      host.crash();
+      world.scheduler.after(12_000, () -> world.start(host));
+    }
+
+    assertThat(results(4 * WINDOW_MS))
         .extracting(WindowResult::cutShort)
-        .containsExactly(true, true, true, false, false);
+        .startsWith(true, true)
+        .endsWith(false);
+  }
+
+  @Test
+  void aSenderThatBacksOffAfterOneSmallRefusalMarksWindowsUntilItMustHaveEnded() {
+    addSenders(6, false);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(3000);
+    fleet.senders.get(2).dead = true;
+    world.scheduler.runFor(200);
+    refuse("fleet-2", 0, 1);
+
+    List<WindowResult> results = results(9 * WINDOW_MS);
+
+    assertThat(results.subList(0, 7))
+        .allMatch(WindowResult::cutShort)
+        .allMatch(one -> requireNonNull(one.sources()).behindNames().get(0).equals("fleet-2"));
+    assertThat(results.subList(7, 9)).noneMatch(WindowResult::cutShort);
+  }
+
+  @Test
+  void aSenderThatBacksOffAfterItsRequestWasRefusedUnreadMarksWindows() {
+    addSenders(6, false);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(3000);
+    fleet.senders.get(2).dead = true;
+    world.scheduler.runFor(200);
+    credits().noteUnread("", 1, Refusal.overloaded("no room"));
+
+    assertThat(results(4 * WINDOW_MS)).hasSize(4).allMatch(WindowResult::cutShort);
+  }
+
+  @Test
+  void aSenderThatIsRefusedByANodeThatIsCutOffMarksWindows() {
+    addSenders(6, false);
+    Host cutOff = world.hosts.get(0);
+    fleet.senders.get(0).source.waitWhileHeldAt(cutOff);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(1000);
+    world.cutFromPeers(cutOff, 100_000);
+    cutOff.noLogs.lastFor(100_000);
+    cutOff.noDirectory.lastFor(100_000);
+
+    assertThat(results(95_000)).hasSize(9).allMatch(WindowResult::cutShort);
+  }
+
+  @Test
+  void theRetriesOfASmallRefusedBatchCountOnceAndMarkNothing() {
+    addSenders(6, false);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    world.scheduler.every(200, () -> refuse("small", 0, 2));
+
+    assertNoneIsCutShort(3 * WINDOW_MS);
+  }
+
+  @Test
+  void aSenderThatIsAlwaysRefusedMarksWindowsOnlyForTenMinutes() {
+    addSenders(1, false);
+    runUntilWindowEnd(1000);
+    world.scheduler.every(3000, () -> refuse("flood", world.scheduler.nowMs(), 500));
+
+    assertThat(results(59 * WINDOW_MS)).allMatch(WindowResult::cutShort);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    assertNoneIsCutShort(2 * WINDOW_MS);
+  }
+
+  private Credits credits() {
+    return requireNonNull(world.hosts.get(1).core()).credits();
+  }
+
+  /** As a node's port does when a group has no memory for a batch. */
+  private void refuse(String source, long sequence, int events) {
+    BatchId id = new BatchId(source, "refused", sequence);
+    Credit credit = credits().ask(new Claim("", source, id, true, 1, Claim.UNKNOWN_TIME), 0, 1000);
+    credit.cover(1, events);
+    credit.answered(Refusal.overloaded("no memory").because(Reason.MEMORY_FULL));
   }
 
   private void assertRangesList(List<WindowResult> results) {

@@ -98,6 +98,15 @@ final class CreditGate implements Ticker.Listener {
     }
   }
 
+  /** Tells the windows of a request with events that the port has no room to read. */
+  void noteUnread(String token, int requestBytes, Refusal refusal) {
+    try {
+      backend.credits().noteUnread(token, requestBytes, refusal);
+    } catch (Refusal notJoined) {
+      // The groups allow for the senders of a node that is away.
+    }
+  }
+
   boolean isWaiting() {
     return waiting;
   }

@@ -66,6 +66,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
 
   private HttpRequest head = NO_REQUEST;
   private int bodyLimit;
+  private boolean hasEvents;
   // Whether the body may yet ask for credit by its beginning, and so wait in its socket.
   private boolean mayAskEarly;
   private boolean idle = true;
@@ -135,6 +136,13 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
       try {
         take(part);
       } catch (Refusal refusal) {
+        if (hasEvents) {
+          int bytes =
+              (int)
+                  Math.min(
+                      HttpUtil.getContentLength(head, (long) body.size()), Limits.MAX_BODY_BYTES);
+          gate.noteUnread(connection.gate().tokenName(), bytes, refusal);
+        }
         refuseUnread(refusal);
       } finally {
         ReferenceCountUtil.release(part);
@@ -216,6 +224,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
     Request bare = Request.of(request, StreamedBody.END, Grant.ANYONE, caller);
     router.checkCluster(bare);
     Scope scope = router.scopeFor(bare);
+    hasEvents = scope == Scope.INGEST && request.method().equals(HttpMethod.POST);
     if (scope != null) {
       connection.gate().admit(request.headers(), scope);
     }
@@ -387,6 +396,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   private void answered() {
     closeStream();
     head = NO_REQUEST;
+    hasEvents = false;
     if (lastRequest) {
       connection.finish();
     } else {

@@ -94,13 +94,39 @@ final class Parsers {
    */
   <T> CompletableFuture<T> withContent(
       Request request, Function<byte[], Claim> skim, Work<T> work) {
-    return run(
+    return runBeforeCredit(
             request,
             () -> {
               byte[] content = request.content();
               return whenGranted(request, ask(request, skim.apply(content)), content, work);
             })
         .thenCompose(Function.identity());
+  }
+
+  /** Throws a {@link Refusal} if the request's token is over its rate. */
+  void checkRate(Request request) {
+    try {
+      request.grant().checkRate();
+    } catch (Refusal refusal) {
+      noteUnread(request, refusal);
+      throw refusal;
+    }
+  }
+
+  /** Like {@link #run}, for a request with events that has not asked for credit yet. */
+  private <T> CompletableFuture<T> runBeforeCredit(Request request, Supplier<T> skim) {
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(same -> run(request, skim))
+        .whenComplete(
+            (value, failure) -> {
+              if (failure != null) {
+                noteUnread(request, failure);
+              }
+            });
+  }
+
+  private void noteUnread(Request request, Throwable failure) {
+    credits.get().noteUnread(request.grant().token(), request.body().length, failure);
   }
 
   private Credit ask(Request request, Claim claim) {

@@ -141,7 +141,7 @@ public final class Routes {
   private <T> Router.Handler withBatch(
       Parsers parsers, Function<Batch, CompletableFuture<T>> action) {
     return (request, none) -> {
-      request.grant().checkRate();
+      parsers.checkRate(request);
       return json(
           parsers.withBatch(
               request,

@@ -44,7 +44,7 @@ public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
       throw new Refusal(
           415, "Content-Type", "Content-Type must be application/x-protobuf or application/json");
     }
-    request.grant().checkRate();
+    parsers.checkRate(request);
     Grant grant = request.grant();
     SocketAddress caller = request.caller();
     return parsers.withContent(

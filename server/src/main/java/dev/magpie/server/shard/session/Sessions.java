@@ -566,6 +566,12 @@ public final class Sessions {
     return new Awaited(established, unmarked, late, heldUp, quiet, usual == 0 ? 1 : owed / usual);
   }
 
+  /** Whether the batch's session is live, and its watermarks show what it still owes. */
+  public boolean sendsWatermarks(BatchId id) {
+    Session session = sessions.get(new Key(id));
+    return session != null && session.progress != null && session.progress.sendsWatermarks();
+  }
+
   /** Whether the batch's session was on time until the last seal that was. */
   public boolean wasPunctual(BatchId id) {
     Session session = sessions.get(new Key(id));
