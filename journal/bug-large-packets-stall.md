@@ -1,6 +1,6 @@
 # One node whose large packets were lost stalled all results
 
-Status: partly fixed.
+Status: fixed.
 
 Found by the checks from outside of commit d1b29dd.
 
@@ -35,7 +35,7 @@ amounts to.
 
 A second engineer only checked which messages are padded. The limits above stand.
 
-## What is still open
+## What the first fix left open
 
 Found by a tester who ran the old reproductions again, at commit 2e22a2a3. In 2 of 12 episodes of the original fault, results were partial and took up to 22.5 s and 33.3 s. The four episodes above had been too few to show that.
 
@@ -53,3 +53,28 @@ The first alone would leave one failed term of about seven seconds, which can st
 As the bug shows in one episode of six, it takes dozens of episodes on real nodes to tell a fix from luck, and there was no time for those before the release.
 
 `LeaderFitnessTest.soItDoesAfterATermThatItCouldNotBegin` shows the third step, and is expected to fail. With one second of lost probes in place of six, it passes. No test shows the first two steps.
+
+## The second fix: the others decide
+
+Three real nodes in network namespaces had windows of 2 s and 8,000 events a second, on three cores of a busy machine. Each fault struck the voters' leader 0.2 s before a window's end.
+Their logs showed a fourth step, which the two planned parts would have missed. When the leader could not be *called*, its own probes were fine, so it never found itself outclassed.
+Both followers left it, chose it again, and spent a second trying to connect. By the code, each takes the other's "following" and the leader's "leading" for a quorum. A lossy leader that had already resigned was dialled in the same way.
+
+So the verdict moved to those who vote. For the first two seconds of an election, a proven voter drops the votes of every voter with two late probes among its last twenty, or that calls itself unfit, provided that the rest are a sound quorum.
+To ZooKeeper those are lost messages, so it bears on no promise of safety, and after two seconds the election is as it was. A term that cannot begin is then never started, and the planned resignation from such a term was not built.
+A voter does now remember that it was outclassed until its links are good. That only delays it by two seconds in each election; it resigns only on fresh echoes.
+
+| Fault of the leader | Worst result before, s | After, s |
+|---|---|---|
+| Cut off | 1.3 | not run |
+| Its peer port is cut | 1.5 | not run |
+| It cannot be called | 2.4 | 1.4, 1.2 |
+| It cannot call | not run | 1.4 |
+| Its large packets are lost | 2.7 | 1.0, 1.5 |
+| Large packets to it are lost | not run | 0.2 |
+| 30% of its packets are lost, each way | 2.9 | 2.3, 1.0 |
+
+Each figure is one episode. The 8 s that a check of 0.3.0 had seen for four of these faults did not show before the fix, nor did the rare stall of 30 s. So these runs show the second of re-dialling gone, and that the rare stall is gone rests on the mechanism.
+With 30% loss the new leader came only after 1.7 and 2.6 s. Enough pings get through to hold the followers, so the term lasts until the leader has counted seven late probes.
+
+`LeaderFitnessTest.soItDoesAfterATermThatItCouldNotBegin` now passes, and `aVoterWhoseProbesAreLostIsLeftOutBeforeItsFollowersLeaveIt` is new.

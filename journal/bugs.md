@@ -37,7 +37,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
-- [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
 - [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
@@ -56,6 +55,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Fixed
 
+- [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
+- [After add-voters, one old disk made all five voters wait](bug-added-voters-wait-beside-old-disk.md)
 - [`drain` and `give-up` let a node go that was still needed](bug-node-let-go-too-early.md)
 - [The client of 0.2 can move to another cluster](bug-old-client-strays.md)
 - [Running nodes of an earlier release write into a new cluster's metadata](bug-old-nodes-write-into-new-cluster.md)

@@ -29,6 +29,7 @@ public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
           // The other node has stopped. Magpie logs that once, and not for each connection.
           new Expected("PerChannelBookieClient$", "", PEER_GONE),
           new Expected("\\.quorum\\.(Learner|Leader|Follower|QuorumCnxManager)", "", PEER_GONE),
+          new Expected("ClientCnxnSocketNetty$", "", PEER_GONE),
           // A follower lost its leader as it passed a request on. The next term gets a new thread.
           new Expected("ZooKeeperCriticalThread$", "FollowerRequestProcessor", PEER_GONE),
           // A cluster may have a single voter.

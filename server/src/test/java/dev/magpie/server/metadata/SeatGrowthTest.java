@@ -53,6 +53,24 @@ class SeatGrowthTest {
     cluster.assertNothingLost(THREE);
   }
 
+  @Test
+  void threeBecomeFiveBesideOneOldDisk() throws Exception {
+    foundAndStop(3);
+    Path old = cluster.backUp("v0");
+    cluster.restart("v0", "v1", "v2");
+    cluster.write("v1", 5);
+    cluster.awaitAttendance("v1");
+    cluster.awaitNoted("v1", "v1");
+    cluster.awaitNoted("v2", "v2");
+    cluster.stopAll();
+    Rig.copy(old, cluster.dataDir("v0"));
+
+    grow(FIVE, "v0", "v1", "v2");
+    startListing(FIVE, FIVE);
+
+    cluster.assertNothingLost(FIVE);
+  }
+
   /** The voter that is left out holds writes that another lacks. */
   @Test
   void aHalfDoneChangeWaitsOnBothSidesAndCanBeFinished() throws Exception {

@@ -1,6 +1,8 @@
 package dev.magpie.server.metadata.voter;
 
+import dev.magpie.server.metadata.Internals;
 import java.nio.ByteBuffer;
+import java.util.function.LongPredicate;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
@@ -17,10 +19,12 @@ class Elections extends QuorumCnxManager {
   /** An election takes well under a second, so this disturbs none that can end. */
   static final long REDIAL_MS = 5000;
 
+  private final LongPredicate ignored;
   // Since when this voter has been electing over the same connections.
   private @Nullable Long electingSinceMs;
 
-  Elections(QuorumPeer peer) {
+  /** {@code ignored} tells whose votes are to be dropped just now, as if the link were cut. */
+  Elections(QuorumPeer peer, LongPredicate ignored) {
     super(
         peer,
         peer.getMyId(),
@@ -31,6 +35,14 @@ class Elections extends QuorumCnxManager {
         peer.getQuorumListenOnAllIPs(),
         DIALLING_THREADS,
         false);
+    this.ignored = ignored;
+  }
+
+  @Override
+  public void addToRecvQueue(Message vote) {
+    if (!ignored.test((Long) Internals.get(Message.class, "sid", vote))) {
+      super.addToRecvQueue(vote);
+    }
   }
 
   /**

@@ -65,6 +65,7 @@ final class GuardedPeer extends QuorumPeer {
   private volatile @Nullable Term term;
   private volatile @Nullable Elections elections;
   private volatile long promisedEpoch;
+  private volatile long electingSinceNanos = System.nanoTime();
   // What our leader said when we began to follow it.
   private @Nullable Standing followed;
   private boolean standAside;
@@ -369,12 +370,27 @@ final class GuardedPeer extends QuorumPeer {
         Thread.currentThread().interrupt();
       }
     }
+    electingSinceNanos = System.nanoTime();
     return super.makeLEStrategy();
+  }
+
+  /**
+   * Votes are small, and pass over links that carry nothing else. A voter at the end of such a link
+   * would win with its long history, or draw its followers back, and then fail to lead. So an
+   * election first tries to do without it.
+   */
+  private boolean ignores(long voter) {
+    return fitness.canDoWithout(voter)
+        && getPeerState() == ServerState.LOOKING
+        && System.nanoTime() - electingSinceNanos < LEAVE_TO_OTHERS_MS * 1_000_000;
   }
 
   @Override
   public QuorumCnxManager createCnxnManager() {
-    Elections created = isSslQuorum() ? VoterTls.elections(this) : new Elections(this);
+    Elections created =
+        isSslQuorum()
+            ? VoterTls.elections(this, this::ignores)
+            : new Elections(this, this::ignores);
     elections = created;
     return created;
   }

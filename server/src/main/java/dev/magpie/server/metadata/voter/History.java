@@ -107,9 +107,9 @@ record History(int seats, List<Epoch> epochs, long committed, long grownAfter) {
     return grownAfter > 0 && seats == count;
   }
 
-  /** Whether it is that of a single voter that has got two more, and has not served since. */
-  boolean hasOnlyServedAlone() {
-    return hasGrownTo(3) && lastServedEpoch() <= grownAfter;
+  /** Whether seats were added, and it has not served since. */
+  boolean hasJustGrown() {
+    return grownAfter > 0 && lastServedEpoch() <= grownAfter;
   }
 
   History committedUpTo(long zxid) {

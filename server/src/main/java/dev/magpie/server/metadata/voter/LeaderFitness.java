@@ -1,18 +1,20 @@
 package dev.magpie.server.metadata.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Padded;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 
 /**
- * Tells whether the other voters would do better without this one as their leader.
+ * Tells which voters the rest would do better without as their leader, this one included.
  *
  * <p>ZooKeeper elects the voter with the longest history, which is the last leader, however bad its
  * link. Every takeover then crawls through that link, just when that node's logs must move.
@@ -28,6 +30,8 @@ final class LeaderFitness implements AutoCloseable {
   private static final long TICK_MS = 100;
   private static final int LAST_TWENTY_TICKS = (1 << 20) - 1;
   private static final int LATE_TICKS_OF_A_POOR_LINK = 7;
+  // Fewer, since followers leave a silent leader before its link counts as poor.
+  private static final int LATE_TICKS_OF_A_DOUBTFUL_LINK = 2;
   private static final int TICKS_THAT_AN_ECHO_COUNTS = 30;
   // A probe waits for a processor here and at the other end.
   private static final int STALLS_OF_A_PROBE = 2;
@@ -42,6 +46,10 @@ final class LeaderFitness implements AutoCloseable {
 
     Link(long seat) {
       this.seat = seat;
+    }
+
+    boolean isSound() {
+      return fit && Integer.bitCount(lateTicks) < LATE_TICKS_OF_A_DOUBTFUL_LINK;
     }
 
     void tick() {
@@ -65,16 +73,19 @@ final class LeaderFitness implements AutoCloseable {
   private final Peers peers;
   private final List<Link> links;
   private final int quorum;
+  private final BooleanSupplier proven;
   private final Runnable whileOutclassed;
   private final ScheduledExecutorService thread = Threads.scheduler("voter-links");
   private final Stalls stalls = new Stalls();
   private long lastTickNanos = System.nanoTime();
   private volatile boolean wellConnected;
   private volatile boolean outclassed;
+  private volatile Set<Long> dispensable = Set.of();
 
   LeaderFitness(
       OtherVoters otherVoters, Peers peers, BooleanSupplier proven, Runnable whileOutclassed) {
     this.peers = peers;
+    this.proven = proven;
     this.whileOutclassed = whileOutclassed;
     this.otherVoters = otherVoters;
     links = otherVoters.bySeat().keySet().stream().map(Link::new).toList();
@@ -89,9 +100,14 @@ final class LeaderFitness implements AutoCloseable {
     thread.scheduleWithFixedDelay(this::onTimer, 0, TICK_MS, MILLISECONDS);
   }
 
-  /** This voter's links are poor, and a quorum of others can do without it. */
+  /** This voter's links are poor, and have been since a quorum of others could do without it. */
   boolean isOutclassed() {
     return outclassed;
+  }
+
+  /** That voter answers late or is unfit, and this one has a sound quorum without it. */
+  boolean canDoWithout(long seat) {
+    return dispensable.contains(seat);
   }
 
   /** How long this process has lately had to wait for a processor. */
@@ -118,8 +134,14 @@ final class LeaderFitness implements AutoCloseable {
             .filter(link -> Integer.bitCount(link.lateTicks) < LATE_TICKS_OF_A_POOR_LINK)
             .count();
     wellConnected = good + 1 >= quorum;
-    outclassed = !wellConnected && links.stream().filter(link -> link.fit).count() >= quorum;
-    if (outclassed) {
+    Set<Long> doubtful =
+        links.stream().filter(link -> !link.isSound()).map(link -> link.seat).collect(toSet());
+    boolean soundQuorum = links.size() - doubtful.size() + 1 >= quorum;
+    dispensable = soundQuorum && proven.getAsBoolean() ? doubtful : Set.of();
+    boolean othersAreFit = links.stream().filter(link -> link.fit).count() >= quorum;
+    // Lost probes bring no echoes. An old verdict may delay this voter, but must end no term.
+    outclassed = !wellConnected && (othersAreFit || outclassed);
+    if (outclassed && othersAreFit) {
       whileOutclassed.run();
     }
   }

@@ -127,9 +127,12 @@ final class OtherVoters {
   int count(Map<String, Standing> heard) {
     Collection<History> all = historiesBySeat(heard).values();
     long empty = all.stream().filter(its -> its.lastEpoch() == 0).count();
-    // Those that join a single voter have forgotten nothing.
-    long bad =
-        (all.stream().anyMatch(History::hasOnlyServedAlone) ? 0 : empty) + goneBack(heard).size();
+    int behind = goneBack(heard).size();
+    // Added voters have forgotten nothing, if every earlier voter says that they are new.
+    long earlier = all.stream().filter(History::hasJustGrown).count();
+    boolean emptyAreNew =
+        earlier > 0 && earlier + SeatGrowth.ADDED >= seating.seats().size() && behind <= 1;
+    long bad = (emptyAreNew ? 0 : empty) + behind;
     return heard.size()
         - (all.stream().anyMatch(History::hasServed) ? (int) Math.max(0, bad - 1) : 0);
   }

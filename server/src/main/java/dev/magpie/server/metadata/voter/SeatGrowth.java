@@ -19,7 +19,7 @@ import org.apache.zookeeper.server.DataNode;
  * is left for the smaller quorum, and that leader has all that was committed.
  */
 public final class SeatGrowth {
-  private static final int ADDED = 2;
+  static final int ADDED = 2;
 
   private SeatGrowth() {}
 

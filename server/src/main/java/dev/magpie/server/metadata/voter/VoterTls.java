@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -59,8 +60,8 @@ public final class VoterTls implements Supplier<SSLContext> {
     peer.setSslQuorum(true);
   }
 
-  static Elections elections(QuorumPeer peer) {
-    return new Elections(peer) {
+  static Elections elections(QuorumPeer peer, LongPredicate ignored) {
+    return new Elections(peer, ignored) {
       private volatile boolean halted;
 
       @Override

@@ -35,7 +35,7 @@ class ElectionsTest {
 
     // If the stock code stops failing, ours can go.
     assertThatNullPointerException().isThrownBy(() -> sendAVote(peer.createCnxnManager()));
-    sendAVote(new Elections(peer));
+    sendAVote(new Elections(peer, voter -> false));
     assertThat(connections).isEmpty();
   }
 
@@ -55,7 +55,7 @@ class ElectionsTest {
                   2L,
                   new QuorumServer(2, address, address))),
           false);
-      Elections elections = new Elections(peer);
+      Elections elections = new Elections(peer, voter -> false);
       vote(elections);
       try (Socket first = silent.accept()) {
         elections.redialIfStuck(true, 0);

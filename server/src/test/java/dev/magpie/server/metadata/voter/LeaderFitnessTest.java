@@ -13,9 +13,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The other voters say that they hear each other well. A probe takes four ticks by default. */
 class LeaderFitnessTest {
@@ -24,6 +25,7 @@ class LeaderFitnessTest {
   @TempDir Path dir;
   private final Map<Integer, List<Runnable>> answersByTick = new TreeMap<>();
   private IntUnaryOperator ticksOfAProbe = sentAt -> 4;
+  private Predicate<String> lost = address -> false;
   private int tick;
   private boolean resigned;
 
@@ -50,11 +52,27 @@ class LeaderFitnessTest {
 
   /** A term in which the leader cannot reach its followers takes five seconds to fail. */
   @Test
-  @ExpectedToFail(
-      value = "Only an echo says that the others are fit, and it counts for three seconds",
-      withExceptions = AssertionError.class)
   void soItDoesAfterATermThatItCouldNotBegin() throws IOException {
     assertThat(standsAsideAfterLosingProbesFor(60)).isTrue();
+  }
+
+  @Test
+  void aVoterWhoseProbesAreLostIsLeftOutBeforeItsFollowersLeaveIt() throws IOException {
+    assertThat(leftOutAfterLosing("127.0.0.3")).containsExactly(3L);
+  }
+
+  @Test
+  void nobodyIsLeftOutWhileTheRestAreNoQuorum() throws IOException {
+    assertThat(leftOutAfterLosing("127.0.0.")).isEmpty();
+  }
+
+  private List<Long> leftOutAfterLosing(String hosts) throws IOException {
+    ticksOfAProbe = sentAt -> 1;
+    try (LeaderFitness fitness = fitness()) {
+      lost = address -> tick >= 20 && address.startsWith(hosts);
+      run(fitness, 24, tick -> 5);
+      return Stream.of(2L, 3L).filter(fitness::canDoWithout).toList();
+    }
   }
 
   private boolean standsAsideAfterLosingProbesFor(int ticks) throws IOException {
@@ -102,6 +120,9 @@ class LeaderFitnessTest {
     @Override
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
       CompletableFuture<R> reply = new CompletableFuture<>();
+      if (lost.test(address)) {
+        return reply;
+      }
       answersByTick
           .computeIfAbsent(tick + ticksOfAProbe.applyAsInt(tick), none -> new ArrayList<>())
           .add(() -> reply.complete(request.replyType().cast(new LeaderFitness.Echo(true))));
