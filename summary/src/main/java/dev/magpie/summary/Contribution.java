@@ -109,13 +109,13 @@ public final class Contribution {
         storyOf(latencies, plan, stage, (leaf, size) -> ordered.get(leaf).latencies.with(size)));
   }
 
-  /** The end of a {@link GroupFold}, which has run the plan for the latencies. */
+  /** The end of a {@link GroupFold}, whose latencies are one leaf of their tree. */
   static Contribution ofGroup(
       List<ShardRecorder> recorders,
       FoldSettings settings,
       long window,
-      MergePlan plan,
-      RegionLatencies.Fold latencies) {
+      RegionLatencies latencies,
+      Size size) {
     long[] weights = recorders.stream().mapToLong(ShardRecorder::events).toArray();
     List<Folded<CounterSummary>> counters =
         ShardRecorder.countsOf(recorders, MERGE_KEEP).stream()
@@ -128,7 +128,7 @@ public final class Contribution {
             .map(one -> ShardSet.of(one.shard()))
             .reduce(ShardSet.of(), ShardSet::plus),
         foldCounters(counters, weights, settings, Stage.GROUP),
-        storyOf(latencies, plan, Stage.GROUP, (leaf, size) -> Folded.leaf(size, 0, Gauge.LATENCY)));
+        Folded.leaf(size, 0, Gauge.LATENCY).with(latencies));
   }
 
   private static Folded<CounterSummary> foldCounters(

@@ -7,15 +7,14 @@ import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.latency.LatencyRecorder;
 import dev.magpie.summary.latency.LatencySummary;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Records the events of one shard in one window. It starts small and grows to a cap that depends on
@@ -35,16 +34,6 @@ public final class ShardRecorder {
       this.owner = owner;
       this.latencies = new LatencyRecorder(owner.settings.latency());
     }
-
-    /** Records half of each of these events. See {@link #newCountQueue}. */
-    public void addLatencies(long[] micros, int from, int to) {
-      latencies.addAll(micros, from, to);
-    }
-
-    /** See {@link LatencyRecorder#prefetch}. */
-    public int prefetch() {
-      return latencies.prefetch();
-    }
   }
 
   private final FoldSettings settings;
@@ -61,12 +50,8 @@ public final class ShardRecorder {
   public Region region(String name) {
     Region region = regions.get(name);
     if (region == null) {
-      // A lone surrogate would come back from the binary form as another name.
-      if (!new String(name.getBytes(UTF_8), UTF_8).equals(name)) {
-        throw new IllegalArgumentException("a region's name must be well-formed text");
-      }
       region = new Region(this);
-      regions.put(name, region);
+      regions.put(wellFormed(name), region);
     }
     return region;
   }
@@ -91,8 +76,8 @@ public final class ShardRecorder {
 
   /**
    * For callers that group events by merchant, and give their latencies to {@link
-   * Region#addLatencies}. A recorder whose two halves differ in number cannot be sealed, so the
-   * queue must be released first.
+   * GroupFold#region}. A group whose two halves differ in number cannot be sealed, so the queue
+   * must be released first.
    */
   public CountQueue newCountQueue() {
     return new CountQueue(counters);
@@ -123,26 +108,14 @@ public final class ShardRecorder {
     return counters.keyBytes();
   }
 
-  public int regionCount() {
-    return regions.size();
-  }
-
   /** See {@link CounterTable#reservedBytes}. */
   public long reservedTableBytes() {
     return counters.reservedBytes();
   }
 
-  /** About what one more event would reserve. {@code newRegionBytes} is for a region's first. */
-  public int likelyBytesFor(
-      byte[] merchant, int offset, int length, String region, int newRegionBytes) {
-    Region known = regions.get(region);
-    return counters.likelyBytesFor(merchant, offset, length)
-        + (known == null ? newRegionBytes : known.latencies.likelyBytesPerValue());
-  }
-
-  /** The sum of {@link LatencyRecorder#reservedBytes} over the regions. */
-  public long reservedLatencyBytes() {
-    return regions.values().stream().mapToLong(region -> region.latencies.reservedBytes()).sum();
+  /** About what one more event would reserve in the table. */
+  public int likelyBytesFor(byte[] merchant, int offset, int length) {
+    return counters.likelyBytesFor(merchant, offset, length);
   }
 
   /** What a second round can still ask after the seal. It holds no latencies. */
@@ -165,11 +138,6 @@ public final class ShardRecorder {
 
   void forget(String region) {
     regions.remove(region);
-  }
-
-  /** Unlike {@link #events}, it does not depend on when a queue of counts was released. */
-  long latencyCount() {
-    return regions.values().stream().mapToLong(region -> region.latencies.count()).sum();
   }
 
   int shard() {
@@ -195,18 +163,15 @@ public final class ShardRecorder {
             mergeKeep);
   }
 
-  /** For each region with events, its recorder in each shard, which may be an empty one. */
-  static Map<String, List<LatencyRecorder>> latenciesOf(List<ShardRecorder> shards) {
-    List<LatencyRecorder> none = Collections.nCopies(shards.size(), new LatencyRecorder());
-    Map<String, List<LatencyRecorder>> byRegion = new HashMap<>();
-    for (int i = 0; i < shards.size(); i++) {
-      for (Map.Entry<String, Region> region : shards.get(i).regions.entrySet()) {
-        LatencyRecorder recorder = region.getValue().latencies;
-        if (recorder.count() > 0) {
-          byRegion.computeIfAbsent(region.getKey(), name -> new ArrayList<>(none)).set(i, recorder);
-        }
-      }
+  void forEachRegion(BiConsumer<String, LatencyRecorder> action) {
+    regions.forEach((name, region) -> action.accept(name, region.latencies));
+  }
+
+  /** A lone surrogate would come back from the binary form as another name. */
+  static String wellFormed(String region) {
+    if (!new String(region.getBytes(UTF_8), UTF_8).equals(region)) {
+      throw new IllegalArgumentException("a region's name must be well-formed text");
     }
-    return byRegion;
+    return region;
   }
 }

@@ -50,10 +50,9 @@ class FoldPropertiesTest {
       int end = Math.min(shards.size(), first + size);
       folds.add(new GroupFold(shards.subList(first, end), window.settings));
     }
-    double early = Math.min(1, 1.2 * window.random.nextDouble());
-    window.record(shards, 0, early);
-    folds.stream().filter(fold -> window.random.nextInt(3) > 0).forEach(GroupFold::foldEarly);
-    window.record(shards, early, 1);
+    double unshared = Math.max(0, Math.min(1, 2 * window.random.nextDouble() - 0.7));
+    window.record(shards, 0, unshared);
+    window.recordShared(shards, shard -> folds.get(shard / size), unshared);
 
     List<Contribution> groups =
         folds.stream().map(fold -> fold.seal(window.window, region -> {})).toList();

@@ -2,8 +2,10 @@ package dev.magpie.summary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.latency.Percentile;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -109,6 +111,20 @@ final class RandomWindow {
       for (Event event : events.subList((int) (from * events.size()), (int) (to * events.size()))) {
         recorders.get(shard).add(event.merchant, event.region, event.latency);
       }
+    }
+  }
+
+  /** Records the events from a fraction on, with their latencies in the shard's group. */
+  void recordShared(List<ShardRecorder> recorders, IntFunction<GroupFold> groupOf, double from) {
+    for (int shard = 0; shard < settings.shards(); shard++) {
+      List<Event> events = eventsByShard.get(shard);
+      CountQueue counts = recorders.get(shard).newCountQueue();
+      for (Event event : events.subList((int) (from * events.size()), events.size())) {
+        byte[] name = event.merchant.getBytes(StandardCharsets.UTF_8);
+        counts.add(name, 0, name.length, 1);
+        groupOf.apply(shard).region(event.region).add(event.latency);
+      }
+      counts.release();
     }
   }
 

@@ -18,7 +18,7 @@ public final class BatchSize {
         new WindowCharge(layout.firstShardOf(group + 1) - layout.firstShardOf(group));
     Growth worst = Growth.atWorst(batch);
     return bytesOf(worst, empty) > limitBytes
-        && bytesOf(Growth.of(batch, layout, timeMs -> true), empty) > limitBytes;
+        && bytesOf(Growth.of(batch, timeMs -> true), empty) > limitBytes;
   }
 
   private static long bytesOf(Growth growth, WindowCharge empty) {

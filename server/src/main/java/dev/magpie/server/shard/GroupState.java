@@ -415,9 +415,7 @@ final class GroupState {
     }
     // Also those beyond what is reached. A batch that only spans a window was charged to it, and
     // that charge cannot be lowered until its recorder has seen the batch.
-    recorders
-        .values()
-        .forEach(recorder -> recorder.add(columns, entry.open(), entry.limits(), entry.timeMs()));
+    recorders.values().forEach(recorder -> recorder.add(columns, entry.open(), entry.limits()));
   }
 
   /** The recorders of the windows in which the batch may have events. */

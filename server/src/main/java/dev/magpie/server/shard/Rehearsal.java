@@ -111,8 +111,7 @@ public final class Rehearsal {
               0,
               SourcesBehind.NONE,
               Columns.of(batches).items());
-      long timeMs = LAYOUT.startOf(WINDOW) + LAYOUT.windowMs() * sequence / ENTRIES_PER_GROUP;
-      recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN, LIMITS, timeMs);
+      recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN, LIMITS);
       stopIfNeedless();
     }
     for (int fold = 1; fold < FOLDS; fold++) {

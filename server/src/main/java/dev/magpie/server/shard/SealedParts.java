@@ -302,9 +302,7 @@ final class SealedParts {
           recorders
               .tailMap(oldest)
               .values()
-              .forEach(
-                  recorder ->
-                      recorder.add(entry.columns(), entry.open(), entry.limits(), entry.timeMs()));
+              .forEach(recorder -> recorder.add(entry.columns(), entry.open(), entry.limits()));
           reserve(recorders, lease);
         };
     return log.scanWindows(window, last, sealedEnd)

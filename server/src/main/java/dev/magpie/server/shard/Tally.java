@@ -2,30 +2,22 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
-import dev.magpie.server.shard.WindowRecorder.Handles;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.Events;
 import dev.magpie.server.shard.entry.NameIndex;
-import dev.magpie.summary.ShardRecorder.Region;
+import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.counter.CountQueue;
-import java.util.Arrays;
-import java.util.function.IntFunction;
+import dev.magpie.summary.latency.LatencyRecorder;
+import java.util.List;
 
 /**
- * Groups those events of one entry that count in one window: by merchant for the counter tables,
- * and by region and shard for the latency recorders. So a summary, which has left the processor's
- * cache since the last entry, is fetched once and not for each event.
- *
- * <p>Shards are numbered from the group's first. A <i>lane</i> is a region in a shard.
+ * Records those events of one entry that count in one window. It groups them by merchant, so that a
+ * counter table is asked once for each merchant, and not for each event.
  */
 final class Tally {
-  @SuppressWarnings("UnusedVariable") // Java has no prefetch, and drops a read that goes nowhere.
-  private int fetched;
-
   private final Events events;
   private final NameIndex names;
   private final CountQueue[] counts;
-  private final int shards;
 
   // By merchant: its column, and how many of its events wait to be counted.
   private final int[] columnOf;
@@ -35,16 +27,18 @@ final class Tally {
   private int merchantCount;
   private int rowStart;
 
-  // By event: 1 + its lane, or 0 if it does not count here. By that number: how many have it.
-  private final int[] laneOf;
-  private final int[] laneSizes;
+  private final List<String> regions;
+  private final GroupFold fold;
+  // By the entry's number for the region, once an event of it has counted.
+  private final LatencyRecorder[] latencies;
 
   private final int[] failedByRegion;
   private int sampled;
 
-  Tally(Columns columns, Layout layout, CountQueue[] counts) {
+  Tally(Columns columns, Layout layout, CountQueue[] counts, GroupFold fold) {
     this.counts = counts;
-    shards = counts.length;
+    this.fold = fold;
+    regions = columns.regions();
     events = columns.events();
     names = events.names;
     columnOf = new int[names.count()];
@@ -53,9 +47,7 @@ final class Tally {
     }
     waiting = new int[columnOf.length];
     merchants = new int[columnOf.length + 1];
-    laneOf = events.spareInts();
-    Arrays.fill(laneOf, 0, events.size(), 0);
-    laneSizes = new int[1 + columns.regions().size() * shards];
+    latencies = new LatencyRecorder[regions.size()];
     failedByRegion = new int[columns.regions().size()];
   }
 
@@ -73,9 +65,7 @@ final class Tally {
       // Whether it is the merchant's first event is too random to branch on.
       merchants[listed] = merchant;
       listed += (waiting[merchant]++ - 1) >>> 31;
-      int lane = 1 + regionOf[i] * shards + row + columnOf[merchant];
-      laneOf[i] = lane;
-      laneSizes[lane]++;
+      recorderOf(regionOf[i]).add(events.latenciesUs[i]);
     }
     merchantCount = listed;
     for (int i = from; i < to; i++) {
@@ -97,10 +87,8 @@ final class Tally {
     return sampled;
   }
 
-  /** The function takes the entry's number for a region. */
-  void finish(IntFunction<Handles> handlesOf) {
+  void finish() {
     countWaiting();
-    recordLatencies(handlesOf);
   }
 
   private void countWaiting() {
@@ -113,45 +101,10 @@ final class Tally {
     merchantCount = 0;
   }
 
-  /** A counting sort, which keeps the order of each lane. */
-  private void recordLatencies(IntFunction<Handles> handlesOf) {
-    int[] next = laneSizes;
-    int[] used = new int[Math.min(next.length, events.size() + 1)];
-    int usedCount = 0;
-    int counted = 0;
-    for (int lane = 1; lane < next.length; lane++) {
-      int size = next[lane];
-      next[lane] = counted;
-      counted += size;
-      used[usedCount] = lane;
-      usedCount += -size >>> 31;
+  private LatencyRecorder recorderOf(int region) {
+    if (latencies[region] == null) {
+      latencies[region] = fold.region(regions.get(region));
     }
-    next[0] = counted;
-    long[] latenciesUs = events.latenciesUs;
-    long[] sorted = events.spareLongs();
-    for (int i = 0; i < events.size(); i++) {
-      sorted[next[laneOf[i]]++] = latenciesUs[i];
-    }
-    Region[] recorders = recordersOf(used, usedCount, handlesOf);
-    for (int i = 0, from = 0; i < usedCount; from = next[used[i++]]) {
-      recorders[i].addLatencies(sorted, from, next[used[i]]);
-    }
-  }
-
-  private Region[] recordersOf(int[] lanes, int count, IntFunction<Handles> handlesOf) {
-    Region[] recorders = new Region[count];
-    for (int i = 0; i < count; ) {
-      int region = (lanes[i] - 1) / shards;
-      Handles handles = handlesOf.apply(region);
-      for (int first = 1 + region * shards; i < count && lanes[i] < first + shards; i++) {
-        recorders[i] = handles.in(lanes[i] - first);
-      }
-    }
-    int sum = 0;
-    for (Region recorder : recorders) {
-      sum += recorder.prefetch();
-    }
-    fetched = sum;
-    return recorders;
+    return latencies[region];
   }
 }

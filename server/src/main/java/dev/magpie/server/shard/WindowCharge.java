@@ -1,7 +1,6 @@
 package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
-import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Names;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.ShardRecorder;
@@ -30,22 +29,15 @@ final class WindowCharge {
    * @param keyBytes to the counter tables
    * @param slowBytes to the table of merchants with slow events. Any event may turn out to be slow
    * @param failedBytes to that of merchants with failures
-   * @param recorders the pairs of a shard and a region that may be new
    */
   record Growth(
-      long events,
-      long keyBytes,
-      long slowBytes,
-      long failedBytes,
-      long recorders,
-      Collection<String> regions) {
-    static final Growth NONE = new Growth(0, 0, 0, 0, 0, Set.of());
+      long events, long keyBytes, long slowBytes, long failedBytes, Collection<String> regions) {
+    static final Growth NONE = new Growth(0, 0, 0, 0, Set.of());
 
-    /** If every event has a new merchant and a new recorder. */
+    /** If every event has a new merchant. */
     static Growth atWorst(long events, long nameBytes, Collection<String> regions) {
       long badBytes = SuspectRecorder.bytesForMerchants(events, nameBytes);
-      return new Growth(
-          events, bytesForKeys(events, nameBytes), badBytes, badBytes, events, regions);
+      return new Growth(events, bytesForKeys(events, nameBytes), badBytes, badBytes, regions);
     }
 
     /** The same for a batch, which tells without a look at its events whether any has failed. */
@@ -53,15 +45,13 @@ final class WindowCharge {
       Growth worst = atWorst(batch.size(), batch.bytes().length, batch.regions());
       return batch.hasFlags()
           ? worst
-          : new Growth(
-              worst.events, worst.keyBytes, worst.slowBytes, 0, worst.recorders, worst.regions);
+          : new Growth(worst.events, worst.keyBytes, worst.slowBytes, 0, worst.regions);
     }
 
     /** By a look at each event. Only those whose times are counted here add anything. */
-    static Growth of(Batch batch, Layout layout, LongPredicate counted) {
+    static Growth of(Batch batch, LongPredicate counted) {
       // The keys must be comparable, or names that share a hash code take quadratic time.
       Set<String> merchants = new HashSet<>();
-      Set<Integer> recorders = new HashSet<>();
       Set<String> used = new HashSet<>();
       long events = 0;
       long nameBytes = 0;
@@ -73,8 +63,6 @@ final class WindowCharge {
           int length = event.merchantLength();
           nameBytes += merchants.add(event.merchant()) ? length : 0;
           failedBytes += event.failed() ? SuspectRecorder.bytesForMerchants(1, length) : 0;
-          int column = layout.columnOf(batch.bytes(), offset, length);
-          recorders.add(event.regionIndex() * layout.columns() + column);
           used.add(event.region());
         }
       }
@@ -84,7 +72,6 @@ final class WindowCharge {
           bytesForKeys(merchants.size(), nameBytes),
           badBytes,
           Math.min(failedBytes, badBytes),
-          recorders.size(),
           used);
     }
   }
@@ -92,7 +79,7 @@ final class WindowCharge {
   /** A shard's objects, and the first growth of its table. */
   private static final int SHARD_BYTES = 1200;
 
-  /** A latency recorder with its first buffer, and its place in the shard's map. */
+  /** A latency recorder with its first buffer, and its place in the group's map. */
   static final int RECORDER_BYTES = 220;
 
   /** Two copies of the longest name, and its places in three maps and the part. */
@@ -117,7 +104,6 @@ final class WindowCharge {
   private long sourceBytes;
   // By how much the names of the regions that were measured are shorter than was charged.
   private long spareNameBytes;
-  private long recorders;
   private long latencyBytes;
   private long sources;
   private long bytes;
@@ -158,10 +144,9 @@ final class WindowCharge {
   long bytesWith(Growth growth, int newRegions) {
     long regionCount = (long) regions.size() + newRegions;
     return (long) SHARD_BYTES * shards
-        + regionCount * (REGION_BYTES + 4L * shards)
+        + regionCount * (REGION_BYTES + RECORDER_BYTES)
         - spareNameBytes
         + Math.min(keyBytes + growth.keyBytes(), MAX_TABLE_BYTES * shards + maxListBytes)
-        + Math.min(recorders + growth.recorders(), regionCount * shards) * RECORDER_BYTES
         + (sources + Long.signum(growth.events())) * SourceRoll.BYTES_EACH
         + suspectBytesWith(growth, regionCount)
         + latencyBytes
@@ -188,7 +173,6 @@ final class WindowCharge {
     keyBytes += growth.keyBytes();
     slowBytes += growth.slowBytes();
     failedBytes += growth.failedBytes();
-    recorders += growth.recorders();
     sources += Long.signum(growth.events());
     sourceBytes += Long.signum(growth.events()) * SuspectRecorder.MAX_SOURCE_BYTES;
     latencyBytes += growth.events() * LatencyRecorder.MAX_BYTES_PER_VALUE;
@@ -205,27 +189,24 @@ final class WindowCharge {
   /**
    * Lowers the charge to what the shards have reserved. No event may wait in a queue.
    *
-   * @param foldedBytes for the latencies that have left the shards in an early fold
+   * @param recorderBytes what the latency recorders have reserved
    * @param coming the events that were charged for, and are still on their way to the log
    */
   void measure(
       ShardRecorder[] recorded,
       SuspectRecorder suspects,
-      long foldedBytes,
+      long recorderBytes,
       Set<String> usedRegions,
       int seenSources,
       long coming) {
     long seenEvents = coming;
     long seenKeyBytes = bytesForKeys(coming, coming * Names.MAX_BYTES);
-    long seenRecorders = coming;
-    long seenLatencyBytes = foldedBytes + coming * LatencyRecorder.MAX_BYTES_PER_VALUE;
+    long seenLatencyBytes = recorderBytes + coming * LatencyRecorder.MAX_BYTES_PER_VALUE;
     long listBytes = 0;
     for (ShardRecorder shard : recorded) {
       seenEvents += shard.events();
       seenKeyBytes += shard.reservedTableBytes();
       listBytes += LISTED_BYTES * shard.keyCount() + shard.keyBytes();
-      seenRecorders += shard.regionCount();
-      seenLatencyBytes += shard.reservedLatencyBytes();
     }
     if (coming == 0) {
       regions.retainAll(usedRegions);
@@ -240,7 +221,6 @@ final class WindowCharge {
     long comingBytes = SuspectRecorder.bytesForMerchants(coming, coming * Names.MAX_BYTES);
     slowBytes = Math.min(slowBytes, suspects.reservedMerchantBytes(Kind.SLOW) + comingBytes);
     failedBytes = Math.min(failedBytes, suspects.reservedMerchantBytes(Kind.FAILED) + comingBytes);
-    recorders = Math.min(recorders, seenRecorders);
     latencyBytes = Math.min(latencyBytes, seenLatencyBytes);
     bytes = bytesWith(Growth.NONE, 0);
   }

@@ -18,44 +18,19 @@ import dev.magpie.summary.ShardTable;
 import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.suspect.SuspectRecorder;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Summarises one window of one group, shard by shard. Not thread-safe. */
 final class WindowRecorder {
-  /** A region in each shard that has seen it. They share the one copy of its name. */
-  static final class Handles {
-    private final String name;
-    private final ShardRecorder[] shards;
-    private final ShardRecorder.Region[] byShard;
-
-    private Handles(String name, ShardRecorder[] shards) {
-      this.name = name;
-      this.shards = shards;
-      this.byShard = new ShardRecorder.Region[shards.length];
-    }
-
-    ShardRecorder.Region in(int shard) {
-      if (byShard[shard] == null) {
-        byShard[shard] = shards[shard].region(name);
-      }
-      return byShard[shard];
-    }
-  }
-
   private final Layout layout;
   private final long window;
   private final int firstShard;
   private final ShardRecorder[] shards;
   private final GroupFold fold;
-  private final long foldEarlyAtMs;
   private final CountQueue[] counts;
-  // For each region, its handle in each shard that has seen it: one lookup an entry, not an event.
-  private final Map<String, Handles> regions = new HashMap<>();
   private final WindowCharge charge;
   private final SourceRoll sources;
   private final SuspectRecorder suspects = new SuspectRecorder();
@@ -73,9 +48,6 @@ final class WindowRecorder {
     this.shards = new ShardRecorder[layout.firstShardOf(group + 1) - firstShard];
     Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
     this.fold = new GroupFold(List.of(shards), foldSettings);
-    // From 2% to 8% before the window's end, so that the groups of a node take turns.
-    this.foldEarlyAtMs =
-        layout.endOf(window) - layout.windowMs() * (20 + 60L * group / layout.groups()) / 1000;
     this.counts =
         Arrays.stream(shards).map(ShardRecorder::newCountQueue).toArray(CountQueue[]::new);
     this.charge = new WindowCharge(shards.length);
@@ -106,7 +78,7 @@ final class WindowRecorder {
 
   /** What the batch adds to this window, by a look at each of its events. */
   Growth growthOf(Batch batch, OpenWindows open) {
-    return Growth.of(batch, layout, timeMs -> open.place(layout.windowOf(timeMs)) == window);
+    return Growth.of(batch, timeMs -> open.place(layout.windowOf(timeMs)) == window);
   }
 
   long window() {
@@ -129,7 +101,8 @@ final class WindowRecorder {
         int length = event.merchantLength();
         bytes +=
             shards[rowStart + layout.columnOf(batch.bytes(), offset, length)].likelyBytesFor(
-                batch.bytes(), offset, length, event.region(), WindowCharge.RECORDER_BYTES);
+                    batch.bytes(), offset, length)
+                + fold.likelyBytesFor(event.region(), WindowCharge.RECORDER_BYTES);
       }
     }
     return bytes * runs;
@@ -148,12 +121,8 @@ final class WindowRecorder {
         : List.of();
   }
 
-  /**
-   * Records those of an entry's events that count in this window.
-   *
-   * @param timeMs as the entry has it, so that a replay folds early at the same entry
-   */
-  void add(Columns columns, OpenWindows open, NewLimits limits, long timeMs) {
+  /** Records those of an entry's events that count in this window. */
+  void add(Columns columns, OpenWindows open, NewLimits limits) {
     long events = 0;
     for (BatchHead head : columns.heads()) {
       events += mayCount(head, open) ? head.size() : 0;
@@ -170,7 +139,7 @@ final class WindowRecorder {
       charge.addSources(columns.heads().size());
     }
     measured = false;
-    Tally tally = new Tally(columns, layout, counts);
+    Tally tally = new Tally(columns, layout, counts, fold);
     BadEvents bad = new BadEvents(suspects, window, columns.regions(), limits);
     int from = 0;
     for (BatchHead head : columns.heads()) {
@@ -179,15 +148,12 @@ final class WindowRecorder {
       }
       from += head.size();
     }
-    tally.finish(region -> handlesOf(columns.regions().get(region)));
+    tally.finish();
     sampled += tally.sampled();
     for (int region = 0; region < columns.regions().size(); region++) {
       if (tally.failedIn(region) > 0) {
         failed.merge(columns.regions().get(region), (long) tally.failedIn(region), Long::sum);
       }
-    }
-    if (timeMs >= foldEarlyAtMs) {
-      fold.foldEarly();
     }
   }
 
@@ -219,16 +185,12 @@ final class WindowRecorder {
     }
   }
 
-  private Handles handlesOf(String region) {
-    return regions.computeIfAbsent(region, name -> new Handles(name, shards));
-  }
-
   /** Lowers the charge as far as it will go. That visits every latency recorder. */
   void measure() {
     if (!measured) {
       flush();
       charge.measure(
-          shards, suspects, fold.reservedBytes(), regions.keySet(), sources.size(), coming);
+          shards, suspects, fold.reservedBytes(), fold.regions(), sources.size(), coming);
       measured = true;
     }
   }
@@ -254,11 +216,7 @@ final class WindowRecorder {
    * the part grows, so the two together stay within the charge. Only {@link #tables} may follow.
    */
   WindowPart seal() {
-    return fold(
-        region -> {
-          regions.remove(region);
-          fold.forget(region);
-        });
+    return fold(fold::forget);
   }
 
   /** The same part, but nothing is let go. */

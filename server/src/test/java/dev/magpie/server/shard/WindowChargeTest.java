@@ -37,15 +37,7 @@ class WindowChargeTest {
     System.setProperty("jol.magicFieldOffset", "true");
   }
 
-  record Traffic(
-      String name,
-      int events,
-      int foldEarlyAfter,
-      BiFunction<Integer, SplittableRandom, Event> event) {
-    Traffic(String name, int events, BiFunction<Integer, SplittableRandom, Event> event) {
-      this(name, events, Integer.MAX_VALUE, event);
-    }
-
+  record Traffic(String name, int events, BiFunction<Integer, SplittableRandom, Event> event) {
     @Override
     public String toString() {
       return name;
@@ -55,9 +47,8 @@ class WindowChargeTest {
   static Stream<Traffic> traffic() {
     return Stream.of(
         new Traffic(
-            "regions that are folded early, and go on",
-            300_000,
-            200_000,
+            "regions whose buffers have just been flushed for the first time",
+            330_000,
             (i, dice) -> new Event(0, "m" + i % 50, "r" + i % 20, dice.nextLong(1L << i % 41))),
         new Traffic(
             "long latencies over 1,024 regions",
@@ -121,11 +112,7 @@ class WindowChargeTest {
       expect(careful, batch, careful.growthOf(batch, OPEN));
       long charged = careful.charge().bytes();
       for (WindowRecorder recorder : List.of(neverMeasured, careful, replay)) {
-        recorder.add(
-            Columns.of(List.of(batch)),
-            OPEN,
-            allSlow(batch),
-            sent > traffic.foldEarlyAfter() ? 9990 : 0);
+        recorder.add(Columns.of(List.of(batch)), OPEN, allSlow(batch));
       }
       replay.measure();
       assertThat(replay.charge().bytes())

@@ -13,7 +13,9 @@ import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
+import dev.magpie.summary.counter.CountQueue;
 import java.lang.ref.WeakReference;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -36,6 +38,8 @@ class WindowRecorderTest {
         IntStream.range(layout.firstShardOf(1), layout.firstShardOf(2))
             .mapToObj(shard -> new ShardRecorder(settings, shard))
             .toList();
+    GroupFold group = new GroupFold(oneByOne, settings);
+    List<CountQueue> counts = oneByOne.stream().map(ShardRecorder::newCountQueue).toList();
     Random random = new Random(1);
     long redated = 0;
     for (int entry = 0; entry < 30; entry++) {
@@ -53,7 +57,10 @@ class WindowRecorderTest {
           if (layout.groupOf(shard) == 1) {
             events.add(new Event(timeMs, merchant, region, latencyUs));
             if (layout.windowOf(timeMs) != 6) {
-              oneByOne.get(shard - layout.firstShardOf(1)).add(merchant, region, latencyUs);
+              counts
+                  .get(shard - layout.firstShardOf(1))
+                  .add(merchant.getBytes(StandardCharsets.UTF_8), 0, merchant.length(), 1);
+              group.region(region).add(latencyUs);
               redated += layout.windowOf(timeMs) == 5 ? 0 : 1;
             }
           }
@@ -61,33 +68,16 @@ class WindowRecorderTest {
         batches.add(Batch.of(new BatchId(source, "t", entry), events));
       }
       Columns columns = Columns.of(batches);
-      owner.add(columns, open, NewLimits.NONE, 0);
-      replay.add(Columns.parse(new ArrayList<>(columns.items())), open, NewLimits.NONE, 0);
+      owner.add(columns, open, NewLimits.NONE);
+      replay.add(Columns.parse(new ArrayList<>(columns.items())), open, NewLimits.NONE);
     }
 
-    byte[] expected = new GroupFold(oneByOne, settings).seal(5, region -> {}).toBytes();
+    counts.forEach(CountQueue::release);
+    byte[] expected = group.seal(5, region -> {}).toBytes();
     for (WindowPart part : List.of(owner.seal(), replay.seal())) {
       assertThat(part.summaries().toBytes()).isEqualTo(expected);
       assertThat(part.counts().redated()).isEqualTo(redated);
     }
-  }
-
-  @Test
-  void mostLatenciesAreFoldedBeforeTheWindowEndsAndTheSealAddsTheRest() {
-    WindowRecorder recorder =
-        new WindowRecorder(new Layout(10_000, 16, 1, 1), FoldSettings.of(16, 1), 0, 0);
-    long[] charges = new long[100];
-    for (int i = 0; i < charges.length; i++) {
-      List<Event> events =
-          IntStream.range(0, 1000).mapToObj(j -> new Event(0, "m" + j % 99, "r", 31L * j)).toList();
-      Batch batch = Batch.of(new BatchId("s", "t", i), events);
-      recorder.add(Columns.of(List.of(batch)), new OpenWindows(0, 1), NewLimits.NONE, 100L * i);
-      recorder.measure();
-      charges[i] = recorder.charge().bytes();
-    }
-
-    assertThat(charges[97] - charges[98]).as("what the buffers took").isGreaterThan(400_000);
-    assertThat(recorder.seal().summaries().events()).isEqualTo(100_000);
   }
 
   @Test
@@ -106,7 +96,7 @@ class WindowRecorderTest {
     for (int i = 0; i < 400; i++) {
       Columns columns = Columns.of(List.of(batch));
       entries.add(new WeakReference<>(columns));
-      recorder.add(columns, new OpenWindows(0, 1), NewLimits.NONE, 0);
+      recorder.add(columns, new OpenWindows(0, 1), NewLimits.NONE);
     }
     System.gc();
 

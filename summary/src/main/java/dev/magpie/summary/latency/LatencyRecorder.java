@@ -1,8 +1,6 @@
 package dev.magpie.summary.latency;
 
-import dev.magpie.summary.latency.LatencySettings.Parts;
 import java.util.Arrays;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,14 +76,6 @@ public final class LatencyRecorder {
     }
   }
 
-  /**
-   * Reads what the next value will touch. A loop of such calls overlaps their cache misses, as long
-   * as it does something with the results.
-   */
-  public int prefetch() {
-    return lowBits[pending & (lowBits.length - 1)];
-  }
-
   public long count() {
     return flushed + pending;
   }
@@ -101,38 +91,6 @@ public final class LatencyRecorder {
         count(),
         settings.keepsRanks() ? ranks().summarize(sorted, pending) : RankSummary.EMPTY,
         settings.keepsHistogram() ? histogram().summarize(sorted, pending) : Histogram.EMPTY);
-  }
-
-  /** Forgets all values, and gives up its arrays. */
-  public void clear() {
-    ranks = null;
-    histogram = null;
-    flushed = 0;
-    pending = 0;
-    lowBits = new int[FIRST_CAPACITY];
-    highBits = null;
-  }
-
-  /** How many values wait in the buffer. */
-  public int pending() {
-    return pending;
-  }
-
-  /** The GK summary of the values that have left the buffer, for a {@link LatencyPool}. */
-  public Optional<LatencySummary> flushedRanks() {
-    return ranks == null
-        ? Optional.empty()
-        : Optional.of(
-            new LatencySummary(
-                settings.with(Parts.RANKS_ONLY), flushed, ranks.soFar(), Histogram.EMPTY));
-  }
-
-  /** Adds all that {@link #flushedRanks} lacks. */
-  void addTo(LatencyPool pool, CellCounts cells) {
-    pool.add(lowBits, highBits, pending);
-    if (histogram != null) {
-      histogram.addTo(cells);
-    }
   }
 
   /** The bytes in this recorder's arrays. */
