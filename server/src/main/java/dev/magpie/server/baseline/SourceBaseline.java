@@ -16,6 +16,9 @@ final class SourceBaseline {
   /** A source with fewer events in a window may skip one by chance. */
   private static final int STEADY_EVENTS = 20;
 
+  /** The traffic of a small source, beside the average. */
+  private static final double SMALL_SOURCE = 0.25;
+
   private int windows;
   private Average reporting = Average.NONE;
   private Average variation = Average.NONE;
@@ -32,7 +35,7 @@ final class SourceBaseline {
             usual,
             sources,
             missing >= Math.max(0.5, SILENT_SHARE / 2 * usual),
-            () -> windows >= ChangeList.MIN_WINDOWS && missing >= leastMissing());
+            () -> windows >= ChangeList.MIN_WINDOWS && missing >= leastMissing() + idleAtLowerTraffic(sources, events));
     if (verdict == Verdict.ACCEPTED) {
       windows = 0;
       reporting = Average.NONE;
@@ -55,6 +58,12 @@ final class SourceBaseline {
     double byChance = eventsEach.value() < STEADY_EVENTS ? Math.sqrt(reporting.value()) : 0;
     return Math.max(
         SILENT_SHARE * reporting.value(), VARIATIONS * Math.max(variation.value(), byChance));
+  }
+
+  /** When all traffic ebbs, the sources with the fewest events are left with none. */
+  private double idleAtLowerTraffic(double sources, double events) {
+    double ebb = Math.max(0, 1 - events / (eventsEach.value() * reporting.value()));
+    return sources == 0 ? 0 : reporting.value() * ebb * StrictMath.exp(-SMALL_SOURCE * events / sources);
   }
 
   void writeTo(ByteSink out) {
