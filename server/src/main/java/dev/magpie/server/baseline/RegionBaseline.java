@@ -29,7 +29,7 @@ final class RegionBaseline {
   private static final double FAILING_EXCESS = 0.01;
 
   /** The p99 of fewer events is too rough to judge many more by. */
-  private static final int FEW_EVENTS = 200;
+  private static final int FEW_EVENTS = 1000;
 
   private static final int MANY_MORE = 4;
 

@@ -35,7 +35,9 @@ final class SourceBaseline {
             usual,
             sources,
             missing >= Math.max(0.5, SILENT_SHARE / 2 * usual),
-            () -> windows >= ChangeList.MIN_WINDOWS && missing >= leastMissing() + idleAtLowerTraffic(sources, events));
+            () ->
+                windows >= ChangeList.MIN_WINDOWS
+                    && missing >= leastMissing() + idleAtLowerTraffic(sources, events));
     if (verdict == Verdict.ACCEPTED) {
       windows = 0;
       reporting = Average.NONE;
@@ -63,7 +65,9 @@ final class SourceBaseline {
   /** When all traffic ebbs, the sources with the fewest events are left with none. */
   private double idleAtLowerTraffic(double sources, double events) {
     double ebb = Math.max(0, 1 - events / (eventsEach.value() * reporting.value()));
-    return sources == 0 ? 0 : reporting.value() * ebb * StrictMath.exp(-SMALL_SOURCE * events / sources);
+    return sources == 0
+        ? 0
+        : reporting.value() * ebb * StrictMath.exp(-SMALL_SOURCE * events / sources);
   }
 
   void writeTo(ByteSink out) {
