@@ -27,7 +27,8 @@ class ServerLayoutTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            folders("credit ingest shard fold publish rollup retention placement takeover time"))
+            folders(
+                "credit ingest shard fold baseline publish rollup retention placement takeover time"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(folders("api config metadata net node security storage"))

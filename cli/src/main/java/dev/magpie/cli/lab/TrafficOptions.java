@@ -5,9 +5,12 @@ import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.load.Punctuality;
 import dev.magpie.lab.load.Surges;
+import dev.magpie.lab.traffic.Incident;
 import dev.magpie.lab.traffic.Mix;
 import dev.magpie.protocol.Durations;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -67,6 +70,13 @@ final class TrafficOptions {
   private @Nullable String surgeEvery;
 
   @Option(
+      names = "--incident",
+      paramLabel = "KIND=NAME@D+D",
+      description =
+          "Plants one for Magpie to find, as in slow-server=api-17@60s+90s. May be repeated.")
+  private List<String> incidents = new ArrayList<>();
+
+  @Option(
       names = "--batch-interval",
       paramLabel = "D",
       description = "How often each source sends a batch (500ms, as the Java client does).")
@@ -101,7 +111,8 @@ final class TrafficOptions {
         part,
         surges,
         interval,
-        new Punctuality(Durations.parseMs(clockError), stallOneIn, Durations.parseMs(stall)));
+        new Punctuality(Durations.parseMs(clockError), stallOneIn, Durations.parseMs(stall)),
+        incidents.stream().map(Incident::parse).toList());
   }
 
   void demandSeedFor(Part part) {

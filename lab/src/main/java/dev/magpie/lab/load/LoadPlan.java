@@ -1,8 +1,10 @@
 package dev.magpie.lab.load;
 
 import dev.magpie.client.MagpieClient;
+import dev.magpie.lab.traffic.Incident;
 import dev.magpie.lab.traffic.Mix;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,7 +20,8 @@ public record LoadPlan(
     Part part,
     Surges surges,
     Duration batchInterval,
-    Punctuality punctuality) {
+    Punctuality punctuality,
+    List<Incident> incidents) {
   private static final Pattern RATE = Pattern.compile("(\\d{1,10}(?:\\.\\d{1,6})?)([km]?)");
 
   public LoadPlan {
@@ -28,6 +31,17 @@ public record LoadPlan(
     if (batchInterval.toMillis() < 1) {
       throw new IllegalArgumentException("the batch interval must be more than zero");
     }
+  }
+
+  public LoadPlan(
+      long rate,
+      Mix mix,
+      long seed,
+      Part part,
+      Surges surges,
+      Duration batchInterval,
+      Punctuality punctuality) {
+    this(rate, mix, seed, part, surges, batchInterval, punctuality, List.of());
   }
 
   public LoadPlan(long rate, Mix mix, long seed, Part part, Surges surges, Duration batchInterval) {
@@ -49,6 +63,11 @@ public record LoadPlan(
   }
 
   public LoadPlan withRate(long eventsPerSecond) {
-    return new LoadPlan(eventsPerSecond, mix, seed, part, surges, batchInterval, punctuality);
+    return new LoadPlan(
+        eventsPerSecond, mix, seed, part, surges, batchInterval, punctuality, incidents);
+  }
+
+  public LoadPlan withIncidents(List<Incident> planted) {
+    return new LoadPlan(rate, mix, seed, part, surges, batchInterval, punctuality, planted);
   }
 }

@@ -2,11 +2,14 @@ package dev.magpie.lab.load;
 
 import dev.magpie.client.MagpieClient;
 import dev.magpie.lab.load.Punctuality.SenderClock;
+import dev.magpie.lab.traffic.Incident;
 import dev.magpie.lab.traffic.Traffic;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongToDoubleFunction;
@@ -33,6 +36,7 @@ public final class Pacer implements AutoCloseable {
     final MagpieClient client;
     final SenderClock clock;
     final Traffic.Generator events;
+    final SplittableRandom luck;
     final double eventsPerTick;
     // The fraction of an event that earlier ticks left over.
     double owed;
@@ -46,36 +50,63 @@ public final class Pacer implements AutoCloseable {
       this.client = client;
       // A stream for each source, so that its events depend on neither parts nor threads.
       events = traffic.generator(index);
+      luck = new SplittableRandom(index).split();
       eventsPerTick = rate * traffic.sourceShare(index) * TICK_MS / 1000;
       // Staggered by the golden ratio, or at low rates all would be silent at first.
       owed = index * 0.6180339887 % 1;
     }
 
     /** There is a newcomer during a surge. */
-    int tick(long startMs, double share, @Nullable String newcomer, boolean last) {
+    int tick(
+        long startMs,
+        double share,
+        @Nullable String newcomer,
+        List<Incident> incidents,
+        boolean last) {
       if (clock.stalledForMs(startMs + TICK_MS) > 0 && !last) {
         stalledTicks++;
         return 0;
       }
       int count = 0;
       for (; stalledTicks > 0; stalledTicks--) {
-        count += record(startMs - (long) stalledTicks * TICK_MS, share, newcomer);
+        count += record(startMs - (long) stalledTicks * TICK_MS, share, newcomer, incidents);
       }
-      return count + record(startMs, share, newcomer);
+      return count + record(startMs, share, newcomer, incidents);
     }
 
-    private int record(long startMs, double share, @Nullable String newcomer) {
+    private int record(
+        long startMs, double share, @Nullable String newcomer, List<Incident> incidents) {
       owed += share * eventsPerTick * (newcomer == null ? 1 : Surges.FACTOR);
       int count = (int) owed;
       owed -= count;
+      int recorded = count;
       for (long i = 0; i < count; i++) {
         events.next(index);
         long timeMs = startMs + clock.errorMs() + (2 * i + 1) * TICK_MS / (2L * count);
         String merchant =
             newcomer != null && Surges.isNewcomers(sent++) ? newcomer : events.merchant();
-        client.record(timeMs, merchant, events.region(), events.latencyUs(), events.failed());
+        if (incidents.isEmpty()) {
+          client.record(timeMs, merchant, events.region(), events.latencyUs(), events.failed());
+        } else if (!recordStruck(
+            new Event(timeMs, merchant, events.region(), events.latencyUs(), events.failed()),
+            incidents)) {
+          recorded--;
+        }
       }
-      return count;
+      return recorded;
+    }
+
+    /** False if an incident keeps the event from happening. */
+    private boolean recordStruck(Event drawn, List<Incident> incidents) {
+      Event event = drawn;
+      for (Incident incident : incidents) {
+        event = incident.strike(event, events, luck.nextInt(Integer.MAX_VALUE));
+        if (event == null) {
+          return false;
+        }
+      }
+      client.record(event);
+      return true;
     }
   }
 
@@ -83,6 +114,7 @@ public final class Pacer implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final Traffic traffic;
   private final Surges surges;
+  private final List<Incident> incidents;
   private final int threadCount;
   private final LongAdder generated = new LongAdder();
   private final AtomicLong lagMs = new AtomicLong();
@@ -92,6 +124,7 @@ public final class Pacer implements AutoCloseable {
   public Pacer(LoadPlan plan, Fleet fleet, long windowMs) throws InterruptedException {
     traffic = new Traffic(plan.mix(), plan.seed());
     surges = plan.surges();
+    incidents = plan.incidents().stream().map(incident -> incident.in(traffic)).toList();
     int[] mine = IntStream.range(0, plan.mix().sources()).filter(plan.part()::has).toArray();
     double share = IntStream.of(mine).mapToDouble(traffic::sourceShare).sum();
     for (int i : mine) {
@@ -171,10 +204,13 @@ public final class Pacer implements AutoCloseable {
         lagMs.accumulateAndGet(WallClock.sleepUntil(tickMs + TICK_MS), Math::max);
         String newcomer =
             surges.isOnAt(tickMs) ? traffic.merchantName(surges.newcomerRankAt(tickMs)) : null;
+        long elapsedMs = tickMs - startMs;
+        List<Incident> underWay =
+            incidents.stream().filter(incident -> incident.isOnAfter(elapsedMs)).toList();
         long count = 0;
         double due = share.applyAsDouble(tickMs);
         for (Source source : slice) {
-          count += source.tick(tickMs, due, newcomer, tickMs + TICK_MS >= endMs);
+          count += source.tick(tickMs, due, newcomer, underWay, tickMs + TICK_MS >= endMs);
         }
         generated.add(count);
       }

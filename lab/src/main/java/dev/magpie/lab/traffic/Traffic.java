@@ -92,6 +92,10 @@ public final class Traffic {
     return merchants.name(rank);
   }
 
+  List<String> regionNames() {
+    return List.of(regionNames);
+  }
+
   /** The same stream number gives the same events, and another gives independent ones. */
   public Generator generator(long stream) {
     return new Generator(new SplittableRandom(generatorSeed + stream).split());
@@ -161,6 +165,10 @@ public final class Traffic {
 
     public String region() {
       return regionNames[region];
+    }
+
+    String homeRegion() {
+      return regionNames[homeRegions[source]];
     }
 
     public long latencyUs() {

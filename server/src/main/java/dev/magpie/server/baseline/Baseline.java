@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * What the traffic is usually like, and how it differs now. It is a function of the windows that it
@@ -31,6 +32,8 @@ import java.util.concurrent.TimeUnit;
 public final class Baseline {
   /** As many as can be registered at once. Those that have been silent the longest make room. */
   private static final int MAX_REGIONS = 4096;
+
+  private static final int VERSION = 1;
 
   private final Layout layout;
   private final Map<String, Long> fixedMs;
@@ -75,6 +78,24 @@ public final class Baseline {
   /** The same for a result that has no shards. */
   public WindowResult assessWithoutShards(WindowResult result) {
     return result.with(List.of(), List.of(), changes);
+  }
+
+  /** An operator who retires a silent region has said that it is meant to be silent. */
+  public void forgetSilentRegionsUnless(Predicate<String> isRegistered) {
+    List<Change> retired =
+        changes.stream()
+            .filter(
+                change ->
+                    change.kind().equals(Change.REGION_SILENT) && !isRegistered.test(change.name()))
+            .toList();
+    retired.forEach(change -> regions.remove(change.name()));
+    changes =
+        changes.stream()
+            .filter(
+                change ->
+                    !change.kind().equals(Change.REGION_SILENT)
+                        || regions.containsKey(change.name()))
+            .toList();
   }
 
   private void observe(WindowResult result, Contribution root) {
@@ -138,7 +159,7 @@ public final class Baseline {
   }
 
   public byte[] toBytes() {
-    ByteSink out = new ByteSink(1024).sized(limits.toBytes());
+    ByteSink out = new ByteSink(1024).unsigned(VERSION).sized(limits.toBytes());
     out.unsigned(regions.size());
     regions.forEach((name, region) -> region.writeTo(out.text(name)));
     merchants.writeTo(out);
@@ -154,6 +175,9 @@ public final class Baseline {
 
   public static Baseline fromBytes(byte[] bytes, Layout layout, Map<String, Long> fixedMs) {
     ByteSource in = new ByteSource(bytes);
+    if (in.unsigned() != VERSION) {
+      throw new IllegalStateException("the baseline was written by another version of Magpie");
+    }
     Baseline baseline = new Baseline(layout, fixedMs);
     baseline.limits = SlowLimits.fromBytes(in.sized());
     for (int left = in.count(); left > 0; left--) {

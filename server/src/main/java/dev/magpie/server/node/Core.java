@@ -50,6 +50,7 @@ public final class Core {
   private final WatchedExecutor compute;
   private final Loop control;
   private final Documents documents;
+  private final RegionRegistry regions;
   private final List<Loop> groupLoops;
   private final List<String> logs;
   private final List<Tenure> groupTenures = new ArrayList<>();
@@ -86,6 +87,7 @@ public final class Core {
     this.context = given.withCompute(compute);
     this.control = control;
     this.documents = documents;
+    this.regions = regions;
     this.leadsVoters = leadsVoters;
     this.groupLoops = groupLoops;
     logs = Context.logsOf(context.layout());
@@ -168,7 +170,7 @@ public final class Core {
     public Tenure beginTenure(String log, long epoch) {
       if (log.equals(Context.RESULTS_LOG)) {
         Tenure tenure = new Tenure(log, epoch, control, context.directory()::isReplaced);
-        Publisher.start(context, documents, tenure, feed);
+        Publisher.start(context, documents, tenure, feed, name -> regions.knowsAll(List.of(name)));
         rollups.accompany(tenure);
         return tenure;
       }

@@ -8,6 +8,7 @@ import dev.magpie.server.baseline.Baseline;
 import dev.magpie.server.log.LostEntries;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Keeps the {@link Baseline} in the results log, so that each publisher goes on where the last one
@@ -27,9 +28,11 @@ final class LoggedBaseline {
   }
 
   private final Baseline baseline;
+  private final Predicate<String> isRegion;
   private Ref stored;
 
-  private LoggedBaseline(ClusterSettings settings, Ref stored) {
+  private LoggedBaseline(ClusterSettings settings, Ref stored, Predicate<String> isRegion) {
+    this.isRegion = isRegion;
     this.stored = stored;
     this.baseline =
         stored.bytes.length == 0
@@ -37,10 +40,14 @@ final class LoggedBaseline {
             : Baseline.fromBytes(stored.bytes, settings.layout(), settings.slowMs());
   }
 
-  /** As of this window. If its entry was given up, the baseline begins anew. */
-  static CompletableFuture<LoggedBaseline> read(Context context, ResultFeed feed, long window) {
+  /**
+   * As of this window. If its entry was given up, the baseline begins anew. {@code isRegion} tells
+   * whether a name is registered.
+   */
+  static CompletableFuture<LoggedBaseline> read(
+      Context context, ResultFeed feed, long window, Predicate<String> isRegion) {
     return bytesAsOf(window, context, feed)
-        .thenApply(stored -> new LoggedBaseline(context.settings(), stored));
+        .thenApply(stored -> new LoggedBaseline(context.settings(), stored, isRegion));
   }
 
   private static CompletableFuture<Ref> bytesAsOf(long window, Context context, ResultFeed feed) {
@@ -62,6 +69,10 @@ final class LoggedBaseline {
   /** For one window after another, each before its {@link #refFor}. */
   Baseline baseline() {
     return baseline;
+  }
+
+  void forgetRetiredRegions() {
+    baseline.forgetSilentRegionsUnless(isRegion);
   }
 
   /** For the window's entry, given the baseline's bytes and what that entry says has expired. */

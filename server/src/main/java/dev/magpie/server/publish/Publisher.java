@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,18 +124,28 @@ public final class Publisher {
     this.allowance = new OutageAllowance(layout.groups());
   }
 
-  public static void start(Context context, Documents documents, Tenure tenure, ResultFeed feed) {
+  public static void start(
+      Context context,
+      Documents documents,
+      Tenure tenure,
+      ResultFeed feed,
+      Predicate<String> isRegion) {
     tenure.after(
         Reservation.takeOver(context, documents, tenure),
-        reservation -> takeOverLog(context, tenure, reservation, feed));
+        reservation -> takeOverLog(context, tenure, reservation, feed, isRegion));
   }
 
   private static void takeOverLog(
-      Context context, Tenure tenure, Reservation reservation, ResultFeed feed) {
+      Context context,
+      Tenure tenure,
+      Reservation reservation,
+      ResultFeed feed,
+      Predicate<String> isRegion) {
     Runnable resume =
         () -> {
           long window = context.firstWindow() + tenure.nextIndex() - 1;
-          CompletableFuture<LoggedBaseline> baseline = LoggedBaseline.read(context, feed, window);
+          CompletableFuture<LoggedBaseline> baseline =
+              LoggedBaseline.read(context, feed, window, isRegion);
           tenure.after(
               feed.headOf(window),
               last ->
@@ -394,6 +405,7 @@ public final class Publisher {
 
   private CompletableFuture<Prepared> prepare(long window, List<WindowPart> parts) {
     FoldSettings settings = context.foldSettings();
+    usual.forgetRetiredRegions();
     if (parts.isEmpty()) {
       return store(
           usual.baseline().assessWithoutShards(Results.withoutShards(layout, settings, window)),

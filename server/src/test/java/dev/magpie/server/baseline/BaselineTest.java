@@ -102,6 +102,16 @@ class BaselineTest {
   }
 
   @Test
+  void aSilentRegionThatIsRetiredIsNoLongerListed() {
+    Windows windows = settled();
+    assertThat(findingsIn(windows.next(EVENTS, SILENT_REGION))).contains("region_silent r2");
+    windows.baseline.forgetSilentRegionsUnless(region -> false);
+    WindowResult next = windows.next(EVENTS, SILENT_REGION);
+    assertThat(findingsIn(next)).doesNotContain("region_silent r2");
+    assertThat(limitIn(next)).isPositive();
+  }
+
+  @Test
   void aSlowdownTooMildToBeAChangeHardlyMovesTheLimit() {
     Windows windows = settled();
     long before = limitIn(windows.run(60, EVENTS, USUAL).get(59));

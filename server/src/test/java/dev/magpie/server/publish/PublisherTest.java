@@ -131,7 +131,7 @@ class PublisherTest {
             Runnable::run,
             new HeapShares(2L << 30));
     ResultFeed feed = new ResultFeed(context, loop, 3_600_000);
-    Publisher.start(context, MemoryDocuments.withoutThreads(), tenure, feed);
+    Publisher.start(context, MemoryDocuments.withoutThreads(), tenure, feed, region -> true);
     return feed;
   }
 
