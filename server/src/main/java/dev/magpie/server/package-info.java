@@ -2,7 +2,7 @@
  * A Magpie node. docs/architecture.md draws it.
  *
  * <ul>
- *   <li>An event's way: {@code api}, {@code ingest}, {@code shard}, {@code fold}, {@code publish},
+ *   <li>An event's way: {@code api}, {@code ingest}, {@code shard}, {@code fold}, {@code baseline}, {@code publish},
  *       and for ranges {@code rollup}.
  *   <li>A log's way to another node: {@code placement}, {@code takeover}, then {@code shard} or
  *       {@code publish} again.
