@@ -127,6 +127,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [A test waited for connections to members that the writer had left](bug-crowd-test-keeps-stale-members.md)
 - [A voter that has missed a leap takes the time back](bug-cut-off-voter-undoes-leap.md)
 - [A test of damaged journals expected logs to be evened out while results stood still](bug-damaged-journal-test-expects-even-shares.md)
+- [A dashboard link that named a time showed the live window](bug-dashboard-link-shows-live.md)
 - [The dashboard stated false bounds and hid dead nodes, and silent regions vanished](bug-dashboard-false-bounds-and-dead-nodes.md)
 - [The dashboard called a result lost that had only expired](bug-dashboard-calls-expired-lost.md)
 - [The dashboard called the counts of a partial result exact](bug-dashboard-calls-partial-exact.md)

@@ -34,6 +34,39 @@ class DashboardModulesIT {
   }
 
   @Test
+  void aLinkShowsTheTimeThatItNamesOrSaysWhyNot() throws Exception {
+    onAPage(
+        page -> {
+          page.run("location.hash = 'at=1970-01-01T00:15:00Z'; return test.start()");
+          page.await("#moment", "window 900");
+          page.follow("at=1970-01-01T01:15:07.5+01:00");
+          page.await("#moment", "window 907");
+          page.follow("at=-1m");
+          page.await("#moment", "window 941");
+          page.follow("from=-30s");
+          await(page, "location.hash", "\"#from=971&to=1000\"");
+          Map<String, String> problems =
+              Map.of(
+                  "at=yesterday", "“yesterday”",
+                  "at=1970-01-01T00:15:00", "“1970-01-01T00:15:00”",
+                  "at=1970-02-30T00:15:00Z", "“1970-02-30T00:15:00Z”",
+                  "at=1799000000000", "“1799000000000”",
+                  "window=900", "“window” is none of its fields",
+                  "span=2h", "“2h”",
+                  "to=900", "no from",
+                  "at=900&from=1&to=2", "both one window and a range",
+                  "from=950&to=900", "ends before it begins");
+          for (Map.Entry<String, String> problem : problems.entrySet()) {
+            page.follow(problem.getKey());
+            page.await("#alerts", "This link cannot be shown", problem.getValue());
+            await(page, "document.getElementById('overview').hidden", "true");
+          }
+          page.follow("from=2000&to=2100");
+          page.await("#alerts", "it has not been published yet");
+        });
+  }
+
+  @Test
   void aPageMovesOnFromANodeWithoutTheRoleApi() throws Exception {
     onAPage(
         page -> {

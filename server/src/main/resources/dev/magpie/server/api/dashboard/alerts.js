@@ -260,6 +260,11 @@ export function drawAlerts(scene) {
   const status = scene.status?.value;
   show(
     byId("alerts"),
+    scene.linkProblem &&
+      alert("partial", "This link cannot be shown", [
+        scene.linkProblem,
+        h("a", { href: location.pathname + linkTo(LIVE) }, "Show the live window instead"),
+      ]),
     idsDown(status).length > 0 && nodesDown(status),
     live.timeDisagreement && scene.view !== "nodes" && wrongTime(live.timeDisagreement),
     lost.size > 0 && scene.view !== "nodes" && lostResults(),

@@ -25,29 +25,34 @@ function switchTheme() {
   applyTheme();
 }
 
-/** Makes an action wait for the first result, and gives it the scene. */
-const inTime = (action) => (argument) => live.latest !== null && action(currentScene(), argument);
+/** Makes an action wait until the page shows some time, and gives it the scene. */
+const inTime = (action) => (argument) => {
+  const scene = currentScene();
+  if (scene.range) action(scene, argument);
+};
 
 const pause = inTime(({ isLive }) => go(isLive ? { at: live.latest } : LIVE));
 
-/** The charts stay still until the window would leave them. */
-function moveTo(at, { from, to }) {
-  adjust({ ...LIVE, at, end: Math.min(Math.max(to, at), at + to - from) });
+/** The charts stay still until the window would leave them. Back returns to the live page. */
+function moveTo(at, { range: { from, to }, isLive }) {
+  (isLive ? go : adjust)({ ...LIVE, at, end: Math.min(Math.max(to, at), at + to - from) });
 }
 
-const step = inTime(({ link, range }, by) => {
+const step = inTime((scene, by) => {
+  const { link } = scene;
   if (link.from === null)
-    return moveTo(Math.min((link.at ?? live.latest) + by, live.latest), range);
+    return moveTo(Math.min((link.at ?? live.latest) + by, live.latest), scene);
   const shift = Math.min(by * (link.to - link.from + 1), live.latest - link.to);
   adjust({ from: link.from + shift, to: link.to + shift });
 });
 
-const stepToMark = inTime(({ link, range, charts }, direction) => {
+const stepToMark = inTime((scene, direction) => {
+  const { link, charts } = scene;
   const here = link.at ?? live.latest;
   const marked = charts.points.filter(
     (point) => marksOf(point).length > 0 && (point.window - here) * direction > 0,
   );
-  if (marked.length) moveTo(marked.at(direction > 0 ? 0 : -1).window, range);
+  if (marked.length) moveTo(marked.at(direction > 0 ? 0 : -1).window, scene);
   else toast("No further marked window in these charts");
 });
 
@@ -64,8 +69,8 @@ const showRange = inTime(({ layout }) => {
   const [start, end] = [byId("range-from"), byId("range-to")]
     .map(({ value }) => Date.parse(value) / layout.window_ms)
     .sort((a, b) => a - b);
-  const to = Math.min(Math.ceil(end) - 1, live.latest);
-  go({ ...LIVE, from: Math.min(Math.floor(start), to), to });
+  const from = Math.floor(start);
+  go({ ...LIVE, from, to: Math.max(from, Math.min(Math.ceil(end) - 1, live.latest)) });
 });
 
 let toastTimer;
@@ -179,7 +184,7 @@ export function drawControls(scene) {
       h("a", { href: linkTo(viewLink(key)), "aria-current": key === view && "page" }, title),
     ),
   );
-  byId("time").hidden = view === "nodes" || live.latest === null;
+  byId("time").hidden = view === "nodes" || !scene.range;
   if (byId("time").hidden) return;
   show(byId("pause"), isLive ? "Pause" : "Go live");
   byId("pause").classList.toggle("primary", !isLive);

@@ -3,7 +3,7 @@
 import { Remote } from "./api.js";
 import { lacksOf } from "./format.js";
 import { pointsOf, resultOf, rollupOf } from "./history.js";
-import { SPANS_MS, currentLink } from "./link.js";
+import { SPANS_MS, currentLink, linkProblem, pinTimes } from "./link.js";
 import { live } from "./live.js";
 
 /** So many misplaced events can be the whole of a p99's tail. */
@@ -61,26 +61,29 @@ export function rateOf({ count, lower = count, upper = count }, { start_ms, end_
 
 /** @returns {{value?: Answer, previous?: Answer, error?: string}} */
 function answerFor(link, charts) {
+  if ((link.at ?? link.from) > live.latest) return { error: "it has not been published yet" };
   if (link.from !== null) {
     return (link.view ?? "overview") === "overview"
       ? rollupOf(link.from, link.to, link.to > live.latest ? FRESH_MS : Infinity)
       : resultOf(Math.min(link.to, live.latest));
   }
-  if (link.at > live.latest) return { error: "it has not been published yet" };
   return resultOf(link.at ?? live.latest, charts.loading);
 }
 
 /** @returns {Scene} */
 export function currentScene() {
+  pinTimes();
   const link = currentLink();
+  const problem = linkProblem();
   /** @type {Scene} */
   const scene = {
     link,
     view: link.view ?? "overview",
-    isLive: link.at === null && link.from === null,
+    isLive: link.at === null && link.from === null && !problem,
+    linkProblem: problem,
   };
   if (link.view === "nodes" || live.openedMs !== null) scene.status = currentStatus();
-  if (live.latest === null) return scene;
+  if (live.latest === null || problem) return scene;
 
   const { layout } = live.settings;
   const span = link.span ?? (layout.window_ms < 5_000 ? "5m" : "15m");

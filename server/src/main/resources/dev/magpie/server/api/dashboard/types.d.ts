@@ -74,11 +74,12 @@ interface Status {
 
 type Mark = "partial" | "cut-short" | "sampled" | "delayed" | "redated";
 
-/** All that the views draw. Until the first result it has only the first four. */
+/** All that the views draw. Until the first result, and with a bad link, it has only the first five. */
 interface Scene {
   link: ReturnType<typeof import("./link.js").currentLink>;
   view: string;
   isLive: boolean;
+  linkProblem?: string | null;
   status?: { value?: Status; error?: string };
   layout?: { window_ms: number; shards: number };
   span?: string;
