@@ -2,10 +2,16 @@ package dev.magpie.client;
 
 import java.util.random.RandomGenerator;
 
-/** Decides how long to wait for a node, and how long between tries. */
+/**
+ * Decides how long to wait for a node, and how long between tries. The wait follows the node's
+ * silences, and not the delay of its receipts: a node that holds a batch keeps saying so.
+ */
 final class Patience {
   /** Above the 3 s for which a node holds a batch, and below the 4.5 s that a window waits. */
   private static final long MAX_TIMEOUT_MS = 4_000;
+
+  /** A node that holds a batch says so this often, so a shorter silence tells nothing. */
+  private static final long USUAL_SILENCE_MS = 200;
 
   private static final int MAX_DOUBLINGS = 3;
   private static final long MIN_PAUSE_MS = 40;
@@ -16,6 +22,7 @@ final class Patience {
   private static final long NO_TROUBLE = -1;
 
   private final long minTimeoutMs;
+  private final long leastSilenceMs;
   private final RandomGenerator random;
   private double meanMs;
   private double deviationMs;
@@ -25,6 +32,8 @@ final class Patience {
   Patience(long minTimeoutMs, RandomGenerator random) {
     this.minTimeoutMs = minTimeoutMs;
     this.random = random;
+    this.leastSilenceMs = Math.min(USUAL_SILENCE_MS, minTimeoutMs / 2);
+    this.meanMs = (double) leastSilenceMs;
   }
 
   /** As TCP's (RFC 6298), with room for a steady delay to grow by half. */
@@ -33,9 +42,11 @@ final class Patience {
     return Math.min(usualMs << doublings, Math.max(minTimeoutMs, MAX_TIMEOUT_MS));
   }
 
-  void answeredAfter(long delayMs) {
-    deviationMs += (Math.abs(delayMs - meanMs) - deviationMs) / 4;
-    meanMs += (delayMs - meanMs) / 8;
+  /** A node that owed a reply has given a receipt, or said that it holds the batch. */
+  void heardAfter(long silenceMs) {
+    long sampleMs = Math.max(silenceMs, leastSilenceMs);
+    deviationMs += (Math.abs(sampleMs - meanMs) - deviationMs) / 4;
+    meanMs += (sampleMs - meanMs) / 8;
     calm();
   }
 

@@ -74,6 +74,7 @@ final class Sender implements Host.Guest, EventLoop.Client {
   private long clusterTimeAtLinkMs;
   private long sentMarkMs;
   private long progressAtMs;
+  private long heardAtMs = Long.MIN_VALUE;
   private long oldestSettledAtMs;
   private long cutAtMs;
   private long retryAtMs = NEVER;
@@ -288,7 +289,7 @@ final class Sender implements Host.Guest, EventLoop.Client {
         route.broke(link, "a receipt does not fit its batch", nowMs);
         return;
       }
-      patience.answeredAfter(nowMs - (current ? batch.lastSentMs : batch.firstSentMs));
+      endSilence(current ? batch.lastSentMs : batch.firstSentMs, nowMs);
       highestSaved = Math.max(highestSaved, reply.sequence());
       settle(batch, new Outcome.Saved(reply.receipt()));
     }
@@ -304,9 +305,17 @@ final class Sender implements Host.Guest, EventLoop.Client {
         Warnings.DELAYED.warn(
             "{} holds its events. {} is overloaded", settings.source(), link.url());
       }
+      endSilence(progressAtMs, nowMs);
       progressAtMs = nowMs;
-      nodeWorks(reply.betterNode(), nowMs);
+      // Batches that have moved once would lose their places in line again.
+      boolean hasMoved = !unsettled.isEmpty() && unsettled.firstEntry().getValue().attempts > 1;
+      nodeWorks(hasMoved ? null : reply.betterNode(), nowMs);
     }
+  }
+
+  private void endSilence(long owedSinceMs, long nowMs) {
+    patience.heardAfter(nowMs - Math.max(owedSinceMs, heardAtMs));
+    heardAtMs = nowMs;
   }
 
   private void nodeWorks(@Nullable String betterNode, long nowMs) {

@@ -765,6 +765,21 @@ class SenderTest {
   }
 
   @Test
+  void slowReceiptsDoNotKeepAHeldClientAtANodeThatFallsSilent() {
+    World world = new World();
+    world.load(1000);
+    world.a.heldEveryMs = 200;
+    world.a.saveMs = 3000;
+    world.load(15_000);
+    assertThat(world.sender.node()).contains("a");
+
+    world.a.state = State.PAUSED;
+    world.load(600 + 10);
+
+    assertThat(world.sender.node()).get().isNotEqualTo("a");
+  }
+
+  @Test
   void everyEventIsSavedOnceThroughRandomFaults() {
     for (int seed = 0; seed < 300; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
