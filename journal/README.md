@@ -73,6 +73,7 @@ Read these first:
 | [slow-machines](slow-machines.md) † | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. † Handicaps are now [planned all at once](overload.md). |
 | [overload](overload.md) † | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. † Overload [no longer moves logs](one-detector.md). |
 | [fair-shares](fair-shares.md) † | Who is refused under overload? | Whoever holds the most, by dynamic thresholds for tokens and sources. † Batches now [wait for credit](flow-control.md). |
+| [where-a-takeover-spends-its-time](where-a-takeover-spends-its-time.md) | Why does one failure at peak cost seconds? | The replay and the backlog compete for full processors. The heap is now taken at the start, and the survivors share the logs. |
 | [flow-control](flow-control.md) | Why did a backlog slow Magpie down? | Batches were refused and sent again. Now they wait in their sockets for credit, oldest window first. |
 | [draining](draining.md) | When may a node's disk be erased? | When no manifest lists it, and each heeds the numbered drain. |
 

@@ -2,8 +2,8 @@
  * A Magpie node. docs/architecture.md draws it.
  *
  * <ul>
- *   <li>An event's way: {@code api}, {@code ingest}, {@code shard}, {@code fold}, {@code baseline}, {@code publish},
- *       and for ranges {@code rollup}.
+ *   <li>An event's way: {@code api}, {@code ingest}, {@code shard}, {@code fold}, {@code baseline},
+ *       {@code publish}, and for ranges {@code rollup}.
  *   <li>A log's way to another node: {@code placement}, {@code takeover}, then {@code shard} or
  *       {@code publish} again.
  *   <li>All that those see of the world, through {@link Context}: {@code cluster}, {@code log},

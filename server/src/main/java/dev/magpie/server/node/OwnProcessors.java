@@ -21,6 +21,7 @@ final class OwnProcessors implements Processors {
   /** Longer than the slice that a throttled process gets in one piece. */
   private static final long TRIAL_NANOS = 40_000_000;
 
+  private static final long TICK_NANOS = 10_000_000;
   private static final long SAMPLE_NANOS = 2_000_000_000;
   private static final long GLANCE_NANOS = 80_000_000;
   private static final long MOMENT_NANOS = 250_000_000;
@@ -58,6 +59,12 @@ final class OwnProcessors implements Processors {
       return all > 0 ? (double) (used - earlier.used) / all : 0;
     }
 
+    /** Whether they were full, and other processes than this one had a good part of them. */
+    boolean contendedSince(Ticks earlier, long ownNanos) {
+      long usedNanos = (used - earlier.used) * TICK_NANOS;
+      return busySince(earlier) >= FULL && 3 * (usedNanos - ownNanos) >= usedNanos;
+    }
+
     private static boolean lists(String allowed, int processor) {
       return Arrays.stream(allowed.split(","))
           .map(range -> range.split("-"))
@@ -78,7 +85,8 @@ final class OwnProcessors implements Processors {
   private boolean full;
   private Ticks glance = last;
   private long glancedNanos = sampledNanos;
-  // When a glance last found idle time.
+  private long ownNanos = system.getProcessCpuTime();
+  // When a glance last found no contention.
   private long idledNanos = sampledNanos;
 
   /** With this many compute threads. */
@@ -124,9 +132,11 @@ final class OwnProcessors implements Processors {
   public synchronized boolean areFullNow() {
     if (System.nanoTime() - glancedNanos >= GLANCE_NANOS) {
       Ticks earlier = glance;
+      long earlierOwnNanos = ownNanos;
       glance = readTicks();
+      ownNanos = system.getProcessCpuTime();
       glancedNanos = System.nanoTime();
-      if (glance.busySince(earlier) < FULL) {
+      if (!glance.contendedSince(earlier, ownNanos - earlierOwnNanos)) {
         idledNanos = glancedNanos;
       }
     }

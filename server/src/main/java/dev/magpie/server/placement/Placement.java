@@ -131,13 +131,16 @@ public final class Placement {
             node ->
                 view.guidance().handicapOf(node.id())
                     + weightOf(held.getOrDefault(node, List.of()))));
+    // One node that had to take everything would be slower than two of which one is unready.
+    boolean sparesUnready = others.stream().filter(node -> !isUnready(node)).count() > 1;
     for (String log : held.getOrDefault(owner, List.of())) {
       List<Member> left = new ArrayList<>(others);
       List<Member> chosen = new ArrayList<>();
       while (chosen.size() < STANDBYS && !left.isEmpty()) {
         Member next =
             Collections.min(
-                left, Comparator.comparingInt(node -> unsuitability(node, owner, chosen)));
+                left,
+                Comparator.comparingInt(node -> unsuitability(node, owner, chosen, sparesUnready)));
         left.remove(next);
         chosen.add(next);
       }
@@ -167,12 +170,17 @@ public final class Placement {
     return logs.stream().mapToInt(view.guidance()::weightOf).sum();
   }
 
+  private static boolean isUnready(Member node) {
+    return node.availability() == Availability.UNREADY;
+  }
+
   /** Higher if the node would fail together with the owner or an earlier standby, or is unready. */
-  private static int unsuitability(Member node, Member owner, List<Member> earlier) {
+  private static int unsuitability(
+      Member node, Member owner, List<Member> earlier, boolean sparesUnready) {
     if (node.machine().equals(owner.machine())) {
       return 4;
     }
-    if (node.availability() == Availability.UNREADY) {
+    if (sparesUnready && isUnready(node)) {
       return 3;
     }
     if (earlier.stream().anyMatch(other -> other.machine().equals(node.machine()))) {

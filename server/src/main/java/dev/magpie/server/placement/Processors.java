@@ -13,7 +13,10 @@ public interface Processors {
   /** Whether they have just had next to no idle time, so that any thread may have to wait. */
   boolean areFull();
 
-  /** The same for the last moment alone. To be called often. */
+  /**
+   * The same for the last moment alone, and only if other processes have a part in it. A node's own
+   * burst, such as its replay of a silent owner's log, starves no other node. To be called often.
+   */
   boolean areFullNow();
 
   /** The processor time that the threads which replay and fold have used. Thread-safe. */

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,11 @@ public final class FailoverController {
       String log, long epoch, boolean urgent, boolean slowToOpen, @Nullable DurableMark mark)
       implements Peers.Request<Considered> {}
 
-  /** The owner learns the outcome from its view. */
+  /** A standby tells the first in line that it has given the log's owner up. */
+  @Peers.Named("takeover.urge")
+  record Urge(String log, long epoch) implements Peers.Request<Considered> {}
+
+  /** The sender learns the outcome from its view. */
   public record Considered() {}
 
   /** Why a log is taken over. */
@@ -150,15 +155,20 @@ public final class FailoverController {
             settings);
     this.owned = new OwnedLogs(context, loop, settings, duties, probation::begin);
     this.placement = Placement.of(context);
+    serve(Offer.class, this::consider);
+    serve(Urge.class, this::heed);
+    loop.repeat(settings.heartbeatMs(), this::tick);
+  }
+
+  private <Q extends Peers.Request<Considered>> void serve(Class<Q> type, Consumer<Q> handler) {
     context
         .peers()
         .serve(
-            Offer.class,
-            offer -> {
-              loop.execute(() -> consider(offer));
+            type,
+            request -> {
+              loop.execute(() -> handler.accept(request));
               return CompletableFuture.completedFuture(new Considered());
             });
-    loop.repeat(settings.heartbeatMs(), this::tick);
   }
 
   /** The logs that this node owns. Thread-safe. */
@@ -266,16 +276,35 @@ public final class FailoverController {
         states.isEmpty(),
         !probation.isOver(),
         processors.areFull());
-    standbys.forEach(
-        (log, standby) -> {
-          if (standby.tick() == Standby.State.CLAIMING) {
-            LogState heard = detector.stateOf(standby.owner, log, standby.epoch);
-            if (heard != null && !heard.serving()) {
-              owned.noteSecondTry(log, standby.epoch);
-            }
-            claim(log, Cause.FAILURE, ": " + detector.explain(standby.owner, log, standby.epoch));
-          }
-        });
+    standbys.forEach(this::act);
+  }
+
+  private void act(String log, Standby standby) {
+    Standby.State state = standby.tick();
+    if (state == Standby.State.URGING) {
+      Urge urge = new Urge(log, standby.epoch);
+      placement
+          .heirOf(log)
+          .ifPresent(heir -> context.peers().ask(heir.peerAddress(), urge, settings.timeoutMs()));
+    } else if (state == Standby.State.CLAIMING) {
+      if (standby.isFirst() && detector.isSilent(standby.owner)) {
+        standbys.values().stream()
+            .filter(other -> other.owner.equals(standby.owner))
+            .forEach(Standby::restartTurns);
+      }
+      LogState heard = detector.stateOf(standby.owner, log, standby.epoch);
+      if (heard != null && !heard.serving()) {
+        owned.noteSecondTry(log, standby.epoch);
+      }
+      claim(log, Cause.FAILURE, ": " + detector.explain(standby.owner, log, standby.epoch));
+    }
+  }
+
+  private void heed(Urge urge) {
+    Standby standby = standbys.get(urge.log());
+    if (standby != null && standby.epoch == urge.epoch() && standby.isFirst()) {
+      standby.urge();
+    }
   }
 
   /** Null unless this node is in line for the log. */

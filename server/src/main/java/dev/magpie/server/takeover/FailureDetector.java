@@ -156,7 +156,7 @@ final class FailureDetector {
     }
   }
 
-  private boolean isSilent(Member node) {
+  boolean isSilent(Member node) {
     return loop.nowMs() - peerOf(node).heardDirectlyMs >= settings.timeoutMs() / 2;
   }
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *       ^------------------------------------ the owner catches up --------'
  * </pre>
  *
- * <p>The deadline is the detector's patience, plus one timeout for each standby ahead in line. A
+ * <p>The deadline is the detector's patience, plus one timeout for each standby ahead in line. Only
+ * the first prepares; the others are URGING it from the end of their patience until their turn. A
  * claim that wins, ours or another's, begins a new epoch and so ends this object.
  */
 final class Standby {
@@ -25,6 +26,8 @@ final class Standby {
     WATCHING,
     /** The owner is suspected, and this node replays the log so that a takeover will be short. */
     PREPARING,
+    /** The owner has failed, and it is the turn of a standby ahead in line. */
+    URGING,
     /** The owner has failed. The controller claims the log at each tick. */
     CLAIMING
   }
@@ -44,6 +47,10 @@ final class Standby {
   private boolean lacksMemory;
   // When this node was last found unable to take the log over.
   private long unableMs = Long.MIN_VALUE / 2;
+  // When a standby behind this one last said that it had given the owner up.
+  private long urgedMs = Long.MIN_VALUE / 2;
+  // The turns of those ahead begin no earlier.
+  private long turnsFromMs = Long.MIN_VALUE / 2;
   // When the owner was last within its deadline.
   private long borneMs;
 
@@ -85,6 +92,20 @@ final class Standby {
     return rank >= 0;
   }
 
+  boolean isFirst() {
+    return rank == 0;
+  }
+
+  /** Further patience would not keep the log with its owner, but give all logs to one standby. */
+  void urge() {
+    urgedMs = loop.nowMs();
+  }
+
+  /** Those ahead may be waiting for the voters, as a claim of this node is. */
+  void restartTurns() {
+    turnsFromMs = loop.nowMs();
+  }
+
   State tick() {
     State state = state();
     LogState heard = detector.stateOf(owner, log, epoch);
@@ -92,7 +113,7 @@ final class Standby {
       mark = heard.mark();
     }
     boolean replays = shouldReplay(state) || duties.isPartWanted(log);
-    if (mark != null && (rank == 0 || replays)) {
+    if (mark != null && (isFirst() || replays)) {
       context.logs().expectReads(log, mark);
     }
     if (mark != null && replays) {
@@ -134,8 +155,10 @@ final class Standby {
   }
 
   private State state() {
-    long patienceMs = detector.patienceMs(owner);
-    long deadlineMs = patienceMs + rank * settings.timeoutMs();
+    boolean urged = loop.nowMs() - urgedMs < settings.timeoutMs();
+    long patienceMs = urged ? settings.timeoutMs() : detector.patienceMs(owner);
+    long turnsMs = rank * settings.timeoutMs();
+    long deadlineMs = patienceMs + turnsMs;
     long lagMs = lagMs();
     if (lagMs >= settings.timeoutMs() / 2 && !isAble()) {
       unableMs = loop.nowMs();
@@ -150,11 +173,15 @@ final class Standby {
     // hinder it may have hindered the owner too.
     boolean yields =
         loop.nowMs() - unableMs < deadlineMs && lagMs < deadlineMs + settings.memoryMs();
+    boolean itsTurn = lagMs >= deadlineMs && loop.nowMs() - turnsFromMs >= turnsMs;
     // A log that does not fit here is left to the next in line, or to an owner that may return.
-    if (lagMs >= deadlineMs && !yields && !(lacksMemory && detector.hasSession(owner))) {
+    if (itsTurn && !yields && !(lacksMemory && detector.hasSession(owner))) {
       return State.CLAIMING;
     }
-    return lagMs >= deadlineMs - patienceMs / 2 ? State.PREPARING : State.WATCHING;
+    if (!isFirst()) {
+      return lagMs >= patienceMs && !yields ? State.URGING : State.WATCHING;
+    }
+    return lagMs >= patienceMs / 2 ? State.PREPARING : State.WATCHING;
   }
 
   private boolean isAble() {
@@ -162,10 +189,11 @@ final class Standby {
   }
 
   private boolean shouldReplay(State state) {
+    boolean isNext = state == State.PREPARING || state == State.CLAIMING;
     return switch (settings.readiness()) {
       case REPLAY -> false;
-      case EARLY -> state != State.WATCHING;
-      case FOLLOW -> state != State.WATCHING || rank == 0;
+      case EARLY -> isNext;
+      case FOLLOW -> isNext || isFirst();
     };
   }
 }

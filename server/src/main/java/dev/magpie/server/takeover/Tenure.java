@@ -41,6 +41,7 @@ public final class Tenure {
   private final List<Runnable> endActions = new ArrayList<>();
   private volatile @Nullable LogWriter writer;
   private long nextIndex;
+  private long fencingMs;
   private volatile boolean serving;
   private volatile long checkedMs;
   private volatile long appendDelayMs;
@@ -122,6 +123,7 @@ public final class Tenure {
             return;
           }
           writer = taken;
+          fencingMs = loop.nowMs() - beganMs;
           nextIndex = taken.start();
           copies = taken.copies();
           then.run();
@@ -138,7 +140,11 @@ public final class Tenure {
 
   /** Says that recovery is over. From now on, a loop that is late counts against this node. */
   public void beginServing() {
-    LOG.info("Serving {} after {} ms of recovery", log, loop.nowMs() - beganMs);
+    LOG.info(
+        "Serving {} after {} ms of recovery, {} of them for the fence",
+        log,
+        loop.nowMs() - beganMs,
+        fencingMs);
     repeat(
         CHECK_MS,
         () -> {

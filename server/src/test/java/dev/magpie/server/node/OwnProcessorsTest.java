@@ -31,4 +31,12 @@ class OwnProcessorsTest {
     assertThat(Ticks.of(stat, "0-15").pinned()).isFalse();
     assertThat(Ticks.NONE.busySince(Ticks.NONE)).isZero();
   }
+
+  @Test
+  void aBurstOfThisProcessAloneIsNoContention() {
+    Ticks full = new Ticks(20, 0, false);
+    assertThat(full.contendedSince(Ticks.NONE, 180_000_000)).isFalse();
+    assertThat(full.contendedSince(Ticks.NONE, 100_000_000)).isTrue();
+    assertThat(new Ticks(15, 5, false).contendedSince(Ticks.NONE, 0)).isFalse();
+  }
 }

@@ -366,7 +366,19 @@ class FailoverRulesTest {
             "standbys take turns",
             "Failover.eachLogOfADeadOwner",
             STANDBY,
-            "+ rank * settings.timeoutMs()",
+            "rank * settings.timeoutMs()",
+            "0"),
+        new Rule(
+            "those turns begin when the voters take claims",
+            "Failover.theSurvivorThatIsFirstAfterAnElection",
+            STANDBY,
+            "turnsFromMs = loop.nowMs();",
+            ""),
+        new Rule(
+            "a standby that has given the owner up ends the patience of the first",
+            "Failover.anImpatientSurvivor",
+            CONTROLLER,
+            "standby.urge();",
             ""),
         new Rule(
             "the line stands still while the owner lags",

@@ -39,12 +39,62 @@ class FailoverScenariosTest {
   @RepeatedTest(SEEDS)
   void eachLogOfADeadOwnerGoesToItsFirstStandbyWithinTheTimeout() {
     Simulation world = cluster(5, 1000);
-    Host dead = world.hosts.get(seed % 5);
+    assertThatFirstStandbysInherit(world, world.hosts.get(seed % 5), 600);
+  }
+
+  @RepeatedTest(SEEDS)
+  void anImpatientSurvivorLeavesAPatientOneItsShare() {
+    Simulation world = cluster(3, 1000);
+    world.hosts.get((seed + 1) % 3).justFull = true;
+    assertThatFirstStandbysInherit(world, world.hosts.get(seed % 3), 700);
+  }
+
+  @RepeatedTest(SEEDS)
+  void theSurvivorThatIsFirstAfterAnElectionLeavesTheOtherItsShare() {
+    Simulation world = cluster(3, 10_000);
+    runUntilIntoWindow(world, 3000);
+    world.metadata.down.lastFor(1500);
+    world.hosts.get((seed + 1) % 3).noDirectory.lastFor(1650);
+    assertThatFirstStandbysInherit(world, world.hosts.get(seed % 3), 2000);
+  }
+
+  @RepeatedTest(2)
+  void aSurvivorOnProbationTakesItsShareIfOnlyOneOtherIsLeft() {
+    Simulation world = cluster(3, 1000);
+    Host paused = world.hosts.get(seed);
+    paused.paused.lastFor(1000);
+    world.scheduler.runFor(3000);
+    assertThat(logsOf(world, paused)).isEmpty();
+    int orphans = logsOf(world, world.hosts.get(0)).size();
+    world.hosts.get(0).crash();
+    // The slow replies of the pause have made both survivors patient.
+    world.await("they move", 2000, () -> logsOf(world, world.hosts.get(0)).isEmpty());
+    assertThat(logsOf(world, paused).size()).isBetween(orphans / 2, (orphans + 1) / 2);
+  }
+
+  @RepeatedTest(2)
+  void onlyTheFirstStandbyReplaysALogWhileTheVotersElect() {
+    Simulation world = cluster(5, 10_000);
+    runUntilIntoWindow(world, 3000);
+    Host dead = world.ownerOf(Context.RESULTS_LOG);
+    // It is first in line for no group, and the results log needs no replay.
+    Host second = standby(world, Context.RESULTS_LOG, 0);
+    List<String> groups = logsOf(world, dead).stream().filter(log -> log.startsWith("g")).toList();
+    assertThat(groups).noneMatch(log -> standby(world, log, 0).equals(second));
+    assertThat(groups).anyMatch(log -> standby(world, log, 1).equals(second));
+    long read = second.entriesRead;
+    world.metadata.down.lastFor(2000);
+    dead.crash();
+    world.scheduler.runFor(1900);
+    assertThat(second.entriesRead).isEqualTo(read);
+  }
+
+  private static void assertThatFirstStandbysInherit(Simulation world, Host dead, long withinMs) {
     Map<String, Host> heirs =
         logsOf(world, dead).stream()
             .collect(Collectors.toMap(log -> log, log -> standby(world, log, 0)));
     dead.crash();
-    world.scheduler.runFor(600);
+    world.scheduler.runFor(withinMs);
     heirs.forEach((log, heir) -> assertThat(world.ownerOf(log)).isEqualTo(heir));
   }
 
