@@ -262,7 +262,7 @@ final class Outbox {
       draft = hasReady() ? drafts.get(0) : new Draft().start(Long.MAX_VALUE);
       markMs = limit(watermarkMs, hasReady() ? 1 : 0);
     }
-    byte[] bytes = draft.events.toBytes(id, settledBelow, stampMs, markMs);
+    byte[] bytes = draft.events.toColumns(id, settledBelow, stampMs, markMs);
     return new SentBatch(id, bytes, draft.events.size(), draft.earliestMs, draft.position, markMs);
   }
 

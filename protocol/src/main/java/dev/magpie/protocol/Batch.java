@@ -9,14 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A valid batch of events, kept as the bytes that the client sent. The same bytes travel between
- * nodes and lie in the log, so an event never becomes an object on its way.
+ * nodes. The pass that checks them also leaves their {@link EventNumbers} as the log will hold
+ * them.
  *
  * <pre>
  * batch = 1 source session sequence settledBelow                 events
  *       | 2 source session sequence settledBelow stamp           events
  *       | 3 source session sequence settledBelow stamp watermark events
+ *       | 4 source session sequence settledBelow stamp watermark columns
  * events = regionCount region* eventCount event* [eventCount flags*]
  * event = merchant regionIndex timeStep latency
+ * columns = regionCount region* eventCount numbers merchantCount merchant* merchantIndex* padding
  * </pre>
  *
  * Numbers and names are written by {@link ByteSink}. A time step is signed, and counts from the
@@ -24,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * it made the batch. With it a group can refuse a retry from a {@link BatchId#STAMPED} session that
  * it has forgotten. The watermark is signed as well; {@link BatchLabel} says what it means. The
  * {@link EventFlags} are there only if some event has one.
+ *
+ * <p>Columns begin with the {@link EventNumbers}, which the log takes as they are. Merchants are
+ * listed in order of first mention, and each event's index takes as many {@link Bits} as the last.
+ * The padding is 8 bytes, or as many more as make the batch 5 bytes an event.
  */
 public final class Batch implements BatchHead {
   public static final int MAX_BYTES = 2 << 20;
@@ -47,11 +54,15 @@ public final class Batch implements BatchHead {
   static final int VERSION = 1;
   static final int STAMPED_VERSION = 2;
   static final int WATERMARKED_VERSION = 3;
+  static final int COLUMNS_VERSION = 4;
 
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  /**
+   * What a row takes at least. Columns take no less, since limits on bytes must also limit work.
+   */
+  private static final int MIN_EVENT_BYTES = 5;
 
-  // Keeps a run of zeros from mixing to zero.
-  private static final long OFFSET = 0xE7037ED1A0FF28DBL;
+  /** The most that a row takes beside its merchant's name. */
+  private static final int MAX_ROW_OVERHEAD = 21;
 
   private final byte[] bytes;
   private final BatchId id;
@@ -59,15 +70,18 @@ public final class Batch implements BatchHead {
   private final List<String> regions;
   private final int size;
   private final int eventsOffset;
-  private final boolean flagged;
+  // A Slice of the bytes for each event.
+  private final int[] merchants;
+  private final EventNumbers numbers;
+  // Only for columns.
+  private final @Nullable ListedMerchants listed;
+  // At most what the events take as rows.
+  private final int rowBytes;
   private final long earliestMs;
   private final long latestMs;
   private final BatchLabel label;
   private final TokenLimits limits;
   private final SpanIds spans;
-
-  /** What one pass over the events finds. */
-  private record Survey(long earliestMs, long latestMs, int digest, boolean flagged) {}
 
   /** Works the label out, unless it is given. */
   private Batch(byte[] bytes, @Nullable BatchLabel given, TokenLimits limits) {
@@ -100,10 +114,26 @@ public final class Batch implements BatchHead {
     if (size > MAX_EVENTS) {
       throw tooLarge();
     }
-    Survey survey = checkEvents(regionHashes);
-    flagged = survey.flagged;
-    earliestMs = survey.earliestMs;
-    latestMs = survey.latestMs;
+    EventSurvey survey;
+    if (version == COLUMNS_VERSION) {
+      numbers = new EventNumbers(in, bytes, size);
+      listed = new ListedMerchants(in, bytes, size);
+      if (bytes.length != paddedLength(in.position(), size)) {
+        throw ByteSource.malformed("the padding has the wrong length");
+      }
+      merchants = listed.byEvent(size);
+      rowBytes = rowBytesOf(merchants);
+      survey = EventSurvey.of(bytes, merchants, EventArrays.of(numbers, size), regionHashes);
+    } else {
+      EventArrays events = EventArrays.withRoomFor(size);
+      listed = null;
+      merchants = EventRows.read(bytes, eventsOffset, size, events);
+      rowBytes = bytes.length - eventsOffset;
+      survey = EventSurvey.of(bytes, merchants, events, regionHashes);
+      numbers = EventNumbers.of(events, size, regionCount);
+    }
+    earliestMs = survey.earliestMs();
+    latestMs = survey.latestMs();
     label = given != null ? given : labelOf(id, stampMs, watermarkMs, survey);
   }
 
@@ -114,7 +144,10 @@ public final class Batch implements BatchHead {
     this.regions = same.regions;
     this.size = same.size;
     this.eventsOffset = same.eventsOffset;
-    this.flagged = same.flagged;
+    this.merchants = same.merchants;
+    this.numbers = same.numbers;
+    this.listed = same.listed;
+    this.rowBytes = same.rowBytes;
     this.earliestMs = same.earliestMs;
     this.latestMs = same.latestMs;
     this.label = label;
@@ -129,7 +162,6 @@ public final class Batch implements BatchHead {
       List<String> regions,
       int size,
       int eventsOffset,
-      boolean flagged,
       long earliestMs,
       long latestMs,
       SpanIds spans) {
@@ -139,7 +171,11 @@ public final class Batch implements BatchHead {
     this.regions = regions;
     this.size = size;
     this.eventsOffset = eventsOffset;
-    this.flagged = flagged;
+    EventArrays events = EventArrays.withRoomFor(size);
+    this.merchants = EventRows.read(bytes, eventsOffset, size, events);
+    this.numbers = EventNumbers.of(events, size, regions.size());
+    this.listed = null;
+    this.rowBytes = bytes.length - eventsOffset;
     this.earliestMs = earliestMs;
     this.latestMs = latestMs;
     this.label = whole.label;
@@ -147,13 +183,30 @@ public final class Batch implements BatchHead {
     this.spans = spans;
   }
 
-  private static BatchLabel labelOf(BatchId id, long stampMs, long watermarkMs, Survey survey) {
+  static int paddedLength(int length, int events) {
+    return Math.max(length + Bits.PADDING, MIN_EVENT_BYTES * events);
+  }
+
+  /** Pieces and replays are rows, so columns may hold no more than those can. */
+  private static int rowBytesOf(int[] merchants) {
+    int bytes = 0;
+    for (int merchant : merchants) {
+      bytes += Slice.length(merchant) + MAX_ROW_OVERHEAD;
+    }
+    if (bytes > MAX_BYTES) {
+      throw tooLarge();
+    }
+    return bytes;
+  }
+
+  private static BatchLabel labelOf(
+      BatchId id, long stampMs, long watermarkMs, EventSurvey survey) {
     long statedMs = id.isTimed() ? id.sequence() : id.isStamped() ? stampMs : NO_STAMP;
     boolean stamped = statedMs != NO_STAMP;
     return new BatchLabel(
-        survey.digest,
+        survey.digest(),
         false,
-        stamped ? statedMs : survey.latestMs,
+        stamped ? statedMs : survey.latestMs(),
         0,
         stamped,
         false,
@@ -202,8 +255,10 @@ public final class Batch implements BatchHead {
       }
       events = (int) Math.max(0, Math.min(MAX_EVENTS, in.unsigned()));
       if (events > 0) {
-        in.skip(in.count());
-        in.unsigned();
+        if (version != COLUMNS_VERSION) {
+          in.skip(in.count());
+          in.unsigned();
+        }
         return new Head(id, watermarkMs, events, in.signed());
       }
     } catch (Refusal cutShort) {
@@ -214,7 +269,7 @@ public final class Batch implements BatchHead {
 
   private static long readVersion(ByteSource in) {
     long version = in.unsigned();
-    if (version < VERSION || version > WATERMARKED_VERSION) {
+    if (version < VERSION || version > COLUMNS_VERSION) {
       throw ByteSource.malformed("unknown batch version");
     }
     return version;
@@ -252,8 +307,9 @@ public final class Batch implements BatchHead {
 
   /** The same batch, with a digest that takes its regions' names by this hash. */
   public Batch digestedWith(ToLongFunction<String> regionHash) {
-    Survey survey = checkEvents(regions.stream().mapToLong(regionHash).toArray());
-    return new Batch(this, label.withDigest(survey.digest), limits, spans);
+    long[] hashes = regions.stream().mapToLong(regionHash).toArray();
+    EventSurvey survey = EventSurvey.of(bytes, merchants, EventArrays.of(numbers, size), hashes);
+    return new Batch(this, label.withDigest(survey.digest()), limits, spans);
   }
 
   /** The same batch, from a sender that gave its watermark beside the events. */
@@ -283,71 +339,6 @@ public final class Batch implements BatchHead {
     return parse(builder.toBytes(id, 0));
   }
 
-  /**
-   * The digest takes each event's own values, so no choice of the encoder can change it. Digests
-   * are saved, so a change to it is a change of format. Each value is mixed in by itself, or a
-   * change to one could make up for a change to another.
-   */
-  private Survey checkEvents(long[] regionHashes) {
-    long earliest = Long.MAX_VALUE;
-    long latest = Long.MIN_VALUE;
-    long digest = 0;
-    Cursor event = cursor();
-    while (event.next()) {
-      long timeMs = event.timeMs;
-      Event.checkNumbers(timeMs, event.latencyUs);
-      earliest = Math.min(earliest, timeMs);
-      latest = Math.max(latest, timeMs);
-      long numbers = mix(mix(mix(0, timeMs), event.latencyUs), regionHashes[event.regionIndex]);
-      digest = mix(digest, checkMerchant(event.merchantOffset, event.merchantLength, numbers));
-    }
-    boolean hasFlags = event.position < bytes.length;
-    if (hasFlags) {
-      digest = checkFlags(event.position, digest);
-    }
-    return new Survey(earliest, latest, (int) mix(digest, size), hasFlags);
-  }
-
-  /** Returns the digest with the flags mixed in. */
-  private long checkFlags(int position, long digest) {
-    ByteSource in = new ByteSource(bytes, position);
-    int any = 0;
-    long hash = digest;
-    if (in.unsigned() == size && bytes.length - in.position() == size) {
-      for (int at = in.position(); at < bytes.length; at++) {
-        any |= bytes[at];
-        hash = mix(hash, bytes[at]);
-      }
-    }
-    if (any == 0 || (any & ~EventFlags.ALL) != 0) {
-      throw ByteSource.malformed("bytes follow the last event");
-    }
-    return hash;
-  }
-
-  /** Returns the digest with the name mixed in, from the same reading of its bytes. */
-  private long checkMerchant(int offset, int length, long digest) {
-    long first = Words.ofName(bytes, offset, length, 0);
-    long second = Words.ofName(bytes, offset, length, Long.BYTES);
-    long third = Words.ofName(bytes, offset, length, 2 * Long.BYTES);
-    long bits = first | second | third;
-    long hash = mix(mix(mix(mix(digest, length), first), second), third);
-    for (int at = Words.USUAL_NAME_BYTES; at < length; at += Long.BYTES) {
-      long word = Words.ofName(bytes, offset, length, at);
-      bits |= word;
-      hash = mix(hash, word);
-    }
-    boolean isPlain = (bits & Words.TOP_BITS) == 0 && length >= 1 && length <= Names.MAX_BYTES;
-    if (!isPlain && !Names.isValid(bytes, offset, length)) {
-      throw Refusal.invalid("merchant", Names.RULE);
-    }
-    return hash;
-  }
-
-  private static long mix(long hash, long value) {
-    return Words.fold((hash ^ value) + OFFSET, GOLDEN_RATIO);
-  }
-
   /** Writes the source and the session as two texts. */
   public void writeSenderTo(ByteSink out) {
     ByteSource in = new ByteSource(bytes);
@@ -370,12 +361,17 @@ public final class Batch implements BatchHead {
 
   /** An upper bound on what this holds on the heap. A name may take twice its bytes as a string. */
   public int heapBytes() {
-    return headHeapBytes() + wireBytes() - eventsOffset;
+    return headHeapBytes() + wireBytes() - eventsOffset + Integer.BYTES * size + numbers.length();
+  }
+
+  /** About what its events take once more, if it is split into pieces. */
+  public int splitHeapBytes() {
+    return rowBytes + spans.bytes().length + Integer.BYTES * size + numbers.length();
   }
 
   /** The part of {@link #heapBytes} that it would take without its events. */
   public int headHeapBytes() {
-    return 450 + 3 * eventsOffset + 52 * regions.size();
+    return 600 + 3 * eventsOffset + 52 * regions.size();
   }
 
   @Override
@@ -424,12 +420,28 @@ public final class Batch implements BatchHead {
 
   /** Whether any event has {@link EventFlags}. */
   public boolean hasFlags() {
-    return flagged;
+    return numbers.flaggedCount() > 0;
   }
 
   /** The {@link EventFlags} of the event with this index. */
   public int flagsOf(int index) {
-    return flagged ? bytes[bytes.length - size + index] : 0;
+    return numbers.flagsOf(index);
+  }
+
+  public EventNumbers numbers() {
+    return numbers;
+  }
+
+  /** A {@link Slice} of the bytes for each merchant that is spelt out. It must not be changed. */
+  public int[] listedMerchants() {
+    return listed == null ? merchants : listed.names;
+  }
+
+  /** Gives each event, from this place on, the value that its listed merchant has. */
+  public void mapMerchants(int[] values, long[] byEvent, int at) {
+    for (int i = 0; i < size; i++) {
+      byEvent[at + i] = values[listed == null ? i : listed.placeOf(i)];
+    }
   }
 
   public Cursor cursor() {
@@ -441,62 +453,23 @@ public final class Batch implements BatchHead {
     for (Cursor event = cursor(); event.next(); ) {
       events.add(
           new Event(
-              event.timeMs, event.merchant(), event.region(), event.latencyUs, event.failed()));
+              event.timeMs, event.merchant(), event.region(), event.latencyUs(), event.failed()));
     }
     return events;
   }
 
   /** Walks the events without allocating. It starts before the first. */
   public final class Cursor {
-    private static final long FIRST_TWO_TOP_BITS = 0x8080;
-
-    private final int regionCount = regions.size();
-    private final int lastWord = bytes.length - Long.BYTES;
-    private int position = eventsOffset;
     private int index = -1;
-    private int merchantOffset;
-    private int merchantLength;
-    private int regionIndex;
-    private long timeMs;
-    private long latencyUs;
+    private long timeMs = numbers.firstMs();
 
     private Cursor() {}
 
-    // The cursor passes itself to no other method, so that the JIT can keep it in registers.
     public boolean next() {
       if (index + 1 == size) {
         return false;
       }
-      index++;
-      int length = position < bytes.length ? bytes[position] : -1;
-      int numbers = position + 1 + length;
-      long word = length >= 0 && numbers <= lastWord ? Words.get(bytes, numbers) : -1;
-      int latency = (int) (word >>> Short.SIZE);
-      int ends = ~latency & (int) Words.TOP_BITS;
-      long region;
-      long step;
-      if ((word & FIRST_TWO_TOP_BITS) == 0 && ends != 0) {
-        // The usual event. Its latency's length is as good as random, so nothing branches on it.
-        merchantOffset = position + 1;
-        region = word & 0xFF;
-        step = word >>> Byte.SIZE & 0xFF;
-        latencyUs = Words.varintIn(latency, ends);
-        position = numbers + 3 + (Integer.numberOfTrailingZeros(ends) >>> 3);
-      } else {
-        ByteSource in = new ByteSource(bytes, position);
-        length = in.count();
-        merchantOffset = in.skip(length);
-        region = in.unsigned();
-        step = in.unsigned();
-        latencyUs = in.unsigned();
-        position = in.position();
-      }
-      if (region < 0 || region >= regionCount) {
-        throw ByteSource.malformed("an event's region is not listed");
-      }
-      merchantLength = length;
-      regionIndex = (int) region;
-      timeMs += (step >>> 1) ^ -(step & 1);
+      timeMs += numbers.stepMs(++index);
       return true;
     }
 
@@ -506,24 +479,24 @@ public final class Batch implements BatchHead {
 
     /** Where the merchant's name lies in {@link Batch#bytes}. */
     public int merchantOffset() {
-      return merchantOffset;
+      return Slice.offset(merchants[index]);
     }
 
     public int merchantLength() {
-      return merchantLength;
+      return Slice.length(merchants[index]);
     }
 
     public String merchant() {
-      return new String(bytes, merchantOffset, merchantLength, UTF_8);
+      return new String(bytes, merchantOffset(), merchantLength(), UTF_8);
     }
 
     /** An index into {@link Batch#regions}. */
     public int regionIndex() {
-      return regionIndex;
+      return numbers.regionIndex(index);
     }
 
     public String region() {
-      return regions.get(regionIndex);
+      return regions.get(regionIndex());
     }
 
     public long timeMs() {
@@ -531,7 +504,7 @@ public final class Batch implements BatchHead {
     }
 
     public long latencyUs() {
-      return latencyUs;
+      return numbers.latencyUs(index);
     }
 
     public boolean failed() {

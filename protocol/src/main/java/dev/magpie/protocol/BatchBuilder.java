@@ -13,6 +13,8 @@ public final class BatchBuilder {
   // A batch has few regions, and scanning them touches less memory than a hash table does.
   private static final int SCANNED_REGIONS = 16;
 
+  private static final int MIN_EVENTS_IN_COLUMNS = 16;
+
   private static final byte[] NO_FLAGS = {};
 
   private final ByteSink events = new ByteSink(256);
@@ -148,21 +150,50 @@ public final class BatchBuilder {
   public byte[] toBytes(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
     boolean stamped = stampMs != Batch.NO_STAMP;
     boolean marked = stamped && watermarkMs != Batch.NO_WATERMARK;
-    ByteSink out = new ByteSink(events.size() + 256);
-    out.unsigned(
-            marked ? Batch.WATERMARKED_VERSION : stamped ? Batch.STAMPED_VERSION : Batch.VERSION)
-        .text(id.source())
-        .text(id.session());
+    int version =
+        marked ? Batch.WATERMARKED_VERSION : stamped ? Batch.STAMPED_VERSION : Batch.VERSION;
+    return withRows(headOf(version, id, settledBelow, stampMs, watermarkMs));
+  }
+
+  /**
+   * The same batch in columns, which are smaller and cost a node less. It stays in rows if it has
+   * no stamp, or too few events to gain. A node of 0.3 takes no columns.
+   */
+  public byte[] toColumns(BatchId id, long settledBelow, long stampMs, long watermarkMs) {
+    if (stampMs == Batch.NO_STAMP || size < MIN_EVENTS_IN_COLUMNS || size > Batch.MAX_EVENTS) {
+      return toBytes(id, settledBelow, stampMs, watermarkMs);
+    }
+    ByteSink out = headOf(Batch.COLUMNS_VERSION, id, settledBelow, stampMs, watermarkMs);
+    int headBytes = out.size();
+    byte[] rows = withRows(out);
+    EventArrays arrays = EventArrays.withRoomFor(size);
+    int[] merchants = EventRows.read(rows, headBytes, size, arrays);
+    out.truncate(headBytes);
+    EventNumbers.of(arrays, size, regions.size()).writeTo(out);
+    ListedMerchants.write(rows, merchants, arrays.spare, out);
+    byte[] padded = new byte[Batch.paddedLength(out.size(), size)];
+    System.arraycopy(out.array(), 0, padded, 0, out.size());
+    return padded;
+  }
+
+  private ByteSink headOf(
+      int version, BatchId id, long settledBelow, long stampMs, long watermarkMs) {
+    ByteSink out = new ByteSink(eventBytes() + 256 + 16 * regions.size());
+    out.unsigned(version).text(id.source()).text(id.session());
     out.unsigned(id.sequence()).unsigned(settledBelow);
-    if (stamped) {
+    if (version >= Batch.STAMPED_VERSION) {
       out.signed(stampMs);
     }
-    if (marked) {
+    if (version >= Batch.WATERMARKED_VERSION) {
       out.signed(watermarkMs);
     }
     out.unsigned(regions.size());
     regions.forEach(out::text);
-    out.unsigned(size).raw(events);
-    return (flagged ? out.sized(Arrays.copyOf(flags, size)) : out).toBytes();
+    return out.unsigned(size);
+  }
+
+  private byte[] withRows(ByteSink head) {
+    head.raw(events);
+    return (flagged ? head.sized(Arrays.copyOf(flags, size)) : head).toBytes();
   }
 }

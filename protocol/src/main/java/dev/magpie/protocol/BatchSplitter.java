@@ -104,21 +104,21 @@ public final class BatchSplitter {
     for (int place = 0; place < regionCount; place++) {
       placeOf[listed[place]] = 0;
     }
-    boolean flagged = batch.hasFlags() && writeFlags(piece, size);
+    if (batch.hasFlags()) {
+      writeFlags(piece, size);
+    }
     return new Batch(
         batch,
         out.toBytes(),
         List.of(names),
         size,
         eventsOffset,
-        flagged,
         earliestMs,
         latestMs,
         spansOf(piece, size));
   }
 
-  /** Returns whether the piece has any. */
-  private boolean writeFlags(int piece, int size) {
+  private void writeFlags(int piece, int size) {
     byte[] flags = new byte[size];
     int any = 0;
     for (int i = firstOf[piece], place = 0; i != NONE; i = nextOf[i], place++) {
@@ -128,7 +128,6 @@ public final class BatchSplitter {
     if (any != 0) {
       out.sized(flags);
     }
-    return any != 0;
   }
 
   private SpanIds spansOf(int piece, int size) {

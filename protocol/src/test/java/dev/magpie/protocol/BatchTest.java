@@ -87,6 +87,71 @@ class BatchTest {
     assertThat(batch.latestMs()).isEqualTo(farMs);
   }
 
+  private static BatchBuilder anyEvents(Random random, int size) {
+    BatchBuilder builder = new BatchBuilder();
+    int variety = 1 << random.nextInt(12);
+    int timeShift = random.nextInt(11, 64);
+    for (int i = 0; i < size; i++) {
+      int merchant = random.nextInt(variety);
+      builder.add(
+          new Event(
+              random.nextLong() >> timeShift,
+              "é".repeat(merchant % 9 * 7) + merchant,
+              "r" + random.nextInt(variety),
+              random.nextLong() >>> random.nextInt(24, 64),
+              random.nextInt(variety) == 0));
+    }
+    return builder;
+  }
+
+  /** The label has the digest, by which a retry in the other form is known. */
+  @Test
+  void columnsHaveTheSameHeadEventsAndLabelAsRows() {
+    Random random = new Random(6);
+    for (int round = 0; round < 300; round++) {
+      BatchBuilder builder = anyEvents(random, 16 + random.nextInt(500));
+      Batch rows = Batch.parse(builder.toBytes(ID, 7, 77, 88));
+      Batch columns = Batch.parse(builder.toColumns(ID, 7, 77, 88));
+
+      assertThat(columns.bytes()).startsWith(Batch.COLUMNS_VERSION);
+      assertThat(Batch.headOf(columns.bytes())).isEqualTo(Batch.headOf(rows.bytes()));
+      assertThat(columns.events()).isEqualTo(rows.events());
+      assertThat(columns.label()).isEqualTo(rows.label());
+      assertThat(columns.digestedWith(String::hashCode).label())
+          .isEqualTo(rows.digestedWith(String::hashCode).label());
+      assertThat(new BatchSplitter(columns, 1, event -> 0).piece(0).events())
+          .isEqualTo(rows.events());
+    }
+  }
+
+  @Test
+  void damagedColumnsAreRefusedOrAValidBatch() {
+    BatchBuilder builder = new BatchBuilder();
+    for (int i = 0; i < 16; i++) {
+      builder.add(new Event(i % 5, "m" + i % 3, "r" + i % 3, 9L * i, i % 8 == 0));
+    }
+    byte[] valid = builder.toColumns(ID, 0, 77, 88);
+    for (int at = 0; at < valid.length; at++) {
+      assertThat(refusalOf(Arrays.copyOf(valid, at)).status()).isEqualTo(Refusal.INVALID);
+      for (int value = 0; value < 256; value++) {
+        byte[] changed = valid.clone();
+        changed[at] = (byte) value;
+        BatchFuzzer.fuzzerTestOneInput(changed);
+      }
+    }
+  }
+
+  @Test
+  void columnsHoldNoMoreThanRowsCould() {
+    BatchBuilder builder = new BatchBuilder();
+    Collections.nCopies(Batch.MAX_BYTES / 128, new Event(0, "x".repeat(128), "r", 0))
+        .forEach(builder::add);
+    byte[] bytes = builder.toColumns(ID, 0, 77, 88);
+
+    assertThat(bytes).hasSize(5 * builder.size());
+    assertThat(refusalOf(bytes).status()).isEqualTo(Refusal.TOO_LARGE);
+  }
+
   @Test
   void theDigestIsOfTheEventsAndNotOfTheirEncoding() {
     List<Event> events = List.of(new Event(1000, "m", "eu", 5), new Event(999, "n", "us", 6));

@@ -149,7 +149,7 @@ public final class Ingest {
     // Each piece has a head of its own, and the first group gets one even without events.
     long pieces = Math.min(groups, batch.size() + 1);
     return (long) batch.heapBytes()
-        + batch.wireBytes()
+        + batch.splitHeapBytes()
         + pieces * (batch.headHeapBytes() + PIECE_OVERHEAD_BYTES);
   }
 

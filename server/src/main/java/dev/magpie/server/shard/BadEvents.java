@@ -2,8 +2,9 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.server.baseline.SlowLimits;
+import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.Dictionary;
 import dev.magpie.server.shard.entry.Events;
-import dev.magpie.server.shard.entry.NameIndex;
 import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.server.shard.entry.NewLimits.Limit;
 import dev.magpie.summary.suspect.Outcomes;
@@ -18,13 +19,15 @@ import java.util.List;
 final class BadEvents {
   private final SuspectRecorder recorder;
   private final List<String> regions;
+  private final Dictionary names;
   // Both by the entry's number for a region: the window's limit, and the one that the entry states.
   private final long[] limitsUs;
   private final long[] statedUs;
 
-  BadEvents(SuspectRecorder recorder, long window, List<String> regions, NewLimits stated) {
+  BadEvents(SuspectRecorder recorder, long window, Columns columns, NewLimits stated) {
     this.recorder = recorder;
-    this.regions = regions;
+    regions = columns.regions();
+    names = columns.names();
     limitsUs = new long[regions.size()];
     Arrays.setAll(limitsUs, region -> recorder.limitOf(regions.get(region)));
     statedUs = new long[regions.size()];
@@ -84,7 +87,6 @@ final class BadEvents {
   }
 
   private void addMerchant(Kind kind, Events events, int event) {
-    NameIndex names = events.names;
     int merchant = events.merchants[event];
     recorder.addMerchant(kind, names.bytes(), names.offsetOf(merchant), names.lengthOf(merchant));
   }

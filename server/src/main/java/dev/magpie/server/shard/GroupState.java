@@ -11,6 +11,7 @@ import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.Dictionary;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.server.shard.entry.SourcesBehind;
@@ -51,11 +52,18 @@ final class GroupState {
   /** A third of the silence after which the next owner would forget a session's batches. */
   private static final long RETRIES_LOGGED_WITHIN_MS = 5 * 60_000;
 
+  private static final long NO_RUN = Long.MIN_VALUE;
+
   private final Context context;
   private final FoldSettings foldSettings;
   private final int group;
 
   private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
+  private final Dictionary names =
+      new Dictionary(() -> recorders.values().forEach(WindowRecorder::leaveDictionary));
+  // What the log had reached when this owner began the dictionary's run, while that goes on.
+  private long runReached = NO_RUN;
+  private long runSize = Dictionary.FULL_SIZE;
   // For the sealed windows that are recorded: what each seal lacked, by the first window after it.
   private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
   // Invariant: the windows from this one on have all their durable events in the recorders.
@@ -97,6 +105,8 @@ final class GroupState {
     private long next;
     private boolean checkpointLoaded;
     private boolean afterLoss;
+    // Whether the dictionary has had every entry since its run began.
+    private boolean inRun;
 
     /** The entries from this index on must hold a whole checkpoint, and the windows to record. */
     Replayer(long from) {
@@ -115,6 +125,7 @@ final class GroupState {
     void skipLost(long end) {
       next = end;
       afterLoss = true;
+      inRun = false;
       parts.clear();
       // If the checkpoint is among them, the batches from here on are all that can be known.
       checkpointLoaded = true;
@@ -176,8 +187,18 @@ final class GroupState {
         }
         absentees.noteSaved(batch, entry.open());
       }
-      summarise(columns, entry);
+      summarise(entry.kind() == GroupEntry.Kind.BATCHES ? withNames(columns) : columns, entry);
       next++;
+    }
+
+    /** Whoever lacks the start of a run lacks events of each window that the run has reached. */
+    private Columns withNames(Columns columns) {
+      inRun = (inRun || columns.beginsRun()) && reached >= recordedFrom;
+      if (!inRun) {
+        dropRecordersBelow(reached + 1);
+        return columns;
+      }
+      return columns.readInto(names);
     }
 
     private void loadCheckpoint() {
@@ -260,7 +281,11 @@ final class GroupState {
       absentees.noteSaved(batch, open);
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
-    Columns columns = Columns.of(batches);
+    if (reached != runReached) {
+      names.restart();
+    }
+    Columns columns = Columns.of(batches, names, runSize);
+    runReached = columns.endsRun() ? NO_RUN : reached;
     List<NewLimits.Limit> limits = new ArrayList<>();
     for (long window = Math.max(recordedFrom, open.oldest()); window <= reached; window++) {
       limits.addAll(
@@ -441,11 +466,16 @@ final class GroupState {
 
   /** An upper bound on what this takes, until its windows' parts are made. */
   long heapBytes() {
-    long bytes = sessions.heapBytes();
+    long bytes = sessions.heapBytes() + names.heapBytes();
     for (WindowRecorder recorder : recorders.values()) {
-      bytes += recorder.charge().bytes();
+      bytes += recorder.heapBytes();
     }
     return bytes;
+  }
+
+  /** From the next entry on, a run of the dictionary ends once it has this size. */
+  void limitRuns(long size) {
+    runSize = Math.min(size, Dictionary.FULL_SIZE);
   }
 
   /** Lowers {@link #heapBytes} as far as it will go. */
@@ -462,6 +492,7 @@ final class GroupState {
   WindowRecorder release(long window) {
     WindowRecorder recorder =
         Objects.requireNonNullElseGet(recorders.remove(window), () -> newRecorder(window));
+    recorder.leaveDictionary();
     Map.Entry<Long, SourcesBehind> seal = seals.higherEntry(window);
     if (seal != null) {
       recorder.sources().noteBehind(seal.getValue().at(window));

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.Dictionary;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.server.shard.entry.SourcesBehind;
@@ -47,6 +48,7 @@ public final class Rehearsal {
 
   // Enough calls for the last tier of the JIT, and enough events to fill a shard's tables.
   private static final int ENTRIES_PER_GROUP = 400;
+  private static final int ENTRIES_PER_RUN = 100;
   private static final int BATCHES_PER_ENTRY = 24;
   private static final int FOLDS = 6;
 
@@ -96,7 +98,12 @@ public final class Rehearsal {
             .limit(BATCHES_PER_ENTRY)
             .toList();
     WindowRecorder recorder = new WindowRecorder(LAYOUT, FOLD, group, WINDOW);
+    Dictionary written = new Dictionary();
+    Dictionary read = new Dictionary(recorder::leaveDictionary);
     for (int sequence = 0; sequence < ENTRIES_PER_GROUP; sequence++) {
+      if (sequence % ENTRIES_PER_RUN == 0) {
+        written.restart();
+      }
       List<Batch> batches = new ArrayList<>();
       for (String source : sources) {
         batches.add(batchOf(new BatchId(source, "rehearsal", sequence)));
@@ -110,8 +117,8 @@ public final class Rehearsal {
               Stamp.NONE,
               0,
               SourcesBehind.NONE,
-              Columns.of(batches).items());
-      recorder.add(GroupEntry.parse(entry.toBytes()).columns(), OPEN, LIMITS);
+              Columns.of(batches, written, Dictionary.FULL_SIZE).items());
+      recorder.add(GroupEntry.parse(entry.toBytes()).columns().readInto(read), OPEN, LIMITS);
       stopIfNeedless();
     }
     for (int fold = 1; fold < FOLDS; fold++) {
@@ -141,7 +148,7 @@ public final class Rehearsal {
       String region = REGIONS.get(random.nextInt(1 << random.nextInt(5)));
       long latencyUs = random.nextLong(1L << random.nextInt(10, 24));
       timeMs += random.nextInt(1 << random.nextInt(8));
-      builder.add(timeMs, name, 0, name.length, region, latencyUs);
+      builder.add(timeMs, name, 0, name.length, region, latencyUs, random.nextInt(200) == 0);
     }
     byte[] bytes = builder.toBytes(id, id.sequence());
     builder.clear();

@@ -7,6 +7,8 @@ import dev.magpie.server.Context;
 import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.Dictionary;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +87,7 @@ public final class Replays {
     private final Supplier<CompletableFuture<List<GroupEntry>>> scan;
     private final Executor compute;
     private final List<GroupEntry> unread = new ArrayList<>();
+    private final Dictionary names = new Dictionary();
 
     Reading(Supplier<CompletableFuture<List<GroupEntry>>> scan, Executor compute) {
       this.compute = compute;
@@ -105,13 +108,20 @@ public final class Replays {
               });
     }
 
-    /** Removes nothing if it fails, or the retry would skip those entries. */
+    /**
+     * Removes nothing if it fails, or the retry would skip those entries. It stays within one run
+     * of the dictionary, so that the retry can read them again.
+     */
     private List<SavedBatch> step() {
       List<SavedBatch> batches = new ArrayList<>();
       int taken = 0;
       for (int bytes = 0; bytes < STEP_BYTES && taken < unread.size(); taken++) {
         GroupEntry entry = unread.get(taken);
-        for (Batch batch : entry.columns().batches()) {
+        Columns columns = entry.columns();
+        if (taken > 0 && columns.beginsRun()) {
+          break;
+        }
+        for (Batch batch : columns.readInto(names).batches()) {
           batches.add(new SavedBatch(entry.open(), batch));
           bytes += batch.bytes().length;
         }

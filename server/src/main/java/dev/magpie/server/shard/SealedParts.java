@@ -3,6 +3,8 @@ package dev.magpie.server.shard;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.Dictionary;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.entry.SourcesBehind;
 import dev.magpie.server.takeover.Tenure;
@@ -293,17 +295,20 @@ final class SealedParts {
     long last = recorders.lastKey();
     AtomicLong reached = new AtomicLong(window);
     AtomicLong sealed = new AtomicLong(window);
+    Dictionary names =
+        new Dictionary(() -> recorders.values().forEach(WindowRecorder::leaveDictionary));
     Consumer<GroupEntry> record =
         entry -> {
           onRebuilding.run();
           reached.accumulateAndGet(entry.reached(), Math::max);
           long oldest = Math.max(sealed.get(), entry.open().oldest());
           noteSeal(recorders.subMap(sealed.getAndSet(oldest), oldest), entry.behind());
+          Columns columns = entry.columns().readInto(names);
           recorders
               .tailMap(oldest)
               .values()
-              .forEach(recorder -> recorder.add(entry.columns(), entry.open(), entry.limits()));
-          reserve(recorders, lease);
+              .forEach(recorder -> recorder.add(columns, entry.open(), entry.limits()));
+          reserve(recorders, names, lease);
         };
     return log.scanWindows(window, last, sealedEnd)
         .thenCompose(
@@ -325,9 +330,12 @@ final class SealedParts {
   }
 
   /** Lets the later windows go if they take too much, and fails if the first alone does not fit. */
-  private void reserve(NavigableMap<Long, WindowRecorder> recorders, GroupMemory.Lease lease) {
+  private void reserve(
+      NavigableMap<Long, WindowRecorder> recorders, Dictionary names, GroupMemory.Lease lease) {
     while (true) {
-      long bytes = recorders.values().stream().mapToLong(its -> its.charge().bytes()).sum();
+      long bytes =
+          names.heapBytes()
+              + recorders.values().stream().mapToLong(WindowRecorder::heapBytes).sum();
       long limit = recorders.size() > 1 ? cacheLimit() : memory.allowance();
       if (bytes <= limit && lease.tryResize(bytes + memory.readBytes())) {
         return;

@@ -187,20 +187,22 @@ final class WindowCharge {
   }
 
   /**
-   * Lowers the charge to what the shards have reserved. No event may wait in a queue.
+   * Lowers the charge to what the shards have reserved, and what the waiting counts may add. No
+   * count may wait in a queue.
    *
    * @param recorderBytes what the latency recorders have reserved
    * @param coming the events that were charged for, and are still on their way to the log
    */
   void measure(
       ShardRecorder[] recorded,
+      MerchantCounts counts,
       SuspectRecorder suspects,
       long recorderBytes,
       Set<String> usedRegions,
       int seenSources,
       long coming) {
-    long seenEvents = coming;
-    long seenKeyBytes = bytesForKeys(coming, coming * Names.MAX_BYTES);
+    long seenEvents = coming + counts.waitingEvents();
+    long seenKeyBytes = counts.waitingBytes() + bytesForKeys(coming, coming * Names.MAX_BYTES);
     long seenLatencyBytes = recorderBytes + coming * LatencyRecorder.MAX_BYTES_PER_VALUE;
     long listBytes = 0;
     for (ShardRecorder shard : recorded) {

@@ -15,7 +15,6 @@ import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.ShardTable;
-import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.suspect.SuspectRecorder;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +29,7 @@ final class WindowRecorder {
   private final int firstShard;
   private final ShardRecorder[] shards;
   private final GroupFold fold;
-  private final CountQueue[] counts;
+  private final MerchantCounts counts;
   private final WindowCharge charge;
   private final SourceRoll sources;
   private final SuspectRecorder suspects = new SuspectRecorder();
@@ -48,8 +47,7 @@ final class WindowRecorder {
     this.shards = new ShardRecorder[layout.firstShardOf(group + 1) - firstShard];
     Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
     this.fold = new GroupFold(List.of(shards), foldSettings);
-    this.counts =
-        Arrays.stream(shards).map(ShardRecorder::newCountQueue).toArray(CountQueue[]::new);
+    this.counts = new MerchantCounts(layout, shards);
     this.charge = new WindowCharge(shards.length);
     this.sources = new SourceRoll(layout);
   }
@@ -139,16 +137,18 @@ final class WindowRecorder {
       charge.addSources(columns.heads().size());
     }
     measured = false;
-    Tally tally = new Tally(columns, layout, counts, fold);
-    BadEvents bad = new BadEvents(suspects, window, columns.regions(), limits);
-    int from = 0;
-    for (BatchHead head : columns.heads()) {
+    Tally tally = new Tally(columns, counts, fold);
+    BadEvents bad = new BadEvents(suspects, window, columns, limits);
+    for (int batch = 0, from = 0; batch < columns.heads().size(); batch++) {
+      BatchHead head = columns.heads().get(batch);
       if (mayCount(head, open)) {
-        add(head, from, columns.events(), open, tally, bad);
+        add(head, batch, from, columns.events(), open, tally, bad);
       }
       from += head.size();
     }
-    tally.finish();
+    if (columns.endsRun()) {
+      leaveDictionary();
+    }
     sampled += tally.sampled();
     for (int region = 0; region < columns.regions().size(); region++) {
       if (tally.failedIn(region) > 0) {
@@ -159,15 +159,22 @@ final class WindowRecorder {
 
   /** Takes the batch whose events begin at this index of the entry. */
   private void add(
-      BatchHead head, int from, Events events, OpenWindows open, Tally tally, BadEvents bad) {
+      BatchHead head,
+      int batch,
+      int from,
+      Events events,
+      OpenWindows open,
+      Tally tally,
+      BadEvents bad) {
     String source = head.id().source();
     int rowStart = layout.rowStartOf(source) - firstShard;
     boolean whole = !layout.spansGroups(firstShard + rowStart);
     int to = from + head.size();
     int skipped = 0;
     if (head.earliestMs() < layout.startOf(window) || head.latestMs() >= layout.endOf(window)) {
+      long[] timesMs = events.timesMsOf(batch, from);
       for (int i = from; i < to; i++) {
-        long own = layout.windowOf(events.timesMs[i]);
+        long own = layout.windowOf(timesMs[i]);
         if (open.place(own) != window) {
           tally.add(rowStart, from, i);
           bad.add(source, whole, events, from, i);
@@ -188,15 +195,22 @@ final class WindowRecorder {
   /** Lowers the charge as far as it will go. That visits every latency recorder. */
   void measure() {
     if (!measured) {
-      flush();
+      counts.release();
       charge.measure(
-          shards, suspects, fold.reservedBytes(), fold.regions(), sources.size(), coming);
+          shards, counts, suspects, fold.reservedBytes(), fold.regions(), sources.size(), coming);
       measured = true;
     }
   }
 
-  private void flush() {
-    Arrays.stream(counts).forEach(CountQueue::release);
+  /** Must come before the dictionary's run ends, and before another thread gets this recorder. */
+  void leaveDictionary() {
+    counts.handOver();
+    measured = false;
+  }
+
+  /** The charge, and what grows with the group's dictionary. */
+  long heapBytes() {
+    return charge.bytes() + counts.heapBytes();
   }
 
   /** False only if none of the batch's events counts in this window. */
@@ -225,7 +239,8 @@ final class WindowRecorder {
   }
 
   private WindowPart fold(Consumer<String> whenFolded) {
-    flush();
+    counts.handOver();
+    counts.release();
     return new WindowPart(
         fold.seal(window, whenFolded),
         sources.counts(redated, sampled, new Failures(failed)),

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.shard.entry.Columns;
+import dev.magpie.server.shard.entry.Dictionary;
 import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
@@ -40,6 +41,8 @@ class WindowRecorderTest {
             .toList();
     GroupFold group = new GroupFold(oneByOne, settings);
     List<CountQueue> counts = oneByOne.stream().map(ShardRecorder::newCountQueue).toList();
+    Dictionary written = new Dictionary(owner::leaveDictionary);
+    Dictionary read = new Dictionary(replay::leaveDictionary);
     Random random = new Random(1);
     long redated = 0;
     for (int entry = 0; entry < 30; entry++) {
@@ -67,9 +70,13 @@ class WindowRecorderTest {
         }
         batches.add(Batch.of(new BatchId(source, "t", entry), events));
       }
-      Columns columns = Columns.of(batches);
+      if (entry % 7 == 0) {
+        written.restart();
+      }
+      Columns columns = Columns.of(batches, written, Dictionary.FULL_SIZE);
       owner.add(columns, open, NewLimits.NONE);
-      replay.add(Columns.parse(new ArrayList<>(columns.items())), open, NewLimits.NONE);
+      replay.add(
+          Columns.parse(new ArrayList<>(columns.items())).readInto(read), open, NewLimits.NONE);
     }
 
     counts.forEach(CountQueue::release);

@@ -19,6 +19,8 @@ import dev.magpie.server.Context;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.summary.RangeSummary;
 import java.io.ByteArrayOutputStream;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -62,6 +64,8 @@ final class Model {
       BatchId id, BatchId replayedAs, long settledBelow, List<Event> events, boolean withdrawal) {}
 
   private static final class Group {
+    final Map<Long, String> merchants = new HashMap<>();
+    long reached;
     long sealedBelow = Long.MIN_VALUE;
     long takenOverMs;
     boolean inCheckpoint;
@@ -309,8 +313,13 @@ final class Model {
     long kind = in.unsigned();
     long oldest = in.signed();
     long newest = in.signed();
-    in.signed(); // These two only help the server to find its way.
-    in.signed();
+    long reached = in.signed();
+    in.signed(); // This only helps the server to find its way.
+    if (reached != group.reached) {
+      // A reader may begin here, so no later entry may need an earlier name.
+      group.merchants.clear();
+      group.reached = reached;
+    }
     skipStamp(in);
     long ownersTimeMs = in.signed();
     skipShortfalls(in);
@@ -341,10 +350,10 @@ final class Model {
     scheduler.check(version == 6, Promise.SAVED_ONCE, () -> "an entry of version " + version);
     List<byte[]> items = new ArrayList<>();
     while (in.hasMore()) {
-      items.add(unpack(in.sized(), kind == 0));
+      items.add(kind == 0 && items.size() >= 5 ? in.sized() : unpack(in.sized(), kind == 0));
     }
     if (kind == 0) {
-      for (Piece piece : piecesIn(items)) {
+      for (Piece piece : piecesIn(items, group.merchants)) {
         lastWindow = Math.max(lastWindow, save(number, piece, oldest, newest));
       }
     }
@@ -400,17 +409,45 @@ final class Model {
     return item;
   }
 
-  private List<Piece> piecesIn(List<byte[]> items) {
+  private static ByteBuffer digitsIn(ByteSource in, byte[] bytes) {
+    byte[] text = new byte[in.hasMore() ? 16 * in.count() : 0];
+    for (int at = 0, from = in.skip(text.length / 2); at < text.length; at++) {
+      int value = bytes[from + at / 16 * 8 + at % 8] >> (at % 16 < 8 ? 0 : 4) & 15;
+      text[at] = (byte) Character.forDigit(value, 16);
+    }
+    while (in.hasMore()) {
+      int word = (int) in.unsigned();
+      System.arraycopy(bytes, in.skip(8), text, 8 * word, 8);
+    }
+    return ByteBuffer.wrap(text);
+  }
+
+  private List<Piece> piecesIn(List<byte[]> items, Map<Long, String> merchants) {
     List<ByteSource> columns = items.stream().map(ByteSource::new).toList();
     IntUnaryOperator byteOf = column -> items.get(column)[columns.get(column).skip(1)] & 0xFF;
     List<String> regions = new ArrayList<>();
     while (columns.get(2).hasMore()) {
       regions.add(columns.get(2).text());
     }
-    List<String> merchants = new ArrayList<>();
-    byte[] name = {};
-    int region = -1;
-    int usualRegion = 0;
+    long number = columns.get(6).unsigned();
+    ByteBuffer digits = digitsIn(columns.get(5), items.get(5));
+    if (number == 1) {
+      merchants.clear();
+    }
+    for (byte[] name = {}; columns.get(3).hasMore(); ) {
+      int left = byteOf.applyAsInt(3);
+      int shared = byteOf.applyAsInt(3);
+      name = Arrays.copyOf(name, byteOf.applyAsInt(3));
+      for (; left > 0; left--, number += 1 + name.length / 32) {
+        for (int at = shared; at < name.length; at++) {
+          name[at] = digits.capacity() > 0 ? digits.get() : (byte) byteOf.applyAsInt(4);
+        }
+        merchants.put(number, new String(name, UTF_8));
+      }
+    }
+    columns.get(6).unsigned(); // Whether the run ends here.
+    int numberBits = BigInteger.valueOf(columns.get(6).unsigned() - 1).bitLength();
+    int eventCount = 0;
     List<Piece> pieces = new ArrayList<>();
     long latestMs = 0;
     for (ByteSource senders = columns.get(0), heads = columns.get(1); senders.hasMore(); ) {
@@ -418,12 +455,12 @@ final class Model {
       long settledBelow = id.sequence() - heads.unsigned();
       long size = heads.unsigned();
       latestMs += size > 0 ? heads.signed() : 0;
-      long timeMs = size > 0 ? latestMs - heads.unsigned() : 0;
+      long earliestMs = size > 0 ? latestMs - heads.unsigned() : 0;
       boolean withdrawal = BatchLabel.readFrom(heads, 0).withdrawal();
       SpanIds spans = Fingerprint.namesSpans(id) ? new SpanIds(heads.sized()) : SpanIds.NONE;
       List<Event> events = new ArrayList<>();
-      while (events.size() < size) {
-        int flags = columns.size() > 13 ? byteOf.applyAsInt(13) : 0;
+      for (StoredNumbers stored : StoredNumbers.read(columns.get(7), items.get(7), (int) size)) {
+        int flags = stored.flags();
         BatchId named =
             spans.size() == 0
                 ? id
@@ -432,30 +469,19 @@ final class Model {
             (flags & ~2) == (sampledSpans.contains(named) ? 1 : 0),
             Promise.SAVED_ONCE,
             () -> named + " has other flags than were sent");
-        int number = byteOf.applyAsInt(5);
-        number = number < 128 ? number : (255 - number) * 256 + byteOf.applyAsInt(6);
-        if (number == 0) {
-          int shared = byteOf.applyAsInt(3);
-          name = Arrays.copyOf(name, byteOf.applyAsInt(3));
-          for (int at = shared; at < name.length; at++) {
-            name[at] = (byte) byteOf.applyAsInt(4);
-          }
-          merchants.add(new String(name, UTF_8));
-          number = merchants.size();
-        }
-        int control = byteOf.applyAsInt(7);
-        timeMs += control % 16 == 15 ? columns.get(10).signed() : control % 16;
-        long high = control / 16 % 4 == 3 ? columns.get(11).unsigned() : control / 16 % 4;
-        long latencyUs = byteOf.applyAsInt(8) + 256L * byteOf.applyAsInt(9) + 65_536 * high;
-        int regionBefore = region;
-        region = control >= 64 ? (int) columns.get(12).unsigned() : usualRegion;
-        usualRegion = region == regionBefore ? region : usualRegion;
+        String merchant =
+            merchants.get(
+                StoredNumbers.bits(items.get(6), columns.get(6).skip(0), numberBits, eventCount++));
+        scheduler.check(
+            merchant != null && stored.timeMs() >= earliestMs,
+            Promise.SAVED_ONCE,
+            () -> named + " has an unknown merchant, or an event before its earliest");
         events.add(
             new Event(
-                timeMs,
-                merchants.get(number - 1),
-                regions.get(region),
-                latencyUs,
+                stored.timeMs(),
+                String.valueOf(merchant),
+                regions.get(stored.region()),
+                stored.latencyUs(),
                 (flags & 2) != 0));
       }
       if (Fingerprint.namesSpans(id)) {
@@ -467,6 +493,8 @@ final class Model {
         pieces.add(new Piece(id, id, settledBelow, events, withdrawal));
       }
     }
+    columns.get(6).skip((eventCount * numberBits + 7) / 8 + 8);
+    columns.get(7).skip(8);
     scheduler.check(
         columns.stream().noneMatch(ByteSource::hasMore),
         Promise.SAVED_ONCE,

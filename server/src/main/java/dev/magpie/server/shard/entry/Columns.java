@@ -3,24 +3,44 @@ package dev.magpie.server.shard.entry;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.Bits;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.TokenLimits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The batches of one entry, stored field by field: first their {@link Heads}, then the names of
- * their regions, then their {@link Events}. A merchant's name is as a rule there once, however many
- * events it has, so it is compressed, routed and counted once. The events stay packed until they
- * are asked for. No entry depends on another. Immutable.
+ * The batches of one entry, stored field by field:
  *
- * <p>An event takes at most eight bytes more than in its batch, so a full entry still fits the log.
+ * <pre>
+ * senders, heads           see {@link Heads}
+ * regionNames = text*
+ * lengths, rests, digits   the merchants that are new to the run; see {@link Dictionary#pack}
+ * merchants   = sizeBefore isLast sizeAfter number* padding
+ * numbers     = (regionCount regionNumber* eventNumbers)* padding
+ * </pre>
+ *
+ * The first five are {@link Packing packed}. The sizes are the dictionary's, and each event's
+ * number takes as many {@link Bits} as the last that it has. The last column has each batch with
+ * events: the entry's number for each region that it lists, and its {@link
+ * dev.magpie.protocol.EventNumbers}.
+ *
+ * <p>Only the merchants' names depend on other entries: the earlier ones of the same run. The
+ * events are not decoded until they are asked for.
  */
 public final class Columns {
   private static final int REGION_NAMES = 2;
+  private static final int NAME_LENGTHS = 3;
+  private static final int NAME_RESTS = 4;
+  private static final int NAME_DIGITS = 5;
+  private static final int MERCHANTS = 6;
+  private static final int NUMBERS = 7;
 
   /** The most that a label takes beside its token's name. */
   private static final int LABEL_BYTES = 36;
@@ -28,43 +48,59 @@ public final class Columns {
   /** An event counts for at least this, which bounds the arrays of an entry's {@link Events}. */
   private static final int MIN_EVENT_BYTES = 16;
 
-  static final Columns NONE = new Columns(List.of(), List.of(), List.of());
+  static final Columns NONE = new Columns(List.of(), List.of(), List.of(), null);
 
   private final List<byte[]> items;
   private final List<? extends BatchHead> heads;
   private final List<String> regions;
+  private final @Nullable Dictionary names;
 
-  private Columns(List<byte[]> items, List<? extends BatchHead> heads, List<String> regions) {
+  private Columns(
+      List<byte[]> items,
+      List<? extends BatchHead> heads,
+      List<String> regions,
+      @Nullable Dictionary names) {
     this.items = items;
     this.heads = heads;
     this.regions = regions;
+    this.names = names;
   }
 
-  /** What a batch counts for when an entry is filled. */
+  /**
+   * What a batch counts for when an entry is filled. It takes at most four bytes an event more than
+   * this, so a full entry and one more batch still fit the log.
+   */
   public static int bytesOf(Batch batch) {
-    return Math.max(batch.bytes().length, MIN_EVENT_BYTES * batch.size())
+    return Math.max(batch.bytes().length + batch.numbers().length(), MIN_EVENT_BYTES * batch.size())
         + batch.spans().bytes().length
         + LABEL_BYTES
         + batch.label().token().length();
   }
 
+  /** An entry that is a run by itself. */
   public static Columns of(List<Batch> batches) {
-    Events events = Events.ofThisThread();
-    int size = 0;
-    int bytes = 0;
+    return of(batches, new Dictionary(), 0);
+  }
+
+  /** The next entry of the dictionary's run, and its last if the dictionary gets to this size. */
+  public static Columns of(List<Batch> batches, Dictionary names, long fullSize) {
+    int bytes = 2 * Bits.PADDING;
     int listed = 0;
     for (Batch batch : batches) {
-      size += batch.size();
-      bytes += batch.bytes().length;
+      bytes += 2 + batch.numbers().length();
       listed += batch.regions().size();
     }
-    events.clear(size, bytes);
+    ByteSink numbers = new ByteSink(bytes + 2 * listed);
     List<String> regions = new ArrayList<>();
     Map<String, Integer> regionNumbers = new HashMap<>(Math.min(2 * listed, 1024));
     for (Batch batch : batches) {
       // No window is charged for the regions that an empty batch lists.
       if (batch.size() > 0) {
-        events.add(batch, numbersOf(batch.regions(), regions, regionNumbers));
+        numbers.unsigned(batch.regions().size());
+        for (String region : batch.regions()) {
+          numbers.unsigned(numberOf(region, regions, regionNumbers));
+        }
+        batch.numbers().writeTo(numbers);
       }
     }
     ByteSink regionNames = new ByteSink(256);
@@ -73,33 +109,33 @@ public final class Columns {
     List<byte[]> items = new ArrayList<>();
     Heads.pack(batches, items);
     items.add(Packing.pack(regionNames));
-    events.pack(batches, items);
-    events.source = items;
-    return new Columns(items, batches, regions);
+    Events memory = Events.ofThisThread();
+    int firstNew = names.size();
+    byte[] merchants = memory.packMerchants(batches, names, fullSize);
+    names.pack(firstNew, items, memory);
+    items.add(merchants);
+    items.add(Arrays.copyOf(numbers.array(), numbers.size() + Bits.PADDING));
+    return new Columns(items, batches, regions, names);
   }
 
-  /** Lists and numbers those names that are new. */
-  private static int[] numbersOf(
-      List<String> names, List<String> listed, Map<String, Integer> numbers) {
-    int[] found = new int[names.size()];
-    for (int i = 0; i < found.length; i++) {
-      Integer known = numbers.get(names.get(i));
-      found[i] = known != null ? known : listed.size();
-      if (known == null) {
-        numbers.put(names.get(i), listed.size());
-        listed.add(names.get(i));
-      }
+  /** Lists the name if it is new. */
+  private static int numberOf(String name, List<String> listed, Map<String, Integer> numbers) {
+    Integer known = numbers.get(name);
+    if (known != null) {
+      return known;
     }
-    return found;
+    numbers.put(name, listed.size());
+    listed.add(name);
+    return listed.size() - 1;
   }
 
-  /** Reads what {@link #items} gave. */
+  /** Reads what {@link #items} gave, but for the events, which need {@link #readInto}. */
   public static Columns parse(List<byte[]> items) {
     List<String> regions = new ArrayList<>();
     for (ByteSource in = new ByteSource(Packing.unpack(items.get(REGION_NAMES))); in.hasMore(); ) {
       regions.add(in.text());
     }
-    return new Columns(items, Heads.unpack(items.get(0), items.get(1)), regions);
+    return new Columns(items, Heads.unpack(items.get(0), items.get(1)), regions, null);
   }
 
   /** The packed columns. */
@@ -115,15 +151,79 @@ public final class Columns {
     return regions;
   }
 
+  /** The size of the columns when they are unpacked. */
+  static int plainBytesOf(List<byte[]> items) {
+    int bytes = 0;
+    for (int i = 0; i < items.size(); i++) {
+      bytes +=
+          i < NAME_DIGITS || isOfFormat8(items)
+              ? Packing.plainSize(items.get(i))
+              : items.get(i).length;
+    }
+    return bytes;
+  }
+
+  private static boolean isOfFormat8(List<byte[]> items) {
+    return items.size() == NAME_LENGTHS + Format8Events.COLUMNS;
+  }
+
+  /** The size that the dictionary has before this entry. Each entry of 0.3 is a run by itself. */
+  private int firstNew() {
+    return isOfFormat8(items)
+        ? Dictionary.FIRST_NUMBER
+        : (int) new ByteSource(items.get(MERCHANTS)).unsigned();
+  }
+
+  /** Whether this is an entry of batches that needs no earlier one. */
+  public boolean beginsRun() {
+    return !items.isEmpty() && firstNew() == Dictionary.FIRST_NUMBER;
+  }
+
+  /** Whether this entry of batches is known to be its run's last. */
+  public boolean endsRun() {
+    ByteSource in = new ByteSource(items.get(MERCHANTS));
+    in.unsigned();
+    return in.unsigned() != 0;
+  }
+
   /**
-   * Valid until this thread turns to another entry's events. If the thread has just made this
-   * entry, they are still at hand and nothing is unpacked.
+   * Adds the entry's merchants to a dictionary that has had all earlier entries of its run.
+   *
+   * @return columns whose events can be read, until the dictionary takes another entry
    */
+  public Columns readInto(Dictionary dictionary) {
+    if (items.isEmpty()) {
+      return this;
+    }
+    if (isOfFormat8(items)) {
+      dictionary.restart();
+      Columns made =
+          of(
+              Format8Events.read(heads, regions, items.subList(NAME_LENGTHS, items.size())),
+              dictionary,
+              0);
+      return new Columns(made.items, heads, made.regions, dictionary);
+    }
+    dictionary.unpack(
+        firstNew(),
+        items.get(NAME_LENGTHS),
+        items.get(NAME_RESTS),
+        items.get(NAME_DIGITS),
+        Events.ofThisThread());
+    return new Columns(items, heads, regions, dictionary);
+  }
+
+  /** It tells the names of {@link Events#merchants}. */
+  public Dictionary names() {
+    return Objects.requireNonNull(names, "the entry has not been read into a dictionary");
+  }
+
+  /** Valid until this thread turns to another entry. */
   @SuppressWarnings("ReferenceEquality")
   public Events events() {
     Events events = Events.ofThisThread();
     if (events.source != items && !heads.isEmpty()) {
-      events.unpack(heads, items.listIterator(REGION_NAMES + 1));
+      events.unpack(heads, items.get(MERCHANTS), items.get(NUMBERS), names());
       events.source = items;
     }
     return events;
@@ -134,24 +234,30 @@ public final class Columns {
     List<Batch> batches = new ArrayList<>();
     BatchBuilder builder = new BatchBuilder();
     Events events = events();
-    NameIndex names = events.names;
     int i = 0;
     for (BatchHead head : heads) {
+      Dictionary known = names();
+      long[] timesMs = events.timesMsOf(batches.size(), i);
       for (int end = i + head.size(); i < end; i++) {
         int merchant = events.merchants[i];
         builder.add(
-            events.timesMs[i],
-            names.bytes(),
-            names.offsetOf(merchant),
-            names.lengthOf(merchant),
+            timesMs[i],
+            known.bytes(),
+            known.offsetOf(merchant),
+            known.lengthOf(merchant),
             regions.get(events.regions[i]),
             events.latenciesUs[i]);
         builder.flagLast(events.flagsOf(i));
       }
-      byte[] bytes = builder.toBytes(head.id(), head.settledBelow());
-      batches.add(Batch.parsePiece(bytes, head.label(), TokenLimits.NONE));
-      builder.clear();
+      batches.add(finish(builder, head));
     }
     return batches;
+  }
+
+  /** Empties the builder into the batch with this head. */
+  static Batch finish(BatchBuilder builder, BatchHead head) {
+    byte[] bytes = builder.toBytes(head.id(), head.settledBelow());
+    builder.clear();
+    return Batch.parsePiece(bytes, head.label(), TokenLimits.NONE);
   }
 }

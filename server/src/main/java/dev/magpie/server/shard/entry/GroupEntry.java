@@ -12,7 +12,8 @@ import java.util.List;
  * one.
  *
  * <p>Along a log, {@code open.oldest()} and {@code reached} never fall, so the entries of a window
- * can be found by binary search.
+ * can be found by binary search. The first batches after {@code reached} has risen begin a new run
+ * of the {@link Dictionary}, so those entries are all that a reader of the window needs.
  *
  * @param open the windows that take this entry's events
  * @param reached no event up to here lies in a later window; at least {@code open.oldest()}
@@ -137,7 +138,7 @@ public record GroupEntry(
 
   /** Their size when they are unpacked. */
   public int itemBytes() {
-    return kind == Kind.BATCHES ? items.stream().mapToInt(Packing::plainSize).sum() : sizeOf(items);
+    return kind == Kind.BATCHES ? Columns.plainBytesOf(items) : sizeOf(items);
   }
 
   private static int sizeOf(List<byte[]> items) {

@@ -40,7 +40,9 @@ final class Heads {
     ByteSink senders = new ByteSink(40 * heads.size());
     ByteSink numbers = new ByteSink(32 * heads.size());
     long latestMs = 0;
+    int events = 0;
     for (Batch head : heads) {
+      events += head.size();
       BatchId id = head.id();
       head.writeSenderTo(senders);
       numbers.unsigned(id.sequence()).unsigned(id.sequence() - head.settledBelow());
@@ -54,8 +56,8 @@ final class Heads {
         numbers.sized(head.spans().bytes());
       }
     }
-    columns.add(Packing.pack(senders));
-    columns.add(Packing.pack(numbers));
+    columns.add(Packing.packUnlessSmall(senders.array(), senders.size(), events));
+    columns.add(Packing.packUnlessSmall(numbers.array(), numbers.size(), events));
   }
 
   static List<Head> unpack(byte[] senderColumn, byte[] numberColumn) {

@@ -27,10 +27,6 @@ public final class Packing {
   /** Less than this is not worth the compressor's start. */
   private static final int MIN_PACKED_BYTES = 256;
 
-  // A sample of random bytes has 162 values on average, and one with seven random bits has 111.
-  private static final int SAMPLE = 256;
-  private static final int RANDOM_DISTINCT = 140;
-
   // Setting one up costs as much as packing a small column.
   private static final ThreadLocal<ZstdCompressCtx> PACKER =
       ThreadLocal.withInitial(
@@ -72,20 +68,14 @@ public final class Packing {
     }
   }
 
-  /** As {@link #pack}, but spares the compressor if a sample shows that it would gain little. */
-  static byte[] packUnlessRandom(byte[] plain, int size) {
-    boolean[] seen = new boolean[1 << Byte.SIZE];
-    int distinct = 0;
-    for (int i = 0, step = size / SAMPLE; step > 0 && i < SAMPLE; i++) {
-      int value = plain[i * step] & 0xFF;
-      distinct += seen[value] ? 0 : 1;
-      seen[value] = true;
-    }
-    return distinct >= RANDOM_DISTINCT ? keep(plain, size) : pack(plain, size);
+  /**
+   * As {@link #pack}, but a column with under a byte for each of its entry's events is left alone.
+   */
+  static byte[] packUnlessSmall(byte[] plain, int size, int events) {
+    return size < events ? keep(plain, size) : pack(plain, size);
   }
 
-  /** As {@link #pack}, for bytes that are as good as random. */
-  static byte[] keep(byte[] plain, int size) {
+  private static byte[] keep(byte[] plain, int size) {
     byte[] item = newItem(size, size);
     System.arraycopy(plain, 0, item, item.length - size, size);
     return item;

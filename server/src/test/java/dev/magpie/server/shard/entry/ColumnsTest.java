@@ -1,6 +1,7 @@
 package dev.magpie.server.shard.entry;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
@@ -9,7 +10,10 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.log.LogStore;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -20,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ColumnsTest {
   private final Random random = new Random(5);
+  private final Dictionary written = new Dictionary();
+  private final Dictionary read = new Dictionary();
 
   @Test
   void batchesComeBackWhateverTheyHold() {
@@ -36,8 +42,9 @@ class ColumnsTest {
   @Test
   void moreNamesThanCanBeFoundAgainComeBack() {
     assertComeBack(
-        Stream.generate(() -> batchOf(Batch.MAX_EVENTS, () -> eventOf("" + random.nextInt(70_000))))
-            .limit(2)
+        Stream.generate(
+                () -> batchOf(Batch.MAX_EVENTS, () -> eventOf("" + random.nextInt(140_000))))
+            .limit(3)
             .toList());
   }
 
@@ -58,7 +65,8 @@ class ColumnsTest {
   private static void assertApart(String name, String other) {
     if (!other.isEmpty()) {
       Batch batch = Batch.of(new BatchId("s", "t", 0), List.of(eventOf(name), eventOf(other)));
-      assertThat(Columns.of(List.of(batch)).events().names.count()).isEqualTo(2);
+      assertThat(Columns.of(List.of(batch)).events().merchants)
+          .matches(numbers -> numbers[0] != numbers[1]);
     }
   }
 
@@ -69,7 +77,45 @@ class ColumnsTest {
   void fewNamesAreListedTwice(String form) {
     Batch batch = batchOf(10_000, () -> eventOf(form.formatted(random.nextInt(1000))));
 
-    assertThat(Columns.of(List.of(batch)).events().names.count()).isBetween(999, 1400);
+    int[] numbers = Columns.of(List.of(batch)).events().merchants;
+    assertThat(Arrays.stream(numbers, 0, batch.size()).distinct().count()).isBetween(999L, 1400L);
+  }
+
+  @Test
+  void aRunGivesANameOnceAndIsUnreadableWithoutItsStart() {
+    List<Batch> batches = List.of(batchOf(10, () -> eventOf("merchant")));
+    Columns first = Columns.parse(Columns.of(batches, written, Dictionary.FULL_SIZE).items());
+    int size = written.size();
+    Columns second = Columns.parse(Columns.of(batches, written, Dictionary.FULL_SIZE).items());
+
+    assertThat(written.size()).isEqualTo(size);
+    assertThat(List.of(first, second)).map(Columns::beginsRun).containsExactly(true, false);
+    assertThatThrownBy(() -> second.readInto(read)).hasMessageContaining("start of its run");
+  }
+
+  /** The file is an entry of these batches, as 0.3.0 stored it. */
+  @Test
+  void anEntryOfFormat8ComesBack() throws IOException {
+    List<Batch> batches =
+        Stream.generate(() -> batchOf(200, () -> anyEvent(300))).limit(3).toList();
+    try (InputStream stored = ColumnsTest.class.getResourceAsStream("format-8-entry.bin")) {
+      assertThat(GroupEntry.parse(stored.readAllBytes()).columns().readInto(read).batches())
+          .map(Batch::bytes)
+          .containsExactlyElementsOf(batches.stream().map(Batch::bytes).toList());
+    }
+  }
+
+  @Test
+  void anyCharacterComesBackFromAmongDigits() {
+    for (char letter = 0; letter < 256; letter++) {
+      String odd = "" + letter;
+      Supplier<String> digits = () -> Long.toHexString(random.nextLong());
+      Supplier<String> names =
+          () -> digits.get() + (random.nextInt(9) == 0 ? odd : "") + digits.get();
+      List<Batch> batches = List.of(batchOf(100, () -> eventOf("id-" + names.get())));
+      assertComeBack(batches);
+      assertThat(Columns.of(batches).items().get(5)).as("the digits").isNotEmpty();
+    }
   }
 
   @Test
@@ -80,9 +126,14 @@ class ColumnsTest {
     assertThat(Columns.parse(headsAndRegions).heads().get(0)).isEqualTo(headOf(batch));
   }
 
-  private static void assertComeBack(List<Batch> batches) {
+  private void assertComeBack(List<Batch> batches) {
+    if (random.nextInt(20) == 0) {
+      written.restart();
+    }
     // Another list, so that the events are really unpacked.
-    Columns columns = Columns.parse(new ArrayList<>(Columns.of(batches).items()));
+    Columns columns =
+        Columns.parse(new ArrayList<>(Columns.of(batches, written, Dictionary.FULL_SIZE).items()))
+            .readInto(read);
     assertThat(columns.batches())
         .map(Batch::bytes)
         .containsExactlyElementsOf(batches.stream().map(Batch::bytes).toList());
@@ -105,7 +156,7 @@ class ColumnsTest {
     }
     batches.add(
         batchOf(Batch.MAX_EVENTS, () -> new Event(0, "%037d".formatted(random.nextInt()), "r", 0)));
-    assertThat(Columns.of(batches).items().stream().mapToInt(Packing::plainSize).sum())
+    assertThat(Columns.plainBytesOf(Columns.of(batches).items()))
         .isLessThan(LogStore.MAX_ENTRY_BYTES - 1024);
   }
 
