@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
  * than a comparison sort on latencies.
  */
 final class BatchSorter {
-  /** So many values stay in the processor's cache. */
-  static final int MAX_SIZE = 1 << 15;
-
   private static final int DIGIT_BITS = 11;
   private static final int DIGITS = 1 << DIGIT_BITS;
 
@@ -20,9 +17,8 @@ final class BatchSorter {
 
   private final int[] lowOffsets = new int[DIGITS];
   private final int[] highOffsets = new int[DIGITS];
-  // Both grow on a thread that seals.
-  private int[] between = new int[LatencyRecorder.BATCH];
-  private long[] sorted = new long[LatencyRecorder.BATCH];
+  private final int[] between = new int[LatencyRecorder.BATCH];
+  private final long[] sorted = new long[LatencyRecorder.BATCH];
 
   /**
    * Returns an array that starts with the values, smallest first. The next call overwrites it.
@@ -31,7 +27,6 @@ final class BatchSorter {
    * @param highBits the eight bits above those, if any value has some
    */
   long[] sort(int[] lowBits, byte @Nullable [] highBits, int size) {
-    makeRoom(size);
     if (size < MIN_RADIX_SIZE || highBits != null) {
       Arrays.sort(widen(lowBits, highBits, size), 0, size);
     } else if (sortByTwoDigits(lowBits, size) >>> (2 * DIGIT_BITS) != 0) {
@@ -42,7 +37,6 @@ final class BatchSorter {
 
   /** As {@link #sort}, but only the smallest and the largest value get their places. */
   long[] sortEnds(int[] lowBits, byte @Nullable [] highBits, int size) {
-    makeRoom(size);
     long[] values = widen(lowBits, highBits, size);
     for (int i = 0; i < size; i++) {
       order(values, 0, i);
@@ -51,13 +45,6 @@ final class BatchSorter {
       order(values, i, size - 1);
     }
     return values;
-  }
-
-  private void makeRoom(int size) {
-    if (size > sorted.length) {
-      between = new int[MAX_SIZE];
-      sorted = new long[MAX_SIZE];
-    }
   }
 
   /** As {@link #sort}, but leaves the values in their order. */

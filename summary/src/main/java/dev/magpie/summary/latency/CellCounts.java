@@ -4,7 +4,6 @@ import java.util.Arrays;
 
 /** A count for each of the {@link Cells}, in which a histogram is added up. Not thread-safe. */
 final class CellCounts {
-  private static final int RUN = 12;
 
   // Invariant: zero outside [from, to).
   private final long[] counts = new long[Cells.COUNT];
@@ -22,32 +21,9 @@ final class CellCounts {
     }
   }
 
-  /** The same for a sorted batch, in which long runs of values share a cell. */
-  void addSorted(long[] sorted, int size) {
-    if (size > 0) {
-      cover(Cells.of(sorted[0]), Cells.of(sorted[size - 1]) + 1);
-    }
-    for (int first = 0; first < size; first += RUN) {
-      int end = Math.min(size, first + RUN);
-      int cell = Cells.of(sorted[first]);
-      if (cell == Cells.of(sorted[end - 1])) {
-        counts[cell] += end - first;
-      } else {
-        for (int i = first; i < end; i++) {
-          counts[Cells.of(sorted[i])]++;
-        }
-      }
-    }
-  }
-
-  /** Adds the counts of consecutive cells. */
-  void add(int firstCell, char[] more) {
-    if (more.length > 0) {
-      cover(firstCell, firstCell + more.length);
-    }
-    for (int i = 0; i < more.length; i++) {
-      counts[firstCell + i] += more[i];
-    }
+  void add(int cell, int count) {
+    cover(cell, cell + 1);
+    counts[cell] += count;
   }
 
   /** Adds the counts of ascending cells. */

@@ -6,20 +6,27 @@ package dev.magpie.summary.latency;
  */
 final class Cells {
   private static final int OCTAVE_BITS = 7;
-  static final int PER_OCTAVE = 1 << OCTAVE_BITS;
   static final int COUNT = of(LatencySummary.MAX_VALUE) + 1;
 
   private Cells() {}
 
-  /** Keeps the top eight bits of the value, and counts the bits that it drops. */
   static int of(long value) {
-    int dropped = Long.SIZE - 1 - OCTAVE_BITS - Long.numberOfLeadingZeros(value | PER_OCTAVE);
-    return (dropped << OCTAVE_BITS) + (int) (value >>> dropped);
+    return of(value, OCTAVE_BITS);
+  }
+
+  /** In a grid of 2^bits cells an octave. It keeps the value's top bits, and counts the others. */
+  static int of(long value, int bits) {
+    int dropped = Long.SIZE - 1 - bits - Long.numberOfLeadingZeros(value | 1L << bits);
+    return (dropped << bits) + (int) (value >>> dropped);
   }
 
   static long lowest(int cell) {
-    int dropped = Math.max(0, (cell >> OCTAVE_BITS) - 1);
-    return (long) (cell - (dropped << OCTAVE_BITS)) << dropped;
+    return lowest(cell, OCTAVE_BITS);
+  }
+
+  static long lowest(int cell, int bits) {
+    int dropped = Math.max(0, (cell >> bits) - 1);
+    return (long) (cell - (dropped << bits)) << dropped;
   }
 
   static long highest(int cell) {

@@ -4,32 +4,34 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records the latencies of one stream, such as one region in one shard and window. Not thread-safe.
+ * Records the latencies of one stream, such as one region in one group and window. Not thread-safe.
  *
  * <p>Adding a value only appends four bytes to a buffer, so hundreds of recorders can take turns on
- * a thread at one cache line each. A full buffer is sorted and enters both summaries at once. The
- * result depends on nothing but the settings and the order of the values.
+ * a thread at one cache line each. A full buffer enters both summaries at once. The result depends
+ * on nothing but the settings and the order of the values.
  *
- * <p>It starts under 250 bytes and averages 23 KB on the reference load. At the default settings no
- * order of values takes it past 73 KB plus 2.8 bytes a value, nor past 1.6 MB for a million values,
- * or 7 MB for 30 million.
+ * <p>It starts under 250 bytes. At the default settings no order of values takes it past 126 KB
+ * plus 1.6 bytes a value, nor past 1.6 MB for a million values, or 7 MB for 30 million.
  */
 public final class LatencyRecorder {
   /** No value raises {@link #reservedBytes} by more. */
   public static final int MAX_BYTES_PER_VALUE = 10;
 
-  static final int BATCH = 4096;
+  static final int BATCH = 16_384;
+
+  /** Fewer values leave most cells heavy, and are quicker to sort. */
+  private static final int MIN_UNSORTED = 4096;
+
   private static final int FIRST_CAPACITY = 8;
 
-  /** A full buffer with its high bits, 16-bit counters for all cells, and the objects' headers. */
-  private static final int FLUSHED_BYTES = 5 * BATCH + Character.BYTES * Cells.COUNT + 256;
-
-  private static final int WIDE_CELLS_BYTES = (Short.BYTES + Long.BYTES) * Cells.COUNT;
+  /** A full buffer with its high bits, all cells, and the objects' headers. */
+  private static final int FLUSHED_BYTES =
+      5 * BATCH + (Short.BYTES + Long.BYTES) * Cells.COUNT + 256;
 
   private final LatencySettings settings;
   // Absent until the first flush, which most recorders never see if regions are many.
   private @Nullable RankRecorder ranks;
-  private @Nullable HistogramRecorder histogram;
+  private Histogram histogram = Histogram.EMPTY;
   private long flushed;
 
   private int pending;
@@ -85,18 +87,19 @@ public final class LatencyRecorder {
     if (count() == 0) {
       return LatencySummary.empty(settings);
     }
-    long[] sorted = sortPending();
+    RankRecorder.Batch batch = countPending();
+    Histogram all = Scratch.get().cells.drain();
     return new LatencySummary(
         settings,
         count(),
-        settings.keepsRanks() ? ranks().summarize(sorted, pending) : RankSummary.EMPTY,
-        settings.keepsHistogram() ? histogram().summarize(sorted, pending) : Histogram.EMPTY);
+        settings.keepsRanks() ? ranks().summarize(batch) : RankSummary.EMPTY,
+        all);
   }
 
   /** The bytes in this recorder's arrays. */
   public long heapBytes() {
     long buffer = (long) lowBits.length * Integer.BYTES + (highBits == null ? 0 : highBits.length);
-    return buffer + ranks().heapBytes() + histogram().heapBytes();
+    return buffer + ranks().heapBytes() + histogram.heapBytes();
   }
 
   /**
@@ -110,11 +113,9 @@ public final class LatencyRecorder {
     if (flushed == 0) {
       return buffered;
     }
-    // A flush adds under 3 bytes of tuples for each value, and the sixteenth adds wide cells. Both
-    // are paid for as late as they can be, at 6 and 4 bytes a value.
-    long tuples = ranks().heapBytes() + Math.max(0, 3L * BATCH - 6L * (BATCH - pending));
-    long wide = Math.max(0, WIDE_CELLS_BYTES - 4 * Math.max(0, 16L * BATCH - count()));
-    return Math.min(buffered, FLUSHED_BYTES + tuples + wide);
+    // A flush adds under 2 bytes of tuples for each value, which the buffer's second half pays for.
+    long tuples = ranks().heapBytes() + Math.max(0, 4L * pending - 2L * BATCH);
+    return Math.min(buffered, FLUSHED_BYTES + tuples);
   }
 
   /** About what one more value adds to {@link #reservedBytes}, on average. */
@@ -124,10 +125,6 @@ public final class LatencyRecorder {
 
   private RankRecorder ranks() {
     return ranks == null ? new RankRecorder(settings) : ranks;
-  }
-
-  private HistogramRecorder histogram() {
-    return histogram == null ? new HistogramRecorder() : histogram;
   }
 
   private void keepHighBits(long micros) {
@@ -146,25 +143,42 @@ public final class LatencyRecorder {
       highBits = highBits == null ? null : Arrays.copyOf(highBits, 2 * pending);
       return;
     }
-    long[] sorted = sortPending();
+    RankRecorder.Batch batch = countPending();
+    histogram = Scratch.get().cells.drain();
     if (settings.keepsRanks()) {
       ranks = ranks();
-      ranks.add(sorted, pending);
-    }
-    if (settings.keepsHistogram()) {
-      histogram = histogram();
-      histogram.add(sorted, pending);
+      ranks.add(batch);
     }
     flushed += pending;
     pending = 0;
     highBits = null;
   }
 
-  /** A histogram needs to know no more of the order than its ends. */
-  private long[] sortPending() {
-    BatchSorter sorter = Scratch.get().sorter;
-    return settings.keepsRanks()
-        ? sorter.sort(lowBits, highBits, pending)
-        : sorter.sortEnds(lowBits, highBits, pending);
+  /**
+   * Leaves the histogram of all values, if one is kept, in the thread's cells. The batch that it
+   * returns lies in the thread's working memory too, and must be used at once.
+   */
+  private RankRecorder.Batch countPending() {
+    Scratch scratch = Scratch.get();
+    histogram.addTo(scratch.cells);
+    if (pending >= MIN_UNSORTED && highBits == null) {
+      FineCells cells = scratch.fineCells;
+      cells.count(lowBits, pending);
+      if (settings.keepsHistogram()) {
+        cells.addTo(scratch.cells);
+      }
+      return (others, target) ->
+          others.plus(
+              cells.ranks(lowBits, pending, settings.errorOfBatch(), scratch.sorter), target);
+    }
+    // A histogram needs to know no more of the order than its ends.
+    long[] sorted =
+        settings.keepsRanks()
+            ? scratch.sorter.sort(lowBits, highBits, pending)
+            : scratch.sorter.sortEnds(lowBits, highBits, pending);
+    if (settings.keepsHistogram()) {
+      scratch.cells.add(sorted, pending);
+    }
+    return (others, target) -> others.plus(sorted, pending, target);
   }
 }

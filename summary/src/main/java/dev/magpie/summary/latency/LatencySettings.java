@@ -34,6 +34,11 @@ public record LatencySettings(double rankError, Parts parts) {
     return parts != Parts.RANKS_ONLY;
   }
 
+  /** The error of a batch that is not sorted. It leaves its chain as much again as slack. */
+  int errorOfBatch() {
+    return shareOfError(0.25);
+  }
+
   /** The error that a recorder's tier compresses to: 1/2, 2/3, 3/4, ... of ε. */
   int errorOfTier(int tier) {
     return shareOfError((tier + 1.0) / (tier + 2));

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Folds sorted batches into a {@link RankSummary}, in memory that no input order can blow up.
+ * Folds batches into a {@link RankSummary}, in memory that no input order can blow up.
  *
  * <p>Batches join one staircase in a chain. On ordinary traffic it stays small, but an order that
  * keeps closing in on one value makes it grow without limit. A chain that passes its cap is
@@ -13,6 +13,11 @@ import java.util.List;
  * shrinks every arrival; no tier reaches ε.
  */
 final class RankRecorder {
+  /** Some values, with a rank error of at most {@link LatencySettings#errorOfBatch}. */
+  interface Batch {
+    RankSummary addTo(RankSummary others, int target);
+  }
+
   private static final int ARRIVALS_PER_TIER = 8;
 
   private final LatencySettings settings;
@@ -29,8 +34,8 @@ final class RankRecorder {
     this.maxChainSize = (int) (80 / settings.rankError());
   }
 
-  void add(long[] sorted, int size) {
-    chain = chain.plus(sorted, size, settings.errorOfTier(0));
+  void add(Batch batch) {
+    chain = batch.addTo(chain, settings.errorOfTier(0));
     if (chain.size() > maxChainSize) {
       retire(chain);
       chain = RankSummary.EMPTY;
@@ -38,18 +43,13 @@ final class RankRecorder {
   }
 
   /** All that was added and one more batch, which may be empty and is not kept. */
-  RankSummary summarize(long[] sorted, int size) {
+  RankSummary summarize(Batch batch) {
     if (tiers.isEmpty()) {
-      return chain.plus(sorted, size, settings.errorOfTier(1));
+      return batch.addTo(chain, settings.errorOfTier(1));
     }
     List<RankSummary> all = new ArrayList<>(tiers);
-    all.add(chain.plus(sorted, size, 0));
+    all.add(batch.addTo(chain, 0));
     return RankSummary.merge(all, settings.errorOfTier(tiers.size() + 1));
-  }
-
-  /** All that was added, with as much slack left as it has. */
-  RankSummary soFar() {
-    return tiers.isEmpty() ? chain : summarize(new long[0], 0);
   }
 
   long heapBytes() {

@@ -37,6 +37,37 @@ final class RankSummary {
 
   static final RankSummary EMPTY = new RankSummary(new long[] {BELOW_ALL, 0, 0}, 0);
 
+  /** Takes true and tight steps from the top down, and joins them as far as the error allows. */
+  static final class Builder {
+    private final long count;
+    private final int error;
+    private long[] out = Scratch.get().longs(0);
+    private int at = -STRIDE;
+    private long ceiling = -1;
+
+    /** For more than {@link #EXACT_COUNT} values. */
+    Builder(long count, int error) {
+      this.count = count;
+      this.error = error;
+    }
+
+    void add(long start, long least, long most) {
+      if (at + 3 * STRIDE > out.length) {
+        out = Arrays.copyOf(out, 2 * out.length);
+      }
+      long opens = (ceiling - most) >> 63;
+      out[at + STRIDE + LEAST] = least;
+      at += (int) opens & STRIDE;
+      out[at + START] = start;
+      out[at + MOST] = most;
+      ceiling = (ceiling & ~opens) | ((least + allowance(least, error)) & opens);
+    }
+
+    RankSummary build() {
+      return finish(out, at + STRIDE, count, error);
+    }
+  }
+
   private final long[] steps;
   private final int error;
 
@@ -163,7 +194,7 @@ final class RankSummary {
   }
 
   /** Exactly floor(least * error * 2^-30), for any least below 2^59. */
-  private static long allowance(long least, int error) {
+  static long allowance(long least, int error) {
     return Math.multiplyHigh(least << 4, (long) error << 30);
   }
 

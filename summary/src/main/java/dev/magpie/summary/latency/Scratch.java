@@ -11,6 +11,7 @@ final class Scratch {
   private static final int KEPT_LONGS = 3 * 8192;
 
   final BatchSorter sorter = new BatchSorter();
+  final FineCells fineCells = new FineCells();
 
   /** Invariant: empty between calls. */
   final CellCounts cells = new CellCounts();

@@ -40,6 +40,9 @@ final class Exact {
           rank,
           answer);
       previous = answer;
+      if (rank % 16 == 1) {
+        checkAtMost(summary, at(rank));
+      }
     }
   }
 
@@ -58,6 +61,15 @@ final class Exact {
       require(answer.upper() <= at(rank + slip), "reaches too high in rank", rank, answer);
     }
     return answer;
+  }
+
+  private void checkAtMost(LatencySummary summary, long limit) {
+    CountBounds bounds = summary.atMost(limit);
+    boolean enough = bounds.lower() == 0 || at(bounds.lower()) <= limit;
+    boolean noMore = bounds.upper() == sorted.length || at(bounds.upper() + 1) > limit;
+    if (!enough || !noMore) {
+      fail("%s are not the bounds for at most %d", bounds, limit);
+    }
   }
 
   private long at(long rank) {

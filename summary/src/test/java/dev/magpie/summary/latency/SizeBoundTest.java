@@ -14,13 +14,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The caps that docs/error-bounds/latency.md proves, computed here from its formulas. */
 class SizeBoundTest {
-  private static final long BUFFER_AND_CELLS = 5L * BATCH + 12L * Cells.COUNT;
+  private static final long BUFFER_AND_CELLS = 5L * BATCH + 10L * Cells.COUNT;
   private static final long TUPLE_BYTES = 24;
 
   @Test
   void theStatedCapsFollowFromTheFormulas() {
-    assertThat(BUFFER_AND_CELLS + TUPLE_BYTES).isLessThan(73_000);
-    assertThat(TUPLE_BYTES * tuplesAfter(0, 0.01, BATCH) / (double) BATCH).isLessThan(2.8);
+    assertThat(BUFFER_AND_CELLS + TUPLE_BYTES).isLessThan(126_000);
+    assertThat(TUPLE_BYTES * tuplesAfter(0.005, 0.01, BATCH) / (double) BATCH).isLessThan(1.6);
     assertThat(heapCap(0.02, 1_000_000)).isLessThan(1_600_000);
     assertThat(heapCap(0.02, 30_000_000)).isLessThan(7_000_000);
   }
@@ -89,8 +89,8 @@ class SizeBoundTest {
     recorder.add(LatencySummary.MAX_VALUE);
 
     long buffer = 4L * BATCH + BATCH;
-    long oneOctaveAndOneWideCell = 2 * 128 + 10;
-    assertThat(recorder.heapBytes()).isEqualTo(buffer + oneOctaveAndOneWideCell + 2 * TUPLE_BYTES);
+    long oneCell = 10;
+    assertThat(recorder.heapBytes()).isEqualTo(buffer + oneCell + 2 * TUPLE_BYTES);
   }
 
   private static void checkCaps(Streams stream, double epsilon, int n) {
@@ -114,12 +114,12 @@ class SizeBoundTest {
     for (int t = 1; t <= mostTiers(epsilon, n); t++) {
       tuples += 7L * tuplesAfter(tier(epsilon, t - 1), tier(epsilon, t), n) + 1;
     }
-    long byBatches = n / BATCH * tuplesAfter(0, epsilon / 2, BATCH) + 1;
+    long byBatches = n / BATCH * tuplesAfter(epsilon / 4, epsilon / 2, BATCH) + 1;
     return BUFFER_AND_CELLS + TUPLE_BYTES * Math.min(tuples, byBatches);
   }
 
   private static int mostTiers(double epsilon, long n) {
-    long batchesPerChain = (long) (80 / epsilon) / tuplesAfter(0, epsilon / 2, BATCH) + 1;
+    long batchesPerChain = (long) (80 / epsilon) / tuplesAfter(epsilon / 4, epsilon / 2, BATCH) + 1;
     long chains = n / BATCH / batchesPerChain;
     return chains == 0 ? 0 : Long.toOctalString(chains).length();
   }
