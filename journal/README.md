@@ -94,6 +94,7 @@ Read these first:
 | [reconnect-storm](reconnect-storm.md) | Why did a cluster with TLS stay saturated? | It shook hands with callers that had left. Now the newest goes first. |
 | [cost-results](cost-results.md) | What did those two give? | A third less server CPU, and a third fewer bytes. |
 | [the-close](the-close.md) | How is a window closed without a burst? | Pool what is exact, cut counters before copying them, and fold busy regions just before the end. |
+| [gk-from-cells](gk-from-cells.md) | How are latencies summarised without sorting them? | One recorder for a group and region, whose steps come from fine cells. |
 | [measured-again](measured-again.md) | Did the rules for overload cost anything? | No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy. |
 | [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |
 | [storage-protocol](storage-protocol.md) | How does a bookie's answer prove which request it is for? | By frames of our own, in place of BookKeeper's client and server. |

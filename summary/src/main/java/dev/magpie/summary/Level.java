@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param stage absent for the leaves, which have outputs only
  * @param number counts the levels within the stage, from 1
  * @param depth the most merges of this level on one path
- * @param sizeIn listed keys or GK tuples, summed over the inputs. A value that a shard has not yet
- *     summarised counts as a tuple
+ * @param sizeIn listed keys or GK tuples, summed over the inputs.
  * @param errorAdded for counts: by how much each cut raised the highest floor, summed
  * @param rankError for latency: the most that any output has spent
  */

@@ -56,7 +56,8 @@ class ReferenceWindowTest {
     assertThat(verdict.widestLatency()).isLessThanOrEqualTo(0.01);
     for (int shard = 0; shard < LAYOUT.shards(); shard++) {
       assertThat(fold.shard(shard).seal(0).toBytes().length).isLessThanOrEqualTo(64_000);
-      assertThat(fold.shard(shard).memoryBytes()).isLessThanOrEqualTo(1_200_000);
+      long latencyBuffers = 16 * 65_536;
+      assertThat(fold.shard(shard).memoryBytes()).isLessThanOrEqualTo(latencyBuffers + 937_000);
     }
   }
 }

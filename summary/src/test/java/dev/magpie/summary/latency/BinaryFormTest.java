@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class BinaryFormTest {
-  /** If this fails, replicas of two builds would disagree: raise the envelope's version. */
+  /** If this fails, nodes of two builds would disagree: the release needs a new format. */
   @Test
   void theSameInputGivesTheSameBytesInEveryBuild() {
     SplittableRandom random = new SplittableRandom(1);
@@ -31,7 +31,7 @@ class BinaryFormTest {
         Exact.summarize(LatencySettings.DEFAULT, Streams.ZOOM_IN.generate(700_000, random));
     byte[] bytes = LatencySummary.merge(List.of(wide, zoom), 0.5).toBytes();
 
-    assertThat(ByteBuffer.wrap(bytes).getInt(bytes.length - 4)).isEqualTo(-1_854_814_348);
+    assertThat(ByteBuffer.wrap(bytes).getInt(bytes.length - 4)).isEqualTo(1_710_736_399);
   }
 
   /** The fuzzer's checks, on every one-bit change and every truncation of its seeds. */
@@ -168,7 +168,7 @@ class BinaryFormTest {
         ranked.length,
         out -> {
           RankSummary.EMPTY.plus(ranked, ranked.length, 0).writeTo(out);
-          new HistogramRecorder().summarize(counted, counted.length).writeTo(out);
+          Exact.summarize(LatencySettings.DEFAULT, counted).histogram().writeTo(out);
         });
   }
 

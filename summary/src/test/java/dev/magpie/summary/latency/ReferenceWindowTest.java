@@ -15,7 +15,7 @@ class ReferenceWindowTest {
     LatencyRecorder[][] shards = window.record(LatencySettings.DEFAULT);
     for (LatencyRecorder[] shard : shards) {
       assertThat(Arrays.stream(shard).mapToLong(LatencyRecorder::heapBytes).sum())
-          .isLessThan(700_000);
+          .isLessThan(4L * LatencyRecorder.BATCH * ReferenceWindow.REGIONS + 437_000);
       assertThat(Arrays.stream(shard).mapToInt(r -> r.summarize().toBytes().length).sum())
           .isLessThan(38_000);
     }

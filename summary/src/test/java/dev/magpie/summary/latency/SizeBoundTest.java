@@ -42,7 +42,7 @@ class SizeBoundTest {
   @Test
   void closingInOnOneValueSpendsSlackInsteadOfMemory() {
     LatencySettings settings = new LatencySettings(0.25, Parts.RANKS_ONLY);
-    long[] values = Streams.ZOOM_IN.generate(4_000_000, new SplittableRandom(1));
+    long[] values = Streams.ZOOM_IN.generate(977 * BATCH, new SplittableRandom(1));
     LatencyRecorder recorder = new LatencyRecorder(settings);
     for (long value : values) {
       recorder.add(value);
@@ -51,7 +51,7 @@ class SizeBoundTest {
 
     // Three tiers, so the leaf is at 5/6 of ε. One chain alone would pass 500 KB.
     assertThat(leaf.rankError()).isBetween(0.208, 0.209);
-    assertThat(recorder.heapBytes()).isBetween(20_000L, 100_000L);
+    assertThat(recorder.heapBytes()).isBetween(4L * BATCH + 3_600, 4L * BATCH + 83_600);
     new Exact(values).check(leaf);
   }
 

@@ -4,7 +4,7 @@ import { byId, empty, h, row, show, svg, table } from "./dom.js";
 import { percent, whole } from "./format.js";
 
 const STAGES = {
-  shard: "Shards",
+  shard: "Leaves",
   group: "In the groups",
   node: "On the nodes",
   root: "At the root",
