@@ -91,7 +91,7 @@ final class Migration {
       while (seatKeeper.hasAnotherHistory()) {
         pauseFor("an operator, since its voter has another history");
       }
-      try (Storage storage = Storage.open(config, member)) {
+      try (Storage storage = Storage.open(config, member, Storage.folderOf(config))) {
         if (isCopier()) {
           waitFor("the logs to be copied");
           List<String> logs = Context.allLogsOf(config.settings().layout());

@@ -1,5 +1,6 @@
 package dev.magpie.server.node;
 
+import dev.magpie.server.storage.bookie.StorageFolder;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.cluster.Availability;
@@ -136,6 +137,10 @@ public final class Node implements AutoCloseable {
   public void serve() throws JoinRefused, IOException, InterruptedException, ExecutionException {
     WarmUp.giveWayTo(api::connections, () -> 0);
     backend.waitFor("the metadata store");
+    StorageFolder folder = own(Storage.folderOf(config));
+    if (config.has(Role.STORAGE)) {
+      Identity.of(config.dataDir()).map(Identity::clusterId).ifPresent(folder::beginReplay);
+    }
     Metadata member =
         own(
             Metadata.join(
@@ -156,7 +161,7 @@ public final class Node implements AutoCloseable {
     while (seatKeeper.hasAnotherHistory()) {
       Thread.sleep(1000);
     }
-    Storage storage = own(Storage.open(config, member));
+    Storage storage = own(Storage.open(config, member, folder));
     backend.waitFor("the voters to agree on the time");
     clock.settleForQuorum();
     clock.whenAgreed().get();

@@ -1,5 +1,6 @@
 package dev.magpie.server.node;
 
+import dev.magpie.server.storage.bookie.StorageFolder;
 import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
@@ -26,7 +27,17 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
   private static final long MIN_SEGMENT_AGE_MS = 2000;
   private static final long MAX_SEGMENT_AGE_MS = Durations.parseMs("1h");
 
-  static Storage open(NodeConfig config, Metadata metadata) throws IOException {
+  static StorageFolder folderOf(NodeConfig config) {
+    return new StorageFolder(
+        new StorageSettings(
+            config.dataDir().resolve("storage"),
+            config.listen(),
+            config.ports().storage(),
+            config.maxStoredBytes(),
+            Duration.ofMillis(config.replaceAfterMs())));
+  }
+
+  static Storage open(NodeConfig config, Metadata metadata, StorageFolder folder) throws IOException {
     List<String> names = Context.logsOf(config.settings().layout());
     LogSettings settings =
         new LogSettings(
@@ -41,17 +52,7 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
             metadata.directory(),
             metadata.documents(),
             settings);
-    if (!config.has(Role.STORAGE)) {
-      return new Storage(logs, null);
-    }
-    StorageSettings disk =
-        new StorageSettings(
-            config.dataDir().resolve("storage"),
-            config.listen(),
-            config.ports().storage(),
-            config.maxStoredBytes(),
-            Duration.ofMillis(config.replaceAfterMs()));
-    return new Storage(logs, StorageNode.start(logs, disk));
+    return new Storage(logs, config.has(Role.STORAGE) ? StorageNode.start(logs, folder) : null);
   }
 
   /** Every writer asks at every tick, and a crowd is long to go through. */

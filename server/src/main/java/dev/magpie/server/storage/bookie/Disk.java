@@ -77,6 +77,10 @@ public final class Disk implements AutoCloseable {
     measure();
   }
 
+  static boolean exists(Path directory, String clusterId) {
+    return Files.exists(directory.resolve(PREFIX + clusterId));
+  }
+
   /** A tenth of the file system, but 64 MB to 2 GB, and a third of it at most. */
   public static long reserveOf(long totalBytes) {
     return Math.min(totalBytes / 3, Math.max(64 * MB, Math.min(totalBytes / 10, 2048 * MB)));

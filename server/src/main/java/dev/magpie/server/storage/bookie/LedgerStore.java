@@ -120,10 +120,9 @@ final class LedgerStore implements AutoCloseable {
   /** Replays the journals of earlier runs, and begins its own. */
   LedgerStore(Disk disk) throws IOException {
     this.disk = disk;
-    folder = Files.createDirectories(disk.ledgers());
+    folder = disk.ledgers();
     checkpointBytes = (2L * disk.fileMegabytes()) << 20;
-    Files.createDirectories(disk.journals());
-    replayJournals();
+    replayJournals(disk);
     disk.discarded().clear();
     ledgers.addAll(LedgerFiles.ledgersIn(folder));
     watch = new FileWatch(folder);
@@ -265,7 +264,10 @@ final class LedgerStore implements AutoCloseable {
     }
   }
 
-  private void replayJournals() throws IOException {
+  /** Only while no store is open on the disk. */
+  static void replayJournals(Disk disk) throws IOException {
+    Files.createDirectories(disk.ledgers());
+    Files.createDirectories(disk.journals());
     Path replayed = disk.store().resolve("replayed");
     Disk.delete(replayed);
     try (DirectoryStream<Path> journals =
@@ -273,7 +275,7 @@ final class LedgerStore implements AutoCloseable {
       for (Path old : journals) {
         String name = old.getFileName().toString();
         long itsTag = HexFormat.fromHexDigitsToLong(name);
-        JournalReplay.Outcome outcome = replay(old, itsTag);
+        JournalReplay.Outcome outcome = replay(disk, old, itsTag);
         // It is moved first, since a journal that was half deleted would look damaged.
         if (outcome == JournalReplay.Outcome.WHOLE) {
           Files.move(old, replayed);
@@ -292,7 +294,7 @@ final class LedgerStore implements AutoCloseable {
   }
 
   /** A read that fails may work at a later start. After several such starts, it is damage. */
-  private JournalReplay.Outcome replay(Path journal, long itsTag) throws IOException {
+  private static JournalReplay.Outcome replay(Disk disk, Path journal, long itsTag) throws IOException {
     try {
       JournalReplay.Outcome outcome = JournalReplay.replay(journal, itsTag, disk, false);
       if (outcome == JournalReplay.Outcome.UNREADABLE && !disk.keepsFailingReads()) {

@@ -36,6 +36,7 @@ public final class StorageNode implements AutoCloseable {
   private final LedgerLogStore store;
   private final OwnFleet fleet;
   private final StorageSettings settings;
+  private final StorageFolder folder;
   private final Disk disk;
   private final MetadataGuard metadata;
   private final Thread supervisor = Threads.daemon("storage", this::supervise);
@@ -47,12 +48,13 @@ public final class StorageNode implements AutoCloseable {
   private long missedMostNanos = System.nanoTime();
   private boolean hasRun;
 
-  private StorageNode(LedgerLogStore store, OwnFleet fleet, StorageSettings settings)
+  private StorageNode(LedgerLogStore store, OwnFleet fleet, StorageFolder folder)
       throws IOException {
     this.store = store;
     this.fleet = fleet;
-    this.settings = settings;
-    this.disk = new Disk(settings.directory(), fleet.clusterId(), settings.maxStoredBytes());
+    this.folder = folder;
+    this.settings = folder.settings();
+    this.disk = folder.open(fleet.clusterId());
     this.metadata =
         new MetadataGuard(
             fleet, store.manifests(), disk, settings.directory().resolve(RESTORE_SIGNAL));
@@ -65,7 +67,12 @@ public final class StorageNode implements AutoCloseable {
    */
   public static StorageNode start(LedgerLogStore store, StorageSettings settings)
       throws IOException {
-    StorageNode node = new StorageNode(store, store.own(), settings);
+    return start(store, new StorageFolder(settings));
+  }
+
+  /** The same for a folder whose replay may have begun. */
+  public static StorageNode start(LedgerLogStore store, StorageFolder folder) throws IOException {
+    StorageNode node = new StorageNode(store, store.own(), folder);
     node.supervisor.start();
     return node;
   }
@@ -137,6 +144,7 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private void supervise() {
+    folder.awaitReplay();
     long backOffMs = WATCH_MS;
     try {
       do {
@@ -196,6 +204,7 @@ public final class StorageNode implements AutoCloseable {
       run.bookie().guard().begin(fleet.ids().beginRun(fleet.self(), above).join());
       hasRun = true;
       run.listen();
+      LOG.info("Storage takes and gives copies");
       problem = "is stopping";
       repairWhileRunning(run);
     }
