@@ -37,3 +37,8 @@ In a full run at d8a60954 the writer had moved from a, b, e to b, c, d and was c
 It did not show in 24 runs side by side, nor in 60 with the whole process stopped for 1.2 s again and again. With twelve at a time on one core, one run moved without the test seeing a reason, and every roll-over there had an unfit member. That the full run had this cause is again an inference.
 The test now also measures the silence itself. It allows a move once a member has not been seen answering for 850 ms, which is the second less the 150 ms for which an answer counts as fresh.
 That is slightly weaker, as its reviewer noted: a stall of the test's own thread for so long now excuses any move. Nor does it cover a member that was unfit before the test began to look.
+
+## And a third time
+
+It failed in the same way on four overloaded cores. Reading then showed a cause that needs no unfit member. The fixture waited until each node took itself to be up, and in a crowd that is presumed at once.
+So the writer could choose a bookie that had not begun its run yet. That one then refuses the older ledger, and the writer rightly moves. The fixture now waits until each bookie runs. The test is unchanged, and that the failed runs had this cause is once more an inference.

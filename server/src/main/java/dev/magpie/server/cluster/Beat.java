@@ -11,7 +11,18 @@ public final class Beat {
   /** Time for a message to reach an owner on a busy machine. */
   private static final long LEAD_MS = 10;
 
+  /** Time for a node's groups to make their entries of a beat. It divides the period. */
+  private static final long ENTRIES_MS = 10;
+
   private Beat() {}
+
+  /**
+   * How long an entry may wait for those of other groups. All nodes then send theirs at the same
+   * moment, so each disk syncs once.
+   */
+  public static long entryWaitMs(long timeMs) {
+    return ENTRIES_MS - Math.floorMod(timeMs, ENTRIES_MS);
+  }
 
   /**
    * How long to hold pieces for another node's group. In a large cluster they all leave just ahead

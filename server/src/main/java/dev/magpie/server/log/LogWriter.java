@@ -14,6 +14,11 @@ public interface LogWriter {
    */
   CompletableFuture<Void> append(byte[] entry);
 
+  /** The same, but the entry may wait this long to be sent together with those of other logs. */
+  default CompletableFuture<Void> append(byte[] entry, long mayWaitMs) {
+    return append(entry);
+  }
+
   /**
    * Gives an index below which all entries are durable, and from which on none was called durable
    * before this call. A writer cannot know that by itself, since its machine may have been resumed

@@ -1,6 +1,5 @@
 package dev.magpie.server.node;
 
-import dev.magpie.server.storage.bookie.StorageFolder;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.cluster.Availability;
@@ -24,6 +23,7 @@ import dev.magpie.server.runtime.ThreadLoop;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.InnerPorts;
 import dev.magpie.server.shard.entry.Packing;
+import dev.magpie.server.storage.bookie.StorageFolder;
 import dev.magpie.server.takeover.FailoverController;
 import dev.magpie.server.time.ClusterClock;
 import io.netty.util.ResourceLeakDetector;

@@ -1,6 +1,5 @@
 package dev.magpie.server.node;
 
-import dev.magpie.server.storage.bookie.StorageFolder;
 import dev.magpie.protocol.Durations;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
@@ -12,6 +11,7 @@ import dev.magpie.server.metadata.Metadata;
 import dev.magpie.server.placement.Placement;
 import dev.magpie.server.storage.LedgerLogStore;
 import dev.magpie.server.storage.LogSettings;
+import dev.magpie.server.storage.bookie.StorageFolder;
 import dev.magpie.server.storage.bookie.StorageNode;
 import dev.magpie.server.storage.bookie.StorageSettings;
 import java.io.IOException;
@@ -37,7 +37,8 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
             Duration.ofMillis(config.replaceAfterMs())));
   }
 
-  static Storage open(NodeConfig config, Metadata metadata, StorageFolder folder) throws IOException {
+  static Storage open(NodeConfig config, Metadata metadata, StorageFolder folder)
+      throws IOException {
     List<String> names = Context.logsOf(config.settings().layout());
     LogSettings settings =
         new LogSettings(

@@ -844,8 +844,13 @@ final class GroupOwner {
 
     private void append(List<Batch> batches, OpenWindows open) {
       lastEventsMs = loop.nowMs();
-      state.append(
-          batches, open, slowLimits.get(), entry -> tenure.append(entry.toBytes(), () -> {}));
+      // A lone sender, a closing window and a backlog would all feel the wait.
+      boolean calm = batches.size() > 1 && state.oldestOpen() >= context.currentWindow();
+      state.append(batches, open, slowLimits.get(), entry -> send(entry.toBytes(), calm));
+    }
+
+    private void send(byte[] entry, boolean mayWait) {
+      tenure.appendWithin(mayWait ? Beat.entryWaitMs(context.timeMs()) : 0, entry);
     }
 
     private void sealBelow(long window) {

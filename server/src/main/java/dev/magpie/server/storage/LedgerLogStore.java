@@ -74,6 +74,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private final SegmentWriter.Shared shared;
   // The logs whose last recovery has not succeeded.
   private final Set<String> unrecovered = ConcurrentHashMap.newKeySet();
+  private final Map<String, DurableMark> heardMarks = new ConcurrentHashMap<>();
   private final Map<String, Problem> problems = new ConcurrentHashMap<>();
 
   /**
@@ -98,7 +99,14 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     LedgerOpener opener = new LedgerOpener(fleet, health, settings, loop);
     this.shared =
         new SegmentWriter.Shared(
-            settings, manifests, opener, fleet, health, loop, new Writers(loop));
+            settings,
+            manifests,
+            opener,
+            fleet,
+            health,
+            loop,
+            new Writers(loop),
+            new AppendQueue(loop));
   }
 
   /** Keeps the logs on the cluster's own storage nodes. */
@@ -190,6 +198,9 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
 
   @Override
   public void expectReads(String log, DurableMark mark) {
+    if (!mark.equals(heardMarks.put(log, mark))) {
+      health.noteTraffic();
+    }
     fleet.hear(mark);
     manifests.settleByWordOf(log, mark);
   }

@@ -12,6 +12,7 @@ import dev.magpie.server.storage.fleet.Health;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.Segment;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +92,7 @@ final class LedgerWriter {
   private final Health health;
   private final Loop loop;
   private final List<Copy> copies;
+  private final List<String> members;
   private final int quorum;
   private final long createdMs;
   private final TreeMap<Long, LedgerEntry> kept = new TreeMap<>();
@@ -127,6 +129,7 @@ final class LedgerWriter {
         members.stream()
             .map(node -> new Copy(node, health.of(node), holdBack && here.contains(node)))
             .toList();
+    this.members = List.copyOf(members);
     this.quorum = Segment.quorumOf(members.size());
     this.alwaysSpent = isSpent();
     byte[] name = log.getBytes(UTF_8);
@@ -140,7 +143,7 @@ final class LedgerWriter {
   }
 
   List<String> members() {
-    return copies.stream().map(copy -> copy.node).toList();
+    return members;
   }
 
   int quorum() {
@@ -301,13 +304,10 @@ final class LedgerWriter {
 
   /** The largest entry for which a quorum has room. */
   long fittingBytes() {
-    long[] sizes =
-        copies.stream()
-            .filter(Copy::isLive)
-            .mapToLong(c -> c.health.fittingBytes())
-            .sorted()
-            .toArray();
-    return sizes.length < quorum ? 0 : sizes[sizes.length - quorum];
+    long[] sizes = new long[copies.size()];
+    Arrays.setAll(sizes, i -> copies.get(i).isLive() ? copies.get(i).health.fittingBytes() : 0);
+    Arrays.sort(sizes);
+    return sizes[sizes.length - quorum];
   }
 
   /**
@@ -338,6 +338,9 @@ final class LedgerWriter {
   /** Sends again what has failed, and notes who is slow. */
   void tick() {
     alwaysSpent &= isSpent();
+    if (added > addedAtLastTick || count(copy -> copy.ticksAwaited > 0) > 0) {
+      health.noteTraffic();
+    }
     for (Copy copy : copies) {
       checkPace(copy);
       copy.ticksAwaited = copy.entriesInFlight == 0 && !copy.onTrial ? 0 : copy.ticksAwaited + 1;
@@ -384,7 +387,9 @@ final class LedgerWriter {
    */
   private void checkPace(Copy copy) {
     if (copy.pace() >= copy.target || copy.failed || !isFed(copy)) {
-      copy.target = copies.stream().mapToLong(Copy::pace).max().orElseThrow();
+      for (Copy other : copies) {
+        copy.target = Math.max(copy.target, other.pace());
+      }
       copy.ticksBehind = 0;
     } else if (++copy.ticksBehind >= SLOW_TICKS && copy.health.hasJustAnswered()) {
       copy.health.markSlow();

@@ -60,7 +60,8 @@ final class SegmentWriter implements LogWriter {
       Fleet fleet,
       Health health,
       Loop loop,
-      Writers writers) {}
+      Writers writers,
+      AppendQueue appends) {}
 
   private record Append(byte[] entry, CompletableFuture<Void> durable) {}
 
@@ -137,12 +138,17 @@ final class SegmentWriter implements LogWriter {
 
   @Override
   public CompletableFuture<Void> append(byte[] entry) {
+    return append(entry, 0);
+  }
+
+  @Override
+  public CompletableFuture<Void> append(byte[] entry, long mayWaitMs) {
     LogException failed = failure;
     if (failed != null) {
       return CompletableFuture.failedFuture(failed);
     }
     Append append = new Append(entry, new CompletableFuture<>());
-    shared.loop().execute(() -> add(append));
+    shared.appends().add(() -> add(append), mayWaitMs);
     return append.durable();
   }
 

@@ -210,10 +210,19 @@ public final class Tenure {
 
   /** The tasks run in the order of their entries. */
   public void append(byte[] entry, Runnable whenDurable) {
+    follow(writer().append(entry), whenDurable);
+  }
+
+  /** See {@link LogWriter#append(byte[], long)}. */
+  public void appendWithin(long mayWaitMs, byte[] entry) {
+    follow(writer().append(entry, mayWaitMs), () -> {});
+  }
+
+  private void follow(CompletableFuture<Void> appended, Runnable whenDurable) {
     long index = nextIndex++;
     appends.addLast(new Append(index, loop.nowMs(), whenDurable));
     after(
-        writer().append(entry),
+        appended,
         durable -> {
           while (!hasEnded() && !appends.isEmpty() && appends.getFirst().index() <= index) {
             appends.removeFirst().whenDurable().run();

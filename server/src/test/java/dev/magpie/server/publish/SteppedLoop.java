@@ -6,7 +6,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 
 /** A loop whose time passes only when the test says so. */
-final class SteppedLoop implements Loop {
+public final class SteppedLoop implements Loop {
   private record Task(long dueMs, long order, Runnable work) {}
 
   private final Queue<Task> tasks =
@@ -29,7 +29,7 @@ final class SteppedLoop implements Loop {
     tasks.add(new Task(nowMs + delayMs, order++, task));
   }
 
-  void runUntil(long endMs) {
+  public void runUntil(long endMs) {
     while (!tasks.isEmpty() && tasks.element().dueMs() <= endMs) {
       nowMs = tasks.element().dueMs();
       tasks.remove().work().run();

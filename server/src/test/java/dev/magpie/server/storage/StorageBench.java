@@ -117,7 +117,9 @@ final class StorageBench {
       for (LogWriter writer : writers) {
         LockSupport.parkNanos((long) (2000 * micros * Math.random()));
         long began = System.nanoTime();
-        writer.append(entry).thenRun(() -> delays.add(System.nanoTime() - began));
+        writer
+            .append(entry, Beat.entryWaitMs(began / 1_000_000))
+            .thenRun(() -> delays.add(System.nanoTime() - began));
       }
     }
   }

@@ -206,7 +206,8 @@ public final class StorageCluster implements AutoCloseable {
     }
 
     void awaitListening() throws Exception {
-      await(() -> requireNonNull(client).store.health().of(id).isUp());
+      // In a crowd, a node is presumed to be up before it has answered.
+      await(() -> storage().isRunning() && store().health().of(id).isUp());
     }
 
     void wipe() throws IOException {

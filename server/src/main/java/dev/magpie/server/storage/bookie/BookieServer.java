@@ -9,6 +9,7 @@ import dev.magpie.server.storage.fleet.BookieFrames.Reply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -38,6 +39,10 @@ final class BookieServer implements AutoCloseable {
 
   private void setUp(Channel channel) {
     channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+    // What a node sends in one beat is then read at once, and need not be pieced together.
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 65_536, 1 << 20));
     channel
         .pipeline()
         .addLast(new FlushConsolidationHandler(256, true), BookieFrames.splitter(), new Session());

@@ -8,6 +8,7 @@ import dev.magpie.server.storage.fleet.BookieFrames.Request;
 import dev.magpie.server.storage.fleet.Bookies.Added;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.storage.fleet.LocalBookie;
 import dev.magpie.server.storage.fleet.OwnFleet;
 import dev.magpie.server.storage.fleet.Responder;
 import io.netty.buffer.ByteBuf;
@@ -35,7 +36,7 @@ import org.slf4j.event.Level;
  * so a disk that hangs holds up no probe, and a long replay holds up no takeover. Thread-safe.
  */
 @SuppressWarnings("EnumOrdinal") // Ordinals go on the wire, and FormatShapesTest holds them fast.
-final class BookieService implements AutoCloseable {
+final class BookieService implements LocalBookie, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BookieService.class);
   private static final int READ_BYTES = 2 << 20;
   private static final int MAX_WAITING_REQUESTS = 100_000;
@@ -54,12 +55,8 @@ final class BookieService implements AutoCloseable {
     this.self = self;
   }
 
-  /**
-   * Never blocks. The responder hears once, on any thread, unless the bookie stops first.
-   *
-   * @param body an intact entry, or empty
-   */
-  void handle(Request request, ByteBuf body, Responder responder) {
+  @Override
+  public void handle(Request request, ByteBuf body, Responder responder) {
     if (!request.to().equals(self) || bookie.guard().hearOf(request.run())) {
       responder.reply(Reply.MISADDRESSED, Unpooled.EMPTY_BUFFER);
       return;

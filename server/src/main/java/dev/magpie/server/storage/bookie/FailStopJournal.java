@@ -1,6 +1,7 @@
 package dev.magpie.server.storage.bookie;
 
 import dev.magpie.server.log.LogStore;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.File;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.bookie.BufferedChannel;
@@ -28,10 +30,23 @@ import org.apache.bookkeeper.util.DiskChecker;
  */
 final class FailStopJournal extends Journal {
   private static final int FILE_HEADER_BYTES = 512;
+  private static final long GROUP_WAIT_NANOS = 2_000_000;
 
   private final class JournalFile extends BufferedChannel {
     JournalFile(FileChannel channel, int capacity) throws IOException {
       super(PooledByteBufAllocator.DEFAULT, channel, capacity);
+    }
+
+    /**
+     * The first record of a group waits here for the others. In the journal's own wait, each of
+     * them would wake its thread.
+     */
+    @Override
+    public void write(ByteBuf length, ByteBuf record) throws IOException {
+      if (position() == getFileChannelPosition()) {
+        LockSupport.parkNanos(GROUP_WAIT_NANOS);
+      }
+      super.write(length, record);
     }
 
     @Override
@@ -161,7 +176,7 @@ final class FailStopJournal extends Journal {
 
   private static ServerConfiguration configuration(int fileMegabytes, int queued) {
     ServerConfiguration conf = new ServerConfiguration();
-    conf.setJournalSyncData(true).setJournalMaxGroupWaitMSec(2);
+    conf.setJournalSyncData(true).setJournalMaxGroupWaitMSec(0);
     // A beat's entries fit, so they take one write and one sync.
     conf.setJournalWriteBufferSizeKB(512).setJournalBufferedWritesThreshold(4 << 20);
     // Dropping its pages from the cache needs access to the insides of the JDK.

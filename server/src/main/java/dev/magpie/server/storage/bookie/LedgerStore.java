@@ -294,7 +294,8 @@ final class LedgerStore implements AutoCloseable {
   }
 
   /** A read that fails may work at a later start. After several such starts, it is damage. */
-  private static JournalReplay.Outcome replay(Disk disk, Path journal, long itsTag) throws IOException {
+  private static JournalReplay.Outcome replay(Disk disk, Path journal, long itsTag)
+      throws IOException {
     try {
       JournalReplay.Outcome outcome = JournalReplay.replay(journal, itsTag, disk, false);
       if (outcome == JournalReplay.Outcome.UNREADABLE && !disk.keepsFailingReads()) {

@@ -218,6 +218,7 @@ public final class StorageNode implements AutoCloseable {
     // Apart, since it waits for the metadata store and for the disk.
     ScheduledExecutorService marker = Threads.scheduler("storage-marks");
     try (ThreadLoop loop = new ThreadLoop("storage-repair", ThreadLoop.HALT)) {
+      fleet.bookies().setLocal(fleet.self(), run.service());
       repair =
           new Repair(store, fleet, bookie.guard(), bookie, settings.replaceAfter(), loop, workers);
       marker.scheduleWithFixedDelay(() -> mark(bookie), MARK_MS, MARK_MS, MILLISECONDS);
@@ -229,6 +230,7 @@ public final class StorageNode implements AutoCloseable {
       marker.shutdownNow();
       marker.awaitTermination(Long.MAX_VALUE, MILLISECONDS);
       metadata.endRun(bookie.synced());
+      fleet.bookies().setLocal(fleet.self(), null);
       if (metadata.wasPutBack()) {
         store.closeWriters();
       }

@@ -15,6 +15,7 @@ import dev.magpie.server.storage.fleet.Fleet.Report;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.ManifestTail;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -56,6 +57,10 @@ public final class BookieConnections implements Bookies {
 
   // These belong to the loop.
   private final Map<String, BookieLink> links = new HashMap<>();
+  private final Map<String, LocalBookie> local = new HashMap<>();
+  // An entry goes to its members one right after another, and they share its bytes.
+  private @Nullable LedgerEntry lastEntry;
+  private ByteBuf lastBytes = Unpooled.EMPTY_BUFFER;
   private boolean closed;
 
   /** The caller ends the loop, after it has closed the connections. */
@@ -217,13 +222,24 @@ public final class BookieConnections implements Bookies {
     if (loop.inEventLoop()) {
       BookieLink link = linkTo(node);
       if (link != null) {
-        link.send(request, entry, responder);
+        link.send(request, entry == null ? Unpooled.EMPTY_BUFFER : bytesOf(entry), responder);
         return;
       }
     } else if (onLoop(() -> send(node, request, entry, responder))) {
       return;
     }
     responder.reply(Reply.FAILED, Unpooled.EMPTY_BUFFER);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private ByteBuf bytesOf(LedgerEntry entry) {
+    if (entry != lastEntry) {
+      ByteBuf bytes = entry.writeTo(PooledByteBufAllocator.DEFAULT.directBuffer(entry.size()));
+      lastBytes.release();
+      lastBytes = bytes;
+      lastEntry = entry;
+    }
+    return lastBytes;
   }
 
   /** A new address gets a new link, or the one to a silent old process would stay in use. */
@@ -234,16 +250,22 @@ public final class BookieConnections implements Bookies {
     }
     String address = member.storageAddress();
     BookieLink old = links.get(node);
-    if (old != null && old.leadsTo(address)) {
+    if (old != null && !old.isBroken() && old.address.equals(address)) {
       return old;
     }
-    BookieLink link = new BookieLink(address, loop);
+    LocalBookie bookie = local.get(node);
+    BookieLink link = bookie == null ? dial(address) : new LocalLink(address, loop, bookie);
     links.put(node, link);
-    CompletableFuture.supplyAsync(() -> resolve(address), lookups)
-        .thenAcceptAsync(link::dial, loop);
     if (old != null) {
       onLoop(old::breakOff);
     }
+    return link;
+  }
+
+  private SocketLink dial(String address) {
+    SocketLink link = new SocketLink(address, loop);
+    CompletableFuture.supplyAsync(() -> resolve(address), lookups)
+        .thenAcceptAsync(link::dial, loop);
     return link;
   }
 
@@ -251,6 +273,12 @@ public final class BookieConnections implements Bookies {
     int colon = address.lastIndexOf(':');
     return new InetSocketAddress(
         address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+  }
+
+  @Override
+  public void setLocal(String node, @Nullable LocalBookie bookie) {
+    onLoop(() -> local.compute(node, (same, old) -> bookie));
+    hangUp(node);
   }
 
   @Override
@@ -270,6 +298,8 @@ public final class BookieConnections implements Bookies {
         () -> {
           closed = true;
           links.values().forEach(BookieLink::breakOff);
+          lastBytes.release();
+          lastBytes = Unpooled.EMPTY_BUFFER;
           lookups.shutdown();
           readers.shutdown();
         });

@@ -36,7 +36,11 @@ public final class BookieFrames {
     FENCE_AND_READ,
     READ,
     PROBE,
-    EXTENT
+    EXTENT;
+
+    boolean storesAnEntry() {
+      return this == APPEND || this == RESTORE || this == OFFER;
+    }
   }
 
   private static final Operation[] OPERATIONS = Operation.values();

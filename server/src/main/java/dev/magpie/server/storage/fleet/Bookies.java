@@ -76,6 +76,9 @@ public interface Bookies extends AutoCloseable {
 
   CompletableFuture<Report> probe(String node);
 
+  /** From now on, requests to this node go to that bookie, or over the network if it is null. */
+  default void setLocal(String node, @Nullable LocalBookie bookie) {}
+
   /** Whatever is under way fails, and the next request connects again. */
   void hangUp(String node);
 

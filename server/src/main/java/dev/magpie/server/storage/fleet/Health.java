@@ -36,14 +36,15 @@ import org.slf4j.LoggerFactory;
 public final class Health {
   private static final Logger LOG = LoggerFactory.getLogger(Health.class);
   private static final long PROBE_MS = 100;
-  // For a bookie that is syncing entries, and so is plainly alive. Also for all in a large cluster,
-  // or a writer would send as many probes as entries.
+  // For a bookie that is syncing entries, and so is plainly alive. Also for all while the logs are
+  // idle, and in a large cluster, or a writer would send as many probes as entries.
   private static final long RARE_PROBE_MS = 350;
   // Bookies that this node does not use are probed in turns, so that the cost does not grow.
   private static final int IDLE_PROBES_AT_ONCE = 4;
   private static final int ROUNDS_PER_IDLE_PROBE_IN_CROWD = 10;
   private static final Report PRESUMED = new Report(0, true, Long.MAX_VALUE);
   private static final long IN_USE_MS = 5000;
+  private static final long IDLE_AFTER_MS = 1000;
   private static final long LATE_MS = 150;
   private static final long DOWN_MS = 1000;
   private static final long SLOW_FOR_MS = 10_000;
@@ -136,6 +137,11 @@ public final class Health {
       slowUntil = loop.nowMs() + SLOW_FOR_MS;
     }
 
+    private boolean isDue(boolean large) {
+      boolean rarely = large || hasSyncedWithin(PROBE_MS) || millisSince(trafficAt) > IDLE_AFTER_MS;
+      return !rarely || !isUp() || millisSince(probedAt) >= RARE_PROBE_MS;
+    }
+
     private long delayMs() {
       return report == null ? millisSince(heardAt) : probing ? millisSince(probedAt) : 0;
     }
@@ -159,6 +165,7 @@ public final class Health {
   private final Random random;
   private volatile List<Site> sites = List.of();
   private volatile boolean zoned;
+  private volatile long trafficAt;
   private volatile String local = "";
   private final Set<String> formerSites = new HashSet<>();
   private int turn;
@@ -169,6 +176,7 @@ public final class Health {
     this.fleet = fleet;
     this.loop = loop;
     this.random = random;
+    this.trafficAt = loop.nowMs();
     loop.repeat(PROBE_MS, this::probe);
   }
 
@@ -222,7 +230,12 @@ public final class Health {
     Futures.all(probes).whenComplete((done, failure) -> mostAnswer.complete(false));
   }
 
-  /** Has the bookie probed at the full rate for the next few seconds. */
+  /** Says that entries are under way, from this node or from one whose logs it may inherit. */
+  public void noteTraffic() {
+    trafficAt = loop.nowMs();
+  }
+
+  /** For the next few seconds, the bookie need not wait for its turn to be probed. */
   public void use(String node) {
     of(node).usedAt = loop.nowMs();
   }
@@ -282,8 +295,11 @@ public final class Health {
 
   /** Whether a fit node could take these copies to one more machine or zone. */
   public boolean canSpread(List<String> members) {
-    if (members.stream().map(node -> of(node).machine).distinct().count() < members.size()) {
-      return choose(members.size()).size() == members.size();
+    Set<@Nullable String> machines = new HashSet<>();
+    for (String node : members) {
+      if (!machines.add(of(node).machine)) {
+        return choose(members.size()).size() == members.size();
+      }
     }
     if (!zoned) {
       return false;
@@ -358,10 +374,9 @@ public final class Health {
         if (site.local()) {
           local = site.node();
         }
-        long pauseMs = large || millisSince(node.syncedAt) < PROBE_MS ? RARE_PROBE_MS : 0;
         if (millisSince(node.usedAt) >= IN_USE_MS) {
           idle.add(site.node());
-        } else if (!node.isUp() || millisSince(node.probedAt) >= pauseMs) {
+        } else if (node.isDue(large)) {
           probe(site.node(), node);
         }
       }
@@ -375,8 +390,9 @@ public final class Health {
     turn = Math.floorMod(turn + IDLE_PROBES_AT_ONCE, Math.max(1, idle.size()));
     for (int i = 0; i < idle.size(); i++) {
       State node = of(idle.get(i));
-      if (millisSince(node.metAt) < IN_USE_MS
-          || Math.floorMod(i - turn, idle.size()) < IDLE_PROBES_AT_ONCE) {
+      if (node.isDue(false)
+          && (millisSince(node.metAt) < IN_USE_MS
+              || Math.floorMod(i - turn, idle.size()) < IDLE_PROBES_AT_ONCE)) {
         probe(idle.get(i), node);
       }
     }
