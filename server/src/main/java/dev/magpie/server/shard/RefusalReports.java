@@ -71,6 +71,8 @@ public final class RefusalReports {
   }
 
   /**
+   * Counts a refused request.
+   *
    * @param hasSequence whether the id names the very batch, whose retries then count once
    */
   public synchronized void note(
