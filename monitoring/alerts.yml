@@ -264,3 +264,64 @@ groups:
         annotations:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days."
           runbook: docs/operations.md#magpiecertificateexpiring
+
+  # The traffic that Magpie watches. A result lists only what its bounds prove: see docs/suspects.md.
+  - name: magpie-traffic
+    rules:
+      - alert: MagpieRegionFailing
+        expr: max by (cluster, name) (magpie_change_age_seconds{kind="region_failing"}) >= 20
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests fail in region {{ $labels.name }}."
+          runbook: docs/operations.md#magpieregionfailing
+
+      - alert: MagpieRegionSilent
+        expr: max by (cluster, name) (magpie_change_age_seconds{kind="region_silent"}) >= 20
+        labels: {severity: critical}
+        annotations:
+          summary: "Region {{ $labels.name }} has no requests."
+          runbook: docs/operations.md#magpieregionsilent
+
+      - alert: MagpieRegionSlow
+        expr: max by (cluster, name) (magpie_change_age_seconds{kind="region_slow"}) >= 20
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of region {{ $labels.name }} has doubled."
+          runbook: docs/operations.md#magpieregionslow
+
+      - alert: MagpieSourcesSilent
+        expr: max by (cluster, name) (magpie_change_age_seconds{kind="sources_silent"}) >= 20
+        labels: {severity: warning}
+        annotations:
+          summary: "Fewer sources report than usual."
+          runbook: docs/operations.md#magpiesourcessilent
+
+      - alert: MagpieMerchantVanished
+        expr: max by (cluster, name) (magpie_change_age_seconds{kind="merchant_vanished"}) >= 20
+        labels: {severity: warning}
+        annotations:
+          summary: "The large merchant {{ $labels.name }} has all but stopped."
+          runbook: docs/operations.md#magpiemerchantvanished
+
+      - alert: MagpieMerchantSurged
+        expr: max by (cluster, name) (magpie_change_age_seconds{kind="merchant_surged"}) >= 20
+        labels: {severity: warning}
+        annotations:
+          summary: "The merchant {{ $labels.name }} has tripled its requests."
+          runbook: docs/operations.md#magpiemerchantsurged
+
+      - alert: MagpieSourceSuspect
+        expr: max by (cluster, kind, source) (magpie_suspect_times_lower{source!=""})
+        for: 20s
+        labels: {severity: warning}
+        annotations:
+          summary: "The source {{ $labels.source }} has far more than its share of {{ $labels.kind }} requests."
+          runbook: docs/operations.md#magpiesourcesuspect
+
+      - alert: MagpieMerchantSuspect
+        expr: max by (cluster, kind, merchant) (magpie_suspect_times_lower{merchant!=""})
+        for: 20s
+        labels: {severity: warning}
+        annotations:
+          summary: "The merchant {{ $labels.merchant }} has far more than its share of {{ $labels.kind }} requests."
+          runbook: docs/operations.md#magpiemerchantsuspect

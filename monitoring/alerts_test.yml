@@ -386,3 +386,75 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: main, reason: not_server, severity: warning}
             exp_annotations: {summary: "Spans are not taken for requests, for not_server.", runbook: "docs/operations.md#magpiespansignored"}
+
+  # Nothing for a minute, then everything for a minute. Node n2 is one result behind.
+  - interval: 10s
+    input_series:
+      - {series: 'magpie_change_age_seconds{cluster="main",instance="n1",kind="region_slow"}', values: 0x24}
+      - {series: 'magpie_suspect_times_lower{cluster="main",instance="n1",kind="slow"}', values: 0x24}
+      - {series: 'magpie_change_age_seconds{cluster="main",instance="n2",kind="region_slow",name="eu"}', values: _x7 10+10x7 stale}
+      - {series: 'magpie_change_age_seconds{cluster="main",instance="n1",kind="region_failing",name="us"}', values: _x6 10+10x7 stale}
+      - {series: 'magpie_change_age_seconds{cluster="main",instance="n1",kind="region_silent",name="sa"}', values: _x6 10+10x7 stale}
+      - {series: 'magpie_change_age_seconds{cluster="main",instance="n1",kind="region_slow",name="eu"}', values: _x6 10+10x7 stale}
+      - {series: 'magpie_change_age_seconds{cluster="main",instance="n1",kind="sources_silent",name="sources"}', values: _x6 10+10x7 stale}
+      - {series: 'magpie_change_age_seconds{cluster="main",instance="n1",kind="merchant_vanished",name="m3"}', values: _x6 10+10x7 stale}
+      - {series: 'magpie_change_age_seconds{cluster="main",instance="n1",kind="merchant_surged",name="m5000"}', values: _x6 10+10x7 stale}
+      - {series: 'magpie_suspect_times_lower{cluster="main",instance="n1",kind="slow",source="api-17"}', values: _x6 30x7 stale}
+      - {series: 'magpie_suspect_times_lower{cluster="main",instance="n1",kind="failed",merchant="m400"}', values: _x6 30x7 stale}
+    alert_rule_test:
+      - {alertname: MagpieRegionFailing, eval_time: 0m}
+      - alertname: MagpieRegionFailing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: us, severity: critical}
+            exp_annotations: {summary: "Requests fail in region us.", runbook: "docs/operations.md#magpieregionfailing"}
+      - {alertname: MagpieRegionFailing, eval_time: 3m}
+      - {alertname: MagpieRegionSilent, eval_time: 0m}
+      - alertname: MagpieRegionSilent
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: sa, severity: critical}
+            exp_annotations: {summary: "Region sa has no requests.", runbook: "docs/operations.md#magpieregionsilent"}
+      - {alertname: MagpieRegionSilent, eval_time: 3m}
+      - {alertname: MagpieRegionSlow, eval_time: 0m}
+      - alertname: MagpieRegionSlow
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: eu, severity: warning}
+            exp_annotations: {summary: "The p99 of region eu has doubled.", runbook: "docs/operations.md#magpieregionslow"}
+      - {alertname: MagpieRegionSlow, eval_time: 3m}
+      - {alertname: MagpieSourcesSilent, eval_time: 0m}
+      - alertname: MagpieSourcesSilent
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: sources, severity: warning}
+            exp_annotations: {summary: "Fewer sources report than usual.", runbook: "docs/operations.md#magpiesourcessilent"}
+      - {alertname: MagpieSourcesSilent, eval_time: 3m}
+      - {alertname: MagpieMerchantVanished, eval_time: 0m}
+      - alertname: MagpieMerchantVanished
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: m3, severity: warning}
+            exp_annotations: {summary: "The large merchant m3 has all but stopped.", runbook: "docs/operations.md#magpiemerchantvanished"}
+      - {alertname: MagpieMerchantVanished, eval_time: 3m}
+      - {alertname: MagpieMerchantSurged, eval_time: 0m}
+      - alertname: MagpieMerchantSurged
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, name: m5000, severity: warning}
+            exp_annotations: {summary: "The merchant m5000 has tripled its requests.", runbook: "docs/operations.md#magpiemerchantsurged"}
+      - {alertname: MagpieMerchantSurged, eval_time: 3m}
+      - {alertname: MagpieSourceSuspect, eval_time: 0m}
+      - alertname: MagpieSourceSuspect
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, kind: slow, source: api-17, severity: warning}
+            exp_annotations: {summary: "The source api-17 has far more than its share of slow requests.", runbook: "docs/operations.md#magpiesourcesuspect"}
+      - {alertname: MagpieSourceSuspect, eval_time: 3m}
+      - {alertname: MagpieMerchantSuspect, eval_time: 0m}
+      - alertname: MagpieMerchantSuspect
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: main, kind: failed, merchant: m400, severity: warning}
+            exp_annotations: {summary: "The merchant m400 has far more than its share of failed requests.", runbook: "docs/operations.md#magpiemerchantsuspect"}
+      - {alertname: MagpieMerchantSuspect, eval_time: 3m}

@@ -311,6 +311,10 @@ public final class RangeSummary {
     return all[0];
   }
 
+  public void forEachRegion(BiConsumer<String, LatencySummary> visitor) {
+    latencies().forEach(visitor);
+  }
+
   /** Whether every region has kept its GK summary. */
   public boolean hasAllRanks() {
     return latencies().allHaveRanks();

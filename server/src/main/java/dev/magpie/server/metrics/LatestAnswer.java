@@ -68,6 +68,7 @@ public final class LatestAnswer {
         "No merchant without a series has more events than this.",
         unlistedUpper);
     result.regionsWith(regions).forEach(region -> write(page, region));
+    IncidentGauges.write(page, result);
   }
 
   private static void write(Page page, WindowResult.Sources sources) {

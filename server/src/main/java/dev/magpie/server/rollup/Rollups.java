@@ -85,6 +85,11 @@ public final class Rollups {
     return ask(from, to, span -> new SeriesQuestion(span, leastStep, latencies));
   }
 
+  public CompletableFuture<LatencyBuckets> buckets(long from, long to) {
+    return ask(from, to, LatencyBuckets.Of::new)
+        .thenApply(answer -> Json.read(answer.json(), LatencyBuckets.class));
+  }
+
   private static void checkStep(long leastStep) {
     if (leastStep < 1 || leastStep > Integer.MAX_VALUE) {
       throw Refusal.invalid("step", "must be 1 to " + Integer.MAX_VALUE + " windows");

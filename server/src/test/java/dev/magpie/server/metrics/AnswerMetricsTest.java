@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Change;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
@@ -28,6 +29,23 @@ class AnswerMetricsTest {
         .contains("magpie_window_unlisted_events_upper 35.0")
         .filteredOn(line -> line.contains("merchant="))
         .hasSize(4);
+  }
+
+  @Test
+  void changesAndSuspectsHaveSeriesByName() {
+    WindowResult result =
+        result(4)
+            .with(
+                List.of(),
+                List.of(new WindowResult.Suspect("api-7", null, "slow", 50, 52, 60, 9)),
+                List.of(new Change(Change.REGION_SLOW, "eu", 2, 1, 3)));
+    assertThat(linesOf(page -> LatestAnswer.write(page, result, Set.of(), 100, 0)))
+        .contains(
+            "magpie_change_age_seconds{kind=\"region_slow\",name=\"eu\"} 3.0",
+            "magpie_change_age_seconds{kind=\"region_silent\",name=\"\"} 0.0",
+            "magpie_suspect_events_lower{kind=\"slow\",source=\"api-7\"} 50.0",
+            "magpie_suspect_times_lower{kind=\"slow\",source=\"api-7\"} 9.0",
+            "magpie_suspect_times_lower{kind=\"failed\",source=\"\"} 0.0");
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.magpie.server.api.http.Response;
 import dev.magpie.server.metrics.Jvm;
 import dev.magpie.server.metrics.LatestAnswer;
 import dev.magpie.server.metrics.Page;
+import dev.magpie.server.metrics.RegionHistograms;
 import dev.magpie.server.metrics.ResultTally;
 import dev.magpie.server.runtime.Throttle;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ final class Scrapes {
   private final Executor workers;
   private final Consumer<Page> port;
   private final ResultTally tally;
+  private final RegionHistograms histograms;
   private final Throttle pages;
 
   Scrapes(Backend backend, Executor workers, Consumer<Page> port) {
@@ -31,6 +33,7 @@ final class Scrapes {
     this.port = port;
     this.pages = new Throttle(2, 64, "this node has too many scrapes to answer", workers);
     this.tally = new ResultTally(backend::results);
+    this.histograms = new RegionHistograms((from, to) -> backend.rollups().buckets(from, to));
   }
 
   CompletableFuture<Response> answer(Request request) {
@@ -43,7 +46,7 @@ final class Scrapes {
   }
 
   private CompletableFuture<Response> page(@Nullable String only, int merchants) {
-    return catchUp()
+    return catchUp(!"node".equals(only))
         .thenApplyAsync(
             done -> {
               Page page = new Page();
@@ -62,16 +65,19 @@ final class Scrapes {
                     backend.regions().names(),
                     merchants,
                     backend.timeMs() - nextDueMs);
+                histograms.writeTo(page, backend.regions().names());
               }
               return Response.of(200, Page.CONTENT_TYPE, page.toBytes());
             },
             workers);
   }
 
-  private CompletableFuture<?> catchUp() {
+  private CompletableFuture<?> catchUp(boolean forAnswer) {
     try {
       Backend.Published known = backend.known();
-      return tally.catchUp(known.first(), known.latest(), workers);
+      return CompletableFuture.allOf(
+          tally.catchUp(known.first(), known.latest(), workers),
+          forAnswer ? histograms.catchUp(known.first(), known.latest()) : completedFuture(null));
     } catch (Refusal notJoinedOrNoReader) {
       return completedFuture(null);
     }
