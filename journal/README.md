@@ -87,7 +87,8 @@ Read these first:
 | [heap-shares](heap-shares.md) | How is the heap bounded, and how does a result of any size get published? | Shares of the heap, a charge for each batch, leases for replays, and chunks. |
 | [cost](cost.md) † | How are bytes and wake-ups saved? | Zstandard, a 20 ms beat, and sockets in rounds. † Entries are now [by columns](columns.md), on [one slower beat](beat-and-warm-up.md). |
 | [columns](columns.md) † | How is the work for each event cut? | An entry holds its events by field, and each merchant once. † Older data is now [refused](upgrading.md), and the columns are [planes of bytes](one-pass.md). |
-| [one-pass](one-pass.md) | Can an event be checked, stored and counted in one pass? | Not quite. The owner decodes it once, into arrays that are both stored and summarised, for a third less CPU. |
+| [one-pass](one-pass.md) † | Can an event be checked, stored and counted in one pass? | Not quite. The owner decodes it once, into arrays that are both stored and summarised, for a third less CPU. † Entries now share [a dictionary](dictionary.md). |
+| [dictionary](dictionary.md) | A list of frequent merchants, or a dictionary? And what should clients send? | A bounded dictionary for each run of entries. Clients send columns, whose numbers the log takes as they are. |
 | [beat-and-warm-up](beat-and-warm-up.md) † | And the work for each entry, and of cold code? | One beat for the cluster, and a rehearsal at the start. † [Large clusters](wake-ups.md) beat more slowly, and [real events](overload.md) end the rehearsal. |
 | [batch-interval](batch-interval.md) | How often does a client send? | Every 500 ms, and at once for the last events of a window. |
 | [cost-of-a-batch](cost-of-a-batch.md) | What does a batch cost on both sides of the socket? | Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often. |

@@ -91,6 +91,7 @@ final class Outbox {
   private final List<Draft> drafts = new ArrayList<>();
   private @Nullable Draft open;
   private @Nullable Draft spare;
+  private @Nullable String checkedRegion;
   private long stragglersBeforeMs = Long.MIN_VALUE;
   private long earliestSinceCutMs = Long.MAX_VALUE;
   private long latestMs;
@@ -164,7 +165,9 @@ final class Outbox {
       throw Refusal.invalid(merchant == null ? "merchant" : "region", "must not be null");
     }
     Event.checkNumbers(timeMs, latencyUs);
-    Names.check("region", region);
+    if (!region.equals(checkedRegion)) {
+      checkedRegion = Names.check("region", region);
+    }
     byte[] name = asciiName;
     int length = merchant.length();
     if (!copyAscii(merchant)) {

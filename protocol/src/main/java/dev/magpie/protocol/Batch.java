@@ -440,8 +440,12 @@ public final class Batch implements BatchHead {
   /** Gives each event, from this place on, the value that its listed merchant has. */
   public void mapMerchants(int[] values, long[] byEvent, int at) {
     for (int i = 0; i < size; i++) {
-      byEvent[at + i] = values[listed == null ? i : listed.placeOf(i)];
+      byEvent[at + i] = values[merchantIndexOf(i)];
     }
+  }
+
+  private int merchantIndexOf(int event) {
+    return listed == null ? event : listed.placeOf(event);
   }
 
   public Cursor cursor() {
@@ -484,6 +488,11 @@ public final class Batch implements BatchHead {
 
     public int merchantLength() {
       return Slice.length(merchants[index]);
+    }
+
+    /** An index into {@link Batch#listedMerchants}. */
+    public int merchantIndex() {
+      return merchantIndexOf(index);
     }
 
     public String merchant() {

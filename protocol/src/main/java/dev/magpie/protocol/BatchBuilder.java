@@ -130,7 +130,7 @@ public final class BatchBuilder {
     events.clear();
     regions.clear();
     furtherRegions.clear();
-    flags = NO_FLAGS;
+    Arrays.fill(flags, (byte) 0);
     flagged = false;
     size = 0;
     previousTimeMs = 0;

@@ -68,16 +68,17 @@ final class ListedMerchants {
    */
   static void write(byte[] rows, int[] merchants, long[] places, ByteSink out) {
     int slotBits = Bits.widthOf(merchants.length) + 1;
+    // Each holds 1 + a place in the list, or 0.
     char[] slots = new char[1 << slotBits];
     int count = 0;
     for (int i = 0; i < merchants.length; i++) {
       int name = merchants[i];
       int slot = (int) (hashOf(rows, name) >>> (Long.SIZE - slotBits));
-      if (count == 0 || !areEqual(rows, name, merchants[slots[slot]])) {
-        slots[slot] = (char) count;
+      if (slots[slot] == 0 || !areEqual(rows, name, merchants[slots[slot] - 1])) {
         merchants[count++] = name;
+        slots[slot] = (char) count;
       }
-      places[i] = slots[slot];
+      places[i] = slots[slot] - 1;
     }
     out.unsigned(count);
     for (int i = 0; i < count; i++) {

@@ -40,6 +40,13 @@ public final class Words {
     return (a * b) ^ Math.multiplyHigh(a, b);
   }
 
+  /** Turns each byte, which must be below 16, into its lower-case digit. */
+  public static long hexDigits(long values) {
+    long ones = TOP_BITS >>> 7;
+    long letters = (values + 6 * ones) >>> 4 & ones;
+    return values + '0' * ones + ('a' - '0' - 10) * letters;
+  }
+
   /** The number that four bytes begin with. {@code ends} has those top bits that they lack. */
   static int varintIn(int bytes, int ends) {
     int own = bytes & (ends ^ (ends - 1));

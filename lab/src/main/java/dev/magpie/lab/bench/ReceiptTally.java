@@ -168,6 +168,13 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
     }
 
     private synchronized void count(Batch batch, Receipt receipt) {
+      long own = layout.windowOf(batch.earliestMs());
+      if (receipt.redated().isEmpty()
+          && own > takenUpTo
+          && own == layout.windowOf(batch.latestMs())) {
+        tallies.computeIfAbsent(own, first -> new ExactTally()).add(batch);
+        return;
+      }
       Map<Integer, Long> redated = new HashMap<>();
       receipt.redated().forEach(event -> redated.put(event.index(), event.window()));
       ExactTally tally = null;

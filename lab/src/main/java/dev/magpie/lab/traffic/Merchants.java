@@ -2,6 +2,7 @@ package dev.magpie.lab.traffic;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.magpie.protocol.Words;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -18,7 +19,6 @@ final class Merchants {
   private static final int SINGLE_RANKS = 4096;
   private static final int RANKS_PER_WIDTH = 512;
   private static final byte[] FORM = "acct_0000000000000000".getBytes(ISO_8859_1);
-  private static final byte[] HEX = "0123456789abcdef".getBytes(ISO_8859_1);
 
   private final long salt;
   private final long[] bandStarts;
@@ -76,9 +76,16 @@ final class Merchants {
     bits = (bits ^ (bits >>> 32)) * 0xD6E8_FEB8_6659_FD93L;
     bits ^= bits >>> 32;
     byte[] name = FORM.clone();
-    for (int digit = 1; digit <= 16; digit++, bits >>>= 4) {
-      name[name.length - digit] = HEX[(int) bits & 15];
-    }
+    Words.set(name, name.length - 2 * Long.BYTES, hexOf(bits >>> Integer.SIZE));
+    Words.set(name, name.length - Long.BYTES, hexOf(bits & 0xFFFF_FFFFL));
     return new String(name, ISO_8859_1);
+  }
+
+  /** The eight digits of 32 bits, the highest first. */
+  private static long hexOf(long bits) {
+    bits = (bits | bits << 16) & 0x0000_FFFF_0000_FFFFL;
+    bits = (bits | bits << 8) & 0x00FF_00FF_00FF_00FFL;
+    bits = (bits | bits << 4) & 0x0F0F_0F0F_0F0F_0F0FL;
+    return Words.hexDigits(Long.reverseBytes(bits));
   }
 }

@@ -73,6 +73,30 @@ public final class ExactTally {
     }
   }
 
+  /**
+   * Counts all of a batch's events in their own window, with one lookup for each name that it
+   * lists.
+   */
+  public void add(Batch batch) {
+    int[] names = batch.listedMerchants();
+    int[] counts = new int[names.length];
+    Latencies[] byRegion = new Latencies[batch.regions().size()];
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      if (event.index() == 0 || suspects != null || batch.flagsOf(event.index()) != 0) {
+        add(batch, event, false);
+        continue;
+      }
+      int region = event.regionIndex();
+      if (byRegion[region] == null) {
+        byRegion[region] = latenciesOf(event.region());
+      }
+      byRegion[region].add(event.latencyUs());
+      counts[event.merchantIndex()]++;
+      events++;
+    }
+    merchants.addAll(batch.bytes(), names, counts);
+  }
+
   public void add(Event event, boolean redated) {
     byte[] merchant = event.merchant().getBytes(UTF_8);
     add(merchant, 0, merchant.length, event.region(), event.latencyUs(), redated);

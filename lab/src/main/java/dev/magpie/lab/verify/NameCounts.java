@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Slice;
 import java.security.SecureRandom;
 import java.util.Arrays;
 
@@ -26,8 +27,36 @@ final class NameCounts {
   private int namesEnd;
   private int size;
 
+  @SuppressWarnings("UnusedVariable") // Java has no prefetch, and drops a read that goes nowhere.
+  private int fetched;
+
   void add(byte[] name, int offset, int length, long count) {
-    int hash = (int) HASH.hashBytesToLong(name, offset, length);
+    add((int) HASH.hashBytesToLong(name, offset, length), name, offset, length, count);
+  }
+
+  /**
+   * Each name is a {@link Slice} of the bytes. Their slots are fetched first, so that the waits for
+   * memory overlap.
+   */
+  void addAll(byte[] bytes, int[] slices, int[] counts) {
+    int[] hashes = new int[slices.length];
+    for (int i = 0; i < slices.length; i++) {
+      hashes[i] =
+          (int) HASH.hashBytesToLong(bytes, Slice.offset(slices[i]), Slice.length(slices[i]));
+    }
+    int sum = 0;
+    for (int hash : hashes) {
+      sum += names[(int) slots[hash & (slots.length - 2)]];
+    }
+    fetched = sum;
+    for (int i = 0; i < slices.length; i++) {
+      if (counts[i] > 0) {
+        add(hashes[i], bytes, Slice.offset(slices[i]), Slice.length(slices[i]), counts[i]);
+      }
+    }
+  }
+
+  private void add(int hash, byte[] name, int offset, int length, long count) {
     int slot = find(hash, name, offset, length);
     boolean isNew = slots[slot + 1] == 0;
     slots[slot + 1] += count;

@@ -2,6 +2,9 @@ package dev.magpie.lab.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +15,25 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ExactTallyTest {
+  @Test
+  void aWholeBatchCountsAsItsEventsDoOneByOne() {
+    BatchBuilder builder = new BatchBuilder();
+    ExactTally oneByOne = new ExactTally();
+    for (int i = 0; i < 500; i++) {
+      Event event = new Event(i, "m" + i * i % 70, "r" + i % 3, i, i % 9 == 4);
+      builder.add(event);
+      oneByOne.add(event, false);
+    }
+    ExactTally whole = new ExactTally();
+    whole.add(Batch.parse(builder.toColumns(new BatchId("s", "t", 0), 0, 0, 0)));
+
+    assertThat(whole.events()).isEqualTo(500);
+    assertThat(whole.sources()).isEqualTo(1);
+    assertThat(whole.top(100)).containsExactlyInAnyOrderElementsOf(oneByOne.top(100));
+    assertThat(whole.failedIn("r1")).isPositive().isEqualTo(oneByOne.failedIn("r1"));
+    assertThat(whole.regions().get("r1").smallest(100)).isEqualTo(298);
+  }
+
   @Test
   void mergedTalliesAgreeWithAMapAndASortedList() {
     SplittableRandom random = new SplittableRandom(1);

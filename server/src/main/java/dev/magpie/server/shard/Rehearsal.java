@@ -150,7 +150,7 @@ public final class Rehearsal {
       timeMs += random.nextInt(1 << random.nextInt(8));
       builder.add(timeMs, name, 0, name.length, region, latencyUs, random.nextInt(200) == 0);
     }
-    byte[] bytes = builder.toBytes(id, id.sequence());
+    byte[] bytes = builder.toColumns(id, id.sequence(), timeMs, timeMs);
     builder.clear();
     return Batch.parse(bytes);
   }

@@ -29,6 +29,9 @@ final class WindowShares {
   /** A look at a batch takes one of this many runs of its events. */
   private static final int RUNS = 16;
 
+  /** Each costs a search of a table that has left the cache. */
+  private static final int MOST_EVENTS_OF_A_LOOK = 16;
+
   /** One look at a batch stands for at most an event for each so many bytes of the allowance. */
   private static final int BYTES_PER_SAMPLED_EVENT = 64 << 10;
 
@@ -68,7 +71,8 @@ final class WindowShares {
     long bytes = (long) WindowCharge.REGION_BYTES * newRegions;
     long batchStep = 1 + allowance / BYTES_PER_SAMPLED_EVENT / batch.size();
     if (dice.nextLong(batchStep) == 0) {
-      bytes += batchStep * recorder.likelyBytes(batch, dating, dice.nextInt(RUNS), RUNS);
+      int runs = Math.max(RUNS, batch.size() / MOST_EVENTS_OF_A_LOOK);
+      bytes += batchStep * recorder.likelyBytes(batch, dating, dice.nextInt(runs), runs);
     }
     if (bytes > 0) {
       String token = batch.label().token();

@@ -82,7 +82,10 @@ public final class Columns {
     return of(batches, new Dictionary(), 0);
   }
 
-  /** The next entry of the dictionary's run, and its last if the dictionary gets to this size. */
+  /**
+   * The next entry of the dictionary's run, and its last if the dictionary gets to this size or is
+   * of little use.
+   */
   public static Columns of(List<Batch> batches, Dictionary names, long fullSize) {
     int bytes = 2 * Bits.PADDING;
     int listed = 0;

@@ -48,15 +48,10 @@ final class Digits {
   private static long valuesAt(byte[] text, int index, ByteSink others) {
     long word = Words.get(text, Long.BYTES * index);
     long values = ((word & LOW_HALVES) + 9 * (word >>> 6 & ONES)) & LOW_HALVES;
-    if (digitsOf(values) != word) {
+    if (Words.hexDigits(values) != word) {
       others.unsigned(index).raw(text, Long.BYTES * index, Long.BYTES);
     }
     return values;
-  }
-
-  private static long digitsOf(long values) {
-    long letters = (values + 6 * ONES) >>> 4 & ONES;
-    return values + '0' * ONES + ('a' - '0' - 10) * letters;
   }
 
   /** With its padding. */
@@ -71,8 +66,8 @@ final class Digits {
     int from = in.skip(Long.BYTES * pairs);
     for (int pair = 0; pair < pairs; pair++) {
       long word = Words.get(packed, from + Long.BYTES * pair);
-      Words.set(text, PAIR_BYTES * pair, digitsOf(word & LOW_HALVES));
-      Words.set(text, PAIR_BYTES * pair + Long.BYTES, digitsOf(word >>> 4 & LOW_HALVES));
+      Words.set(text, PAIR_BYTES * pair, Words.hexDigits(word & LOW_HALVES));
+      Words.set(text, PAIR_BYTES * pair + Long.BYTES, Words.hexDigits(word >>> 4 & LOW_HALVES));
     }
     while (in.hasMore()) {
       int index = (int) in.unsigned();

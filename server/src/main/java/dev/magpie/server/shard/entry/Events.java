@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Columns} says how they are stored.
  */
 public final class Events {
+  /** Fewer new names in an entry say nothing about whether they will repeat. */
+  private static final int MANY_NAMES = 2048;
+
   // A huge entry leaves huge arrays, which the collector may take back.
   private static final ThreadLocal<SoftReference<Events>> OF_THREAD =
       ThreadLocal.withInitial(() -> new SoftReference<>(null));
@@ -113,7 +116,7 @@ public final class Events {
   /** Adds the batches' new names to the dictionary, and returns the column of merchants. */
   byte[] packMerchants(List<Batch> batches, Dictionary names, long fullSize) {
     empty(batches);
-    ByteSink head = new ByteSink(32).unsigned(names.size());
+    int sizeBefore = names.size();
     int at = 0;
     for (Batch batch : batches) {
       byte[] padded = rests(batch.bytes().length);
@@ -123,7 +126,11 @@ public final class Events {
       at += batch.size();
     }
     int width = Bits.widthOf(names.size() - 1);
-    int start = head.unsigned(names.size() >= fullSize ? 1 : 0).unsigned(names.size()).size();
+    int added = names.size() - sizeBefore;
+    // Where few names repeat, a longer run would only push the dictionary out of the cache.
+    boolean isLast = names.size() >= fullSize || added > Math.max(MANY_NAMES, size * 2 / 3);
+    ByteSink head = new ByteSink(32).unsigned(sizeBefore).unsigned(isLast ? 1 : 0);
+    int start = head.unsigned(names.size()).size();
     byte[] column = Arrays.copyOf(head.array(), start + Bits.bytesOf(size, width) + Bits.PADDING);
     Bits.pack(spareLongs, size, 0, width, column, start);
     return column;

@@ -130,14 +130,21 @@ class ColumnsTest {
     if (random.nextInt(20) == 0) {
       written.restart();
     }
+    List<Batch> sent = batches.stream().map(b -> random.nextBoolean() ? b : inColumns(b)).toList();
     // Another list, so that the events are really unpacked.
     Columns columns =
-        Columns.parse(new ArrayList<>(Columns.of(batches, written, Dictionary.FULL_SIZE).items()))
+        Columns.parse(new ArrayList<>(Columns.of(sent, written, Dictionary.FULL_SIZE).items()))
             .readInto(read);
     assertThat(columns.batches())
         .map(Batch::bytes)
         .containsExactlyElementsOf(batches.stream().map(Batch::bytes).toList());
     assertThat(columns.heads()).isEqualTo(batches.stream().map(ColumnsTest::headOf).toList());
+  }
+
+  private static Batch inColumns(Batch rows) {
+    BatchBuilder builder = new BatchBuilder();
+    rows.events().forEach(builder::add);
+    return Batch.parse(builder.toColumns(rows.id(), rows.settledBelow(), 0, Batch.NO_WATERMARK));
   }
 
   private static Event eventOf(String merchant) {
