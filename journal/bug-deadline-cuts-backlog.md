@@ -1,6 +1,6 @@
 # The deadline of a result cuts the wait for a backlog short
 
-Status: open.
+Status: fixed. See the last section; the others tell of the time when it was open.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -35,3 +35,7 @@ None.
 ## Test
 
 `StutterScenariosTest.aWindowWaitsForSendersThatNeedFourSecondsAfterALateTakeover`, which is expected to fail.
+
+## How it was fixed in the end
+
+[The closing rule](closing-rule.md) was replaced. A new owner has no deadline for its seal any more. The test is `StutterScenariosTest.aWindowWaitsForSendersThatNeedFourSecondsAfterALateTakeover`.

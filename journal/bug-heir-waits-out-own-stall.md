@@ -1,6 +1,6 @@
 # An heir that has just had a long stall seals after the deadline
 
-Status: open.
+Status: stated behaviour, not fixed. See the last section; the others tell of the time when it was open.
 
 Found by the author of the fix that left it open.
 
@@ -28,3 +28,7 @@ None.
 ## Test
 
 `StutterScenariosTest.soDoesOneWhoseStallEndedJustBeforeTheOwnerFailed`, which is expected to fail.
+
+## How it ended
+
+[The closing rule](closing-rule.md) was replaced. After a late takeover the new owner still waits 4.5 s for punctual senders, so the result can take over 11 s. The test is `StutterScenariosTest.anHeirWhoseStallEndedJustBeforeTheOwnerFailedSealsInTimeToo`.

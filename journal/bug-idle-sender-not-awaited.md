@@ -1,6 +1,6 @@
 # A sender that stayed live by empty batches was not awaited
 
-Status: partly fixed. It is awaited in a group with up to a thousand events in a window, but not in a busier one.
+Status: stated behaviour, not fixed. See the last section; the others tell of the time when it was open.
 
 Found by a tester of the promises, on real nodes.
 
@@ -33,3 +33,7 @@ In a group with few events, a window now waits for an idle sender whose empty ba
 
 A tester who did not write the fix read it, and found no way in which it holds a window beyond the grace that an earlier build would not have held.
 On real nodes, 32 senders of whose batches a third were empty went through nine clean stops, and every event was counted once, where its receipt said. The tester did not repeat the first case, or measure the cost with thousands of idle senders.
+
+## How it ended
+
+[The closing rule](closing-rule.md) was replaced. A sender that usually has under 0.1% of its group's events is not awaited until the grace, even if it has many this time. They are then redated. The test is `QuietSendersScenariosTest.oneThatUsuallyHasUnderAThousandthOfItsGroupIsNotAwaited`.

@@ -1,6 +1,6 @@
 # A sender that has never been on time can pass for punctual
 
-Status: open.
+Status: fixed. See the last section; the others tell of the time when it was open.
 
 Found by the simulation's random runs.
 
@@ -43,3 +43,7 @@ None.
 
 `LateSenderScenariosTest.norDoesOneThatBeganWhileWindowsWaitedForAnEarlierOutage` is expected to fail. With the default grace and a clock that is 2 s slow, its results still take 2.2 s ten seconds after a pause of 5 s.
 In `aSenderThatHasAlwaysBeenLateHoldsNoWindowAfterAnOutage` the same sender begins five seconds sooner, and delays nothing.
+
+## How it was fixed in the end
+
+[The closing rule](closing-rule.md) was replaced. A seal is on time only if it is so for its first window, and a punctual sender's watermarks must keep up. The test is `LateSenderScenariosTest.aLateSenderThatBeganWhileWindowsWaitedHoldsNoneAfterTheNextOutage`.

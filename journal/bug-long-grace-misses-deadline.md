@@ -1,6 +1,6 @@
 # With a grace of over 7 s, one node's fault makes a result late
 
-Status: open.
+Status: stated behaviour, not fixed. See the last section; the others tell of the time when it was open.
 
 Found by the author of the fix that left it open.
 
@@ -29,3 +29,7 @@ None.
 ## Test
 
 `StutterScenariosTest.norDoesAGraceOfOverSevenSeconds`, which is expected to fail.
+
+## How it ended
+
+[The closing rule](closing-rule.md) was replaced. A new owner gives senders the whole `grace` again, so a long grace delays a result twice. The test is `StutterScenariosTest.withAGraceOfOverSevenSecondsTheResultComesSoonAfterTheTakeover`.

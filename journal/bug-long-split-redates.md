@@ -1,6 +1,6 @@
 # Healthy groups give up on senders that another group or a long split holds up
 
-Status: open.
+Status: stated behaviour, not fixed. See the last section; the others tell of the time when it was open.
 
 Found by a repeated check of the promises, by someone who wrote none of the code.
 
@@ -43,3 +43,8 @@ Nodes tell each other which groups they serve.
 ## Test
 
 In `HeldUpSendersScenariosTest`, `aWindowWaitsForSendersThatWaitForAGroupWithoutAnOwner` and `aWindowWaitsForASenderWithoutWatermarksThatWaitsForASlowTakeover` are expected to fail. `withoutADeadlineAWindowWaitsForSendersThatWaitForAGroupWithoutAnOwner` and `aWindowWaitsForSendersThatWaitForASlowTakeover` pass.
+
+## How it ended
+
+[The closing rule](closing-rule.md) was replaced. If a group has no owner for longer than `partial_after`, the other groups of its senders close their windows too, so that the partial result can come. It is `cut_short`, and the backlog is redated. The test is `HeldUpSendersScenariosTest.aWindowThatGivesUpOnSendersBehindAGroupWithoutAnOwnerSaysSo`.
+The other half is fixed: senders without watermarks are awaited too while a group is unserved (`aWindowWaitsForASenderWithoutWatermarksThatWaitsForASlowTakeover`).

@@ -1,6 +1,6 @@
 # A new publisher begins the wait for silent groups again
 
-Status: open.
+Status: stated behaviour, not fixed. See the last section; the others tell of the time when it was open.
 
 ## How it showed
 
@@ -30,3 +30,7 @@ None.
 ## Test
 
 `NewPublisherScenariosTest.soItIsIfThePublisherHandsItsLogOverMeanwhile`, which is expected to fail. `aGroupThatNoNodeCanOpenIsGivenUpByTheDeadline` is the same case without the handover.
+
+## How it ended
+
+[The closing rule](closing-rule.md) was replaced. A new publisher begins the wait of `partial_after` again. The test is `NewPublisherScenariosTest.aNewPublisherGivesItUpByItsOwnDeadline`.

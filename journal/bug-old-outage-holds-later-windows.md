@@ -1,6 +1,6 @@
 # On busy processors, an outage held windows for minutes after its end
 
-Status: partly fixed.
+Status: fixed. See the last section; the others tell of the time when it was open.
 
 Found by two testers of the promises, the second of whom named the cause by reading.
 
@@ -56,3 +56,7 @@ A tester who did not write the fix reran the case on five real nodes and four co
 The late peaks that the fix aims at were gone. But the first result came only 40 s after the restart, results then stayed about 33 s late for 20 s, and after catching up they stayed 4 s late, as before the crash. Nothing was partial or wrong.
 
 By reading, the fix changes a wait only where a later pause follows a long outage. How many more events it redates there was not measured. It changes no existing check of a test.
+
+## How it was fixed in the end
+
+[The closing rule](closing-rule.md) was replaced. Later windows wait behind a backlog only while it shrinks. The test is `LateSenderScenariosTest.resultsAreOnTime90SecondsAfterASlowRestartOfAll`.

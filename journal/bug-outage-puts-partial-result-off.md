@@ -1,6 +1,6 @@
 # An outage of the results log puts a partial result off
 
-Status: partly fixed.
+Status: stated behaviour, not fixed. See the last section; the others tell of the time when it was open.
 
 ## How it showed
 
@@ -39,3 +39,7 @@ Someone else repeated the short outage in the simulation. Outages of 0.2 and 0.6
 A tester who did not write the fix ran faults of two or all of three real nodes, before and after the second fix. Pauses of 12 and 35 s, cuts of 12 to 15 s, failing syncs and restarts of two nodes left every result complete.
 But the second fix, which has since been undone, had a large cost. With windows of 1 s and all links cut for about 24 s, the voters came back 3 to 5 s after storage. In two runs of two, about 20 results were then published without any shard. Before the fix both runs were complete.
 The voters are late because TCP backs off on their election connections. After a cut of 28 s that emptied the results with and without the fix.
+
+## How it ended
+
+[The closing rule](closing-rule.md) was replaced. While the results log is out of reach or the publisher is paused, the wait of `partial_after` stands still. The test is `ResultsLogOutageScenariosTest.aLongOutagePutsAPartialResultOffByNoMoreThanItsLength`.

@@ -1,6 +1,6 @@
 # On busy processors, one sender can keep every result 3.5 s late
 
-Status: open.
+Status: fixed. See the last section; the others tell of the time when it was open.
 
 Found by [a check from outside](../audit/checks/2027-01-06-last.md), and traced by the author.
 
@@ -48,3 +48,7 @@ None.
 
 In `BusyProcessorsScenariosTest`, `aSenderThatHasLeftIsNotAwaitedForAsLongAsThePausesGoOn` and `norIsOneWhoseWatermarksHaveAlwaysLagged` are expected to fail. With a pause of 300 ms in each window, every result still takes 3.5 s after 90 s.
 The other three tests show that neither the pauses alone nor those senders alone do that.
+
+## How it was fixed in the end
+
+[The closing rule](closing-rule.md) was replaced. A sender ceases to be punctual when a window closes without it, and one whose watermarks lag never becomes so. The test is `BusyProcessorsScenariosTest`.

@@ -1,6 +1,6 @@
 # After a clean stop, a sender could hold a window for ten seconds
 
-Status: partly fixed.
+Status: stated behaviour, not fixed. See the last section; the others tell of the time when it was open.
 
 Found by a tester of the promises, on real nodes.
 
@@ -52,3 +52,7 @@ The tester found two gaps.
 - **A slow hand-over still lets a sender hold a window for too long, which is open.** Four stops gave 3.1, 3.6, 4.8 and 6.0 s, and two rolling restarts 3.4 and 12.1 s. By reading, the entry is written when the hand-over begins, so the next owner takes the hand-over itself for an outage.
 
 Drains were tried only by `ElasticIT`. Not tried was a stop of a group that refuses its senders for lack of memory, which by reading passes for quiet and well.
+
+## How it ended
+
+[The closing rule](closing-rule.md) was replaced. A slow handover is an outage like any other, so a sender that trickles a backlog can hold the window for five times as long. The test is `QuietSendersScenariosTest.aSlowHandOverHoldsAWindowForAtMostFiveTimesItsLength`.

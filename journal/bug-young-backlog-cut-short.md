@@ -1,6 +1,6 @@
 # After a short outage, a gap ends the wait for a backlog without watermarks
 
-Status: open.
+Status: fixed. See the last section; the others tell of the time when it was open.
 
 Found by the author of the fix that left it open.
 
@@ -29,3 +29,7 @@ None.
 ## Test
 
 `SealPolicyTest.soIsOneWithoutWatermarksAfterAShortOutage`, which is expected to fail.
+
+## How it was fixed in the end
+
+[The closing rule](closing-rule.md) was replaced. The wait for more of a backlog now grows with the outage, also without watermarks. The test is `ClosingRuleTest.aBacklogThatIsPacedIsAwaitedToItsEnd`.

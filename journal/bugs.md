@@ -11,50 +11,55 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
 - [A step of one voter's clock just before another is lost stops the metadata](bug-clock-step-beside-crash.md)
 - [Segments that began while a zone was away stayed out of it](bug-copies-stay-in-two-zones.md)
-- [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
 - [An earlier cluster's note can still keep a voter out](bug-foreign-note-still-unseats.md)
 - [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
-- [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
-- [A sender that has never been on time can pass for punctual](bug-late-sender-passes-for-punctual.md)
-- [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
 - [After an outage of days, results take minutes to catch up](bug-long-outage-slow-catch-up.md)
-- [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
 - [A voter that is lost just after a pause of the others stops the metadata](bug-loss-before-election.md)
 - [Without a quorum of voters, a range that includes a lost window gets 503](bug-lost-range-needs-quorum.md)
-- [A new publisher begins the wait for silent groups again](bug-new-publisher-waits-again.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
 - [A valid event is refused if a field that should be ignored exceeds the JSON parser's limits](bug-parser-limits-in-ignored-fields.md)
 - [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
 - [New ports for all voters cannot be rolled out](bug-port-change-strands-voter.md)
 - [A retry just before a takeover does not end a session's silence](bug-retrying-session-counts-as-silent.md)
-- [On busy processors, one sender can keep every result 3.5 s late](bug-short-pauses-keep-results-late.md)
 - [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
 - [A rollup of 4,096 regions is refused, although 20,000 are allowed](bug-wide-rollup-refused.md)
-- [After a short outage, a gap ends the wait for a backlog without watermarks](bug-young-backlog-cut-short.md)
 
 ## Partly fixed
 
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
-- [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
 - [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
-- [On busy processors, an outage held windows for minutes after its end](bug-old-outage-holds-later-windows.md)
-- [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
 - [Retired founders that all return from backups revive the past](bug-restored-founders-revive-past.md)
 - [A writer that was resumed from a snapshot wrote over its own entries](bug-resumed-writer.md)
 - [A bookie that was put back with its memory denied entries that it had taken](bug-reverted-bookie.md)
 - [A machine that is resumed from a snapshot stays trusted](bug-reverted-machine-stays-proven.md)
-- [After a clean stop, a sender could hold a window for ten seconds](bug-stop-lets-sender-hold-window.md)
 - [A node that stood still again and again held a window for as long as that went on](bug-stutter-holds-window.md)
 - [The time went back after the voters were suspended](bug-time-leaps-back.md)
 - [Two disks that go back together lose events without a sign](bug-two-bad-disks.md)
 - [Erased founders that the cluster does not reach found another](bug-unreached-founders-refound.md)
 
+## Stated behaviour
+
+These were not fixed. [The promises were changed](closing-rule.md), since they contradicted each other.
+
+- [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
+- [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
+- [After a clean stop, a sender could hold a window for ten seconds](bug-stop-lets-sender-hold-window.md)
+- [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
+- [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
+- [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
+- [A new publisher begins the wait for silent groups again](bug-new-publisher-waits-again.md)
+
 ## Fixed
 
+- [After a short outage, a gap ends the wait for a backlog without watermarks](bug-young-backlog-cut-short.md)
+- [On busy processors, an outage held windows for minutes after its end](bug-old-outage-holds-later-windows.md)
+- [A sender that has never been on time can pass for punctual](bug-late-sender-passes-for-punctual.md)
+- [On busy processors, one sender can keep every result 3.5 s late](bug-short-pauses-keep-results-late.md)
+- [The deadline of a result cuts the wait for a backlog short](bug-deadline-cuts-backlog.md)
 - [One node whose large packets were lost stalled all results](bug-large-packets-stall.md)
 - [After add-voters, one old disk made all five voters wait](bug-added-voters-wait-beside-old-disk.md)
 - [`drain` and `give-up` let a node go that was still needed](bug-node-let-go-too-early.md)

@@ -153,7 +153,7 @@ inline sealBelow(window) {
   skip
 }
 
-/* ---- The owner: GroupOwner and SealPolicy ---- */
+/* ---- The owner: GroupOwner and ClosingRule ---- */
 
 inline append(what) {
   content[length] = what;

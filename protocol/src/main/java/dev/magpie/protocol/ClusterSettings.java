@@ -31,7 +31,7 @@ public record ClusterSettings(
   /** In {@code slowMs}, every region that has no key of its own. */
   public static final String OTHER_REGIONS = "*";
 
-  public static final long DEFAULT_MAX_WAIT_MS = 60_000;
+  public static final long DEFAULT_MAX_WAIT_MS = 360_000;
 
   public ClusterSettings {
     if (graceMs < 0 || partialAfterMs <= graceMs) {

@@ -51,9 +51,6 @@ public final class Publisher {
   /** A gap this long between ticks means that the publisher was away, not the shards. */
   private static final long PAUSED_MS = 1000;
 
-  /** The least that groups get after an outage of the results log. A longer outage is long. */
-  private static final long RETURN_MS = 2500;
-
   private static final long LATE_MS = 500;
 
   /**
@@ -83,7 +80,6 @@ public final class Publisher {
   private final long[] progressMs;
   // For each group, when a window was last published whose entries its owner had called lost.
   private final long[] lossPassedMs;
-  private final OutageAllowance allowance;
   private long nextToGather;
   private long gatheredMs;
   private long lastTickMs;
@@ -121,7 +117,6 @@ public final class Publisher {
     this.progressMs = new long[layout.groups()];
     this.lossPassedMs = new long[layout.groups()];
     Arrays.fill(lossPassedMs, Long.MIN_VALUE / 2);
-    this.allowance = new OutageAllowance(layout.groups());
   }
 
   public static void start(
@@ -205,20 +200,16 @@ public final class Publisher {
 
   /**
    * While no result can be stored, giving a group up would show nobody anything sooner. A pause of
-   * the publisher is such an outage too.
+   * the publisher is such an outage too. So the wait for each group stands still meanwhile.
    */
   private void followOutages() {
     long nowMs = loop.nowMs();
-    long leastMs = Math.min(context.partialAfterMs(), RETURN_MS);
     boolean inReach = tenure.reachesQuorum();
-    if (inReach && nowMs - lastTickMs <= PAUSED_MS) {
-      allowance.spend(nowMs - lastTickMs);
-    } else if (nowMs - inReachMs <= RETURN_MS) {
-      allowance.grant(leastMs);
-    } else {
-      allowance.grantAgain(leastMs);
-      // Groups may need new sessions and owners, and a result that lacks them does so for good.
-      Arrays.fill(awaitedSinceMs, nowMs);
+    if (!inReach || doubtsTheDisks() || nowMs - lastTickMs > PAUSED_MS) {
+      long stoppedMs = nowMs - lastTickMs;
+      for (long[] sinceMs : List.of(awaitedSinceMs, progressMs)) {
+        Arrays.setAll(sinceMs, group -> Math.min(nowMs, sinceMs[group] + stoppedMs));
+      }
     }
     if (inReach) {
       inReachMs = nowMs;
@@ -282,13 +273,19 @@ public final class Publisher {
   }
 
   /** Groups that are silent may be waiting for the very disks that the result would need. */
+  private boolean doubtsTheDisks() {
+    Gathering next = gatherings.peekFirst();
+    return next != null
+        && next.missingGroups().stream()
+            .anyMatch(group -> isOverdue(group, next, context.partialAfterMs() / 4))
+        && !tenure.tryDisks();
+  }
+
   private boolean hasWaitedEnough(Gathering next) {
     long limitMs = context.partialAfterMs();
     Set<Integer> missing = next.missingGroups();
-    boolean worrying = missing.stream().anyMatch(group -> isOverdue(group, next, limitMs / 4));
-    return (!worrying || tenure.tryDisks())
+    return !doubtsTheDisks()
         && (inReachMs == lastTickMs || missing.isEmpty())
-        && missing.stream().noneMatch(allowance::isRunning)
         && missing.stream().noneMatch(group -> mayFollowLoss(group, next, limitMs))
         && missing.stream().allMatch(group -> isOverdue(group, next, limitMs));
   }
@@ -335,7 +332,6 @@ public final class Publisher {
 
   private void progressed(List<Integer> groups) {
     groups.forEach(group -> progressMs[group] = loop.nowMs());
-    groups.forEach(allowance::noteProgress);
   }
 
   /**

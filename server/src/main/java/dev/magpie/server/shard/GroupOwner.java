@@ -12,7 +12,6 @@ import dev.magpie.server.Context;
 import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.Beat;
-import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.ServedTime;
@@ -20,6 +19,8 @@ import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.SharedQuestion;
 import dev.magpie.server.runtime.Throttle;
+import dev.magpie.server.shard.ClosingRule.State;
+import dev.magpie.server.shard.ClosingRule.Verdict;
 import dev.magpie.server.shard.Inbox.Letter;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
@@ -27,15 +28,12 @@ import dev.magpie.server.shard.session.Awaited;
 import dev.magpie.server.shard.session.NewSpans;
 import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.shard.session.Sessions;
-import dev.magpie.server.takeover.ResultDeadline;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +52,7 @@ final class GroupOwner {
   /** An append this shortly before a beat counts as on it, since clocks are read to the ms. */
   private static final long EARLY_MS = 2;
 
-  private static final long TICK_MS = 100;
+  static final long TICK_MS = 100;
 
   /**
    * A span costs the loop many times as much as another event. After so many it takes a break, or
@@ -70,28 +68,11 @@ final class GroupOwner {
 
   private static final long TURN_STEP_MS = 10;
 
-  /** A log has stalled once none of its appends has become durable for this long. */
-  private static final long STALL_MS = 400;
-
-  /** A longer stall is an outage even if no sender is seen to wait. Slow disks stay below it. */
-  private static final long HANG_MS = 4000;
-
   /** A log's next owner takes a shorter silence for no more than a short pause. */
   private static final long QUIET_MS = 500;
 
-  /** So long before a window is due, its group begins to ask why senders are missing. */
-  private static final long ROLL_CALL_LEAD_MS = 200;
-
   /** Enough for a poll of the voters to begin and end, even if one of them is silent. */
   private static final long AWAIT_TIME_MS = 1000;
-
-  /**
-   * Backpressure on this many sources within a second is the group's outage, not one sender's
-   * flood.
-   */
-  private static final int REFUSED_SOURCES = 4;
-
-  private static final long REFUSED_WITHIN_MS = 1000;
 
   /** A proof of ownership takes a vote, and any sender can ask for one with a refused region. */
   private static final long PROOF_PAUSE_MS = 100;
@@ -122,7 +103,7 @@ final class GroupOwner {
   // Completes on the loop, once the log is replayed.
   private final CompletableFuture<Serving> serving = new CompletableFuture<>();
   // Some of the batches that backpressure has turned away since the last tick.
-  private final Queue<BatchId> refusedSample = new ArrayBlockingQueue<>(16 * REFUSED_SOURCES);
+  private final Queue<BatchId> refusedSample = new ArrayBlockingQueue<>(64);
   private final AtomicBoolean saveScheduled = new AtomicBoolean();
   private volatile boolean sealing = true;
   private volatile long lastAppendMs;
@@ -220,8 +201,12 @@ final class GroupOwner {
     return rebuiltMs >= loop.nowMs() - withinMs;
   }
 
+  /** Whether it takes batches, and they become durable. */
   boolean isServing() {
-    return tenure.isServing();
+    return tenure.isServing()
+        && !serving
+            .handle((group, failure) -> failure == null && group.trouble.hasStalled())
+            .getNow(false);
   }
 
   /** As of the last seal. */
@@ -369,34 +354,21 @@ final class GroupOwner {
     private final GroupState state;
     private final SealedParts parts;
     private final Admission admission;
-    private final SealPolicy policy;
+    private final ClosingRule rule;
+    private final TroubleWatch trouble;
     private final Shortfalls shortfalls;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
     // The letters that were taken from the inbox, and are left for a further step.
     private final Deque<Letter> taken = new ArrayDeque<>();
     private boolean stepScheduled;
-    private final long beganMs = loop.nowMs();
     // When it last appended batches. A retry or a refusal leaves no entry.
     private long lastEventsMs = loop.nowMs();
     private final ServedTime served;
     private final Ration ration;
-    private final Map<String, Long> refusedAtMs = new HashMap<>();
-    private long epochs = sumOfEpochs();
-    private long lookedMs = loop.nowMs();
-    // When the thread last came round after a pause.
-    private long wokeMs = loop.nowMs();
-    private RollCall.@Nullable Stall lastStall;
-    private long lookedWorkedMs = loop.workedMs();
-    private long lookedPausedMs = context.clock().pausedMs();
-    private long lookedTimeMs = context.timeMs();
     // Since when its node has been seen not to know the time.
     private long behindSinceMs = Long.MAX_VALUE;
     // Whether a sender without watermarks was live at the last look.
     private boolean unmarked;
-    // Whether the log came here in time for its next result to be as early as promised.
-    private final boolean cameInTime;
-    // The end of that result's window, by the loop's time.
-    private final long firstEndMs;
     private long trimmedAtMs;
     private CompletableFuture<Void> trim = CompletableFuture.completedFuture(null);
 
@@ -405,13 +377,10 @@ final class GroupOwner {
       this.parts =
           new SealedParts(context, tenure, log, state, memory, () -> rebuiltMs = loop.nowMs());
       this.admission = new Admission(memory, lease, state, parts::heapBytes);
-      this.policy =
-          new SealPolicy(
-              context.settingsInForce(), state.oldestOpen(), state.lastEntryMs(), context.timeMs());
-      this.shortfalls = new Shortfalls(context, state, policy, rollCall, marksAreUsed);
-      this.cameInTime =
-          context.timeMs() < dueMs(state.oldestOpen()) + ResultDeadline.shownMs(context.graceMs());
-      this.firstEndMs = beganMs + layout.endOf(state.oldestOpen()) - context.timeMs();
+      this.rule = new ClosingRule(context.settingsInForce());
+      Interruptions interruptions = new Interruptions(layout, context.timeMs());
+      this.trouble = new TroubleWatch(context, loop, state, rule, interruptions, rollCall);
+      this.shortfalls = new Shortfalls(context, state, rule, interruptions, rollCall, marksAreUsed);
       this.served = new ServedTime(loop, context.clock(), state.stamp());
       this.ration =
           new Ration(
@@ -424,24 +393,8 @@ final class GroupOwner {
       this.trimmedAtMs = state.checkpointServedMs();
     }
 
-    /**
-     * A log without live senders is silent anyway, so only a seal that is long overdue shows an
-     * outage, or that this node has started since. A new log has had none.
-     */
-    private void noteTakeover() {
-      long sinceMs = dueMs(state.oldestOpen());
-      if (state.sessions().hasLiveSenders()
-          || context.timeMs() - sinceMs > Interruptions.ORDINARY_MS
-          || context.timeMs() - state.lastEntryMs() > loop.nowMs() - nodeStartedMs) {
-        sinceMs = Math.min(sinceMs, state.lastEntryMs());
-      }
-      if (tenure.nextIndex() > 0) {
-        policy.interruptions().note(sinceMs, context.timeMs());
-      }
-    }
-
     void begin() {
-      noteTakeover();
+      trouble.noteTakeover(tenure.nextIndex() == 0, nodeStartedMs);
       shortfalls.look(hasRoomForEvents());
       tenure.atEnd(() -> unanswered.forEach(GroupOwner.this::refuse));
       tenure.atEnd(() -> refuse(List.copyOf(taken)));
@@ -461,13 +414,13 @@ final class GroupOwner {
 
     private void tick() {
       stamp();
-      policy.setWaits(context.graceMs(), context.maxWaitMs(), context.partialAfterMs());
+      rule.setWaits(context.graceMs(), context.maxWaitMs(), context.partialAfterMs());
       parts.dropThrough(published.getAsLong());
       admission.settle();
-      tenure.setDueIn(dueMs(parts.sealedBelow()) - context.timeMs());
+      tenure.setDueIn(rule.dueMs(parts.sealedBelow()) - context.timeMs());
       tenure.afterAppends(() -> progressMs = loop.nowMs());
-      noteAnyBackpressure();
-      noteAnyFailover();
+      trouble.lookForBackpressure(refusedSample);
+      trouble.lookForMoves();
       shortfalls.look(hasRoomForEvents());
       long waitMs = TICK_MS;
       long sinceEndMs = context.timeMs() - layout.endOf(state.oldestOpen());
@@ -485,67 +438,39 @@ final class GroupOwner {
         return context.timeMs() + TURN_STEP_MS;
       }
       long nowMs = context.timeMs();
-      noteAnyPause();
-      noteAnyStall();
+      trouble.lookForPause();
+      trouble.lookForStall(progressMs);
       long window = Math.max(state.oldestOpen(), oldestAllowed());
-      long sealAtMs = sealAtMs(window, nowMs);
-      while (sealAtMs <= nowMs) {
-        sealAtMs = sealAtMs(++window, nowMs);
+      Verdict verdict = judge(window, nowMs);
+      while (verdict.state() == State.CLOSED) {
+        verdict = judge(++window, nowMs);
       }
       if (window > state.oldestOpen() && ration.take()) {
         sealBelow(window);
-        policy.noteSeal(window - 1, nowMs);
       }
-      return sealAtMs;
+      return verdict.closesMs();
     }
 
-    private long sealAtMs(long window, long nowMs) {
+    private Verdict judge(long window, long nowMs) {
       if (nowMs < layout.endOf(window)) {
-        return layout.endOf(window);
+        return new Verdict(State.OPEN, layout.endOf(window));
       }
       Awaited awaited = state.sessions().awaited(window);
       unmarked = awaited.unmarked();
-      if (awaited.heldUp() || awaited.quiet()) {
-        lookForFaults(window, awaited, nowMs);
+      boolean awaitsNodes = trouble.lookElsewhere(window, awaited);
+      Verdict verdict =
+          rule.judge(window, awaited, !awaited.established() && marksAreUsed.getAsBoolean(), nowMs);
+      if (verdict.state() != State.CLOSED) {
+        return verdict;
       }
-      long sealAtMs =
-          policy.sealAtMs(window, awaited, !awaited.established() && marksAreUsed.getAsBoolean());
-      long deadlineMs = dueMs(window) + ResultDeadline.sealedMs(context.graceMs());
-      return Math.min(sealAtMs, Math.max(deadlineMs, deadlineAppliesFromMs(nowMs)));
-    }
-
-    /**
-     * After the fault of one node, the promised time of a result comes before the wait for a
-     * backlog. Other trouble that had ended before the window did keeps its own time for that.
-     */
-    private long deadlineAppliesFromMs(long nowMs) {
-      return tenure
-          .trouble()
-          .filter(trouble -> cameInTime && trouble.endedMs() < firstEndMs)
-          .filter(trouble -> loop.nowMs() - beganMs < context.maxWaitMs())
-          .map(trouble -> nowMs + trouble.caughtUpMs() - loop.nowMs())
-          .orElse(Long.MAX_VALUE);
-    }
-
-    private long dueMs(long window) {
-      return layout.endOf(window) + context.graceMs();
-    }
-
-    private void lookForFaults(long window, Awaited awaited, long nowMs) {
-      long untilDueMs = dueMs(window) - nowMs;
-      if (untilDueMs > ROLL_CALL_LEAD_MS) {
-        return;
+      if (awaited.heldUp() && awaited.owedShare() >= ClosingRule.NEGLIGIBLE_SHARE) {
+        if (awaitsNodes) {
+          return new Verdict(State.HELD, nowMs + TURN_STEP_MS);
+        }
+        state.sessions().giveUpOnSilent(window);
       }
-      RollCall.Findings findings = rollCall.call();
-      if (lastStall != null) {
-        policy.noteStall(lastStall.beganMs(), Math.min(lastStall.endedMs(), nowMs));
-      }
-      for (RollCall.Stall stall : findings.stalls()) {
-        policy.noteStallElsewhere(stall.beganMs(), Math.min(stall.endedMs(), nowMs));
-      }
-      if (awaited.heldUp() && untilDueMs <= 0) {
-        policy.noteHeldUp(window, findings, nowMs);
-      }
+      rule.noteClosed(window, nowMs);
+      return verdict;
     }
 
     /**
@@ -559,80 +484,9 @@ final class GroupOwner {
       return mayBeBehind && nowMs - behindSinceMs < AWAIT_TIME_MS;
     }
 
-    /**
-     * After a pause, the senders' batches may still lie in the sockets. A pause shows in both the
-     * elapsed and the cluster's time, which may take a second step to catch up. A jump of either is
-     * none.
-     */
-    private void noteAnyPause() {
-      boolean mayBeBehind = context.clock().mayBeBehind();
-      long nowMs = context.timeMs();
-      long sinceMs = Math.min(loop.nowMs() - lookedMs, nowMs - lookedTimeMs);
-      long workedMs = loop.workedMs();
-      long pausedMs = context.clock().pausedMs();
-      if (sinceMs > 2 * TICK_MS && pausedMs > lookedPausedMs) {
-        policy.noteOutage(nowMs - sinceMs, nowMs);
-      } else if (sinceMs > 2 * TICK_MS) {
-        if (workedMs > lookedWorkedMs) {
-          // What the work was for depends on this.
-          noteAnyFailover();
-        }
-        policy.notePause(nowMs - sinceMs, nowMs, workedMs - lookedWorkedMs);
-      }
-      wokeMs = loop.nowMs() - lookedMs > 2 * TICK_MS ? loop.nowMs() : wokeMs;
-      lookedWorkedMs = workedMs;
-      lookedPausedMs = mayBeBehind ? lookedPausedMs : pausedMs;
-      lookedMs = mayBeBehind ? lookedMs : loop.nowMs();
-      lookedTimeMs = nowMs;
-    }
-
-    /** Time in which the thread was away does not count, since a sender can keep it busy. */
-    private void noteAnyStall() {
-      long stalledMs = loop.nowMs() - Math.max(progressMs, wokeMs);
-      if (stalledMs > STALL_MS) {
-        long nowMs = context.timeMs();
-        lastStall = new RollCall.Stall(tenure.log(), tenure.epoch(), nowMs - stalledMs, nowMs);
-        rollCall.noteOwn(lastStall);
-        if (stalledMs > HANG_MS) {
-          policy.noteStall(nowMs - stalledMs, nowMs);
-        }
-      }
-    }
-
-    /** Senders that are new or always late do not count, since a flood is made of those. */
-    private void noteAnyBackpressure() {
-      long nowMs = loop.nowMs();
-      boolean refused = false;
-      for (int left = refusedSample.size(); left > 0; left--) {
-        BatchId id = refusedSample.remove();
-        if (state.sessions().wasPunctual(id)) {
-          refusedAtMs.put(id.source(), nowMs);
-          refused = true;
-        }
-      }
-      refusedAtMs.values().removeIf(atMs -> nowMs - atMs > REFUSED_WITHIN_MS);
-      if (refused && refusedAtMs.size() >= REFUSED_SOURCES) {
-        policy.noteRefusals(context.timeMs() - TICK_MS, context.timeMs());
-      }
-    }
-
-    private void noteAnyFailover() {
-      long now = sumOfEpochs();
-      if (now != epochs) {
-        epochs = now;
-        policy.noteFailover(context.timeMs());
-      }
-    }
-
-    private long sumOfEpochs() {
-      return context.directory().view().owners().values().stream()
-          .mapToLong(Ownership::epoch)
-          .sum();
-    }
-
     /** A window that was published without this group waits for its backlog like any other. */
     private long oldestAllowed() {
-      return policy.oldestAllowed(context.timeMs());
+      return rule.oldestAllowed(context.timeMs());
     }
 
     /** Overdue windows give way, oldest first, if they keep the senders from catching up. */
@@ -696,7 +550,7 @@ final class GroupOwner {
       long nowMs = context.timeMs();
       if (firstStep) {
         // To the senders, all steps together are one pause.
-        noteAnyPause();
+        trouble.lookForPause();
       }
       for (Letter letter : letters) {
         Batch batch = letter.batch();
@@ -715,8 +569,9 @@ final class GroupOwner {
             added = earlier == null ? batch : null;
           }
           if (added != null) {
-            if (policy.wasHeldUp(batch, nowMs) && state.sessions().wasPunctual(batch.id())) {
-              policy.noteCatchingUp(layout.windowOf(batch.earliestMs()), open.oldest(), nowMs);
+            if (batch.size() > 0 && state.sessions().wasPunctual(batch.id())) {
+              long window = Math.max(open.oldest(), layout.windowOf(batch.earliestMs()));
+              rule.noteArrival(window, batch.earliestMs(), nowMs);
             }
             fresh.add(added);
             freshBytes += Columns.bytesOf(added);
@@ -747,12 +602,12 @@ final class GroupOwner {
 
     /** With a seal of no window. During or after an outage, the log's silence tells the truth. */
     void logThatAllIsWell() {
-      noteAnyPause();
+      trouble.lookForPause();
       boolean quiet = loop.nowMs() - lastEventsMs >= QUIET_MS;
       boolean well =
-          progressMs >= loop.nowMs() - STALL_MS
+          progressMs >= loop.nowMs() - TroubleWatch.STALL_MS
               && !context.clock().mayBeBehind()
-              && !policy.isCatchingUp(context.timeMs());
+              && !rule.isCatchingUp(context.timeMs());
       if (quiet && well && tenure.hasRoom()) {
         sealBelow(state.oldestOpen());
       }
@@ -810,7 +665,7 @@ final class GroupOwner {
 
     private void checkTime(Batch batch, OpenWindows open, boolean mayBeBehind) {
       if (mayBeBehind && layout.windowOf(batch.latestMs()) > open.newest()) {
-        policy.noteRefusals(context.timeMs() - TICK_MS, context.timeMs());
+        trouble.noteBackpressure();
         throw Refusal.unavailable("this node has been paused, and cannot tell the time yet");
       }
     }

@@ -70,6 +70,7 @@ final class GroupState {
   private long recordedFrom;
   private final Absentees absentees;
   private SourcesBehind lastSeal = SourcesBehind.NONE;
+  private long firstOfLastSeal;
   private Sessions sessions;
   private long oldestOpen;
   private long reached;
@@ -365,7 +366,7 @@ final class GroupState {
   }
 
   private void ageSessions(long sealedMs) {
-    long dueMs = context.layout().startOf(oldestOpen) + context.graceMs();
+    long dueMs = context.layout().endOf(firstOfLastSeal) + context.graceMs();
     if (sealedMs > dueMs + LATE_SEAL_MS) {
       sessions.ageAfterWaiting(oldestOpen);
     } else {
@@ -384,6 +385,7 @@ final class GroupState {
     if (below > oldestOpen) {
       seals.put(below, behind);
       lastSeal = behind;
+      firstOfLastSeal = oldestOpen;
       absentees.noteSeal(below);
     }
     oldestOpen = below;

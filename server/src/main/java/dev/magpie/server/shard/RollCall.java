@@ -13,10 +13,8 @@ import dev.magpie.server.runtime.Peers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -57,45 +55,38 @@ public final class RollCall {
    * @param heldAgoMs how long ago one last held a batch that it could not get saved
    * @param served the groups that they serve
    */
-  record Answer(boolean silent, long heldAgoMs, List<Stall> stalls, List<Integer> served)
-      implements Padded {
-    static final Answer SILENT = new Answer(true, NEVER_MS, List.of(), List.of());
+  record Answer(boolean silent, long heldAgoMs, List<Integer> served) implements Padded {
+    static final Answer SILENT = new Answer(true, NEVER_MS, List.of());
 
     /** It holds nobody up, since its senders have lost their connections. */
-    static final Answer DEAD = new Answer(false, NEVER_MS, List.of(), List.of());
+    static final Answer DEAD = new Answer(false, NEVER_MS, List.of());
 
     static Answer of(List<Answer> all) {
       return new Answer(
           all.stream().anyMatch(Answer::silent),
           all.stream().mapToLong(Answer::heldAgoMs).min().orElseThrow(),
-          all.stream().flatMap(one -> one.stalls().stream()).toList(),
           all.stream().flatMap(one -> one.served().stream()).distinct().toList());
     }
   }
-
-  /** A time in which none of a log's appends became durable. It may still be going on. */
-  record Stall(String log, long epoch, long beganMs, long endedMs) {}
 
   /**
    * All times are the cluster's.
    *
    * @param calledMs when the last call began that is over
-   * @param heldMs when some node last held a batch that it could not get saved, or a group was
-   *     without service
-   * @param silentMs when some node last failed to answer, or a group had long been without service
+   * @param troubleMs when a node last held a batch for long or was silent, or a group was unserved
+   * @param outageMs when a node was last silent, or a group had long been unserved
    * @param unservedMs when all nodes last answered, and there was a group that none of them served
-   * @param stalls the recent ones that have cost no owner its log
+   * @param unservedForMs for how long that had been so
    */
-  record Findings(long calledMs, long heldMs, long silentMs, long unservedMs, List<Stall> stalls) {
-    static final Findings NONE = new Findings(0, 0, 0, 0, List.of());
+  record Findings(
+      long calledMs, long troubleMs, long outageMs, long unservedMs, long unservedForMs) {
+    static final Findings NONE = new Findings(0, 0, 0, 0, 0);
   }
 
   private final Context context;
   private final Loop loop;
   private final Supplier<List<Integer>> served;
   private final AtomicBoolean calling = new AtomicBoolean();
-  // The last of each group that this node has run.
-  private final Map<String, Stall> ownStalls = new ConcurrentSkipListMap<>();
   private volatile LongSupplier heldAgoMs = () -> NEVER_MS;
   private volatile Findings findings = Findings.NONE;
   // Since then each call has found a group that nobody serves. Belongs to the loop.
@@ -112,10 +103,6 @@ public final class RollCall {
   public void serve(LongSupplier heldAgoMs) {
     this.heldAgoMs = heldAgoMs;
     context.peers().serve(Question.class, question -> answerWith(question.others()));
-  }
-
-  void noteOwn(Stall stall) {
-    ownStalls.put(stall.log(), stall);
   }
 
   /** Returns what is known so far, and calls the roll again unless that is under way. */
@@ -158,10 +145,7 @@ public final class RollCall {
 
   /** For this node and those. It never fails. */
   private CompletableFuture<Answer> answerWith(List<String> others) {
-    long sinceMs = context.timeMs() - SealPolicy.MAX_RETRIES_MS;
-    ownStalls.values().removeIf(stall -> stall.endedMs() < sinceMs);
-    Answer own =
-        new Answer(false, heldAgoMs.getAsLong(), List.copyOf(ownStalls.values()), served.get());
+    Answer own = new Answer(false, heldAgoMs.getAsLong(), served.get());
     List<CompletableFuture<Answer>> answers = new ArrayList<>();
     answers.add(CompletableFuture.completedFuture(own));
     long untilMs = loop.nowMs() + TIMEOUT_MS;
@@ -253,15 +237,15 @@ public final class RollCall {
     if (!followsLastCall || allServed) {
       unservedSinceMs = nowMs;
     }
-    ClusterView view = context.directory().view();
+    long unservedForMs = Math.max(0, nowMs - unservedSinceMs);
+    boolean unserved = !allServed && !answer.silent();
+    long troubleMs = allServed && !answer.silent() ? nowMs - answer.heldAgoMs() : nowMs;
     findings =
         new Findings(
             calledMs,
-            allServed ? Math.max(findings.heldMs(), nowMs - answer.heldAgoMs()) : nowMs,
-            answer.silent() || nowMs - unservedSinceMs > TAKEOVER_MS ? nowMs : findings.silentMs(),
-            allServed || answer.silent() ? findings.unservedMs() : nowMs,
-            answer.stalls().stream()
-                .filter(stall -> stall.epoch() == view.epochOf(stall.log()))
-                .toList());
+            Math.max(findings.troubleMs(), troubleMs),
+            answer.silent() || unservedForMs > TAKEOVER_MS ? nowMs : findings.outageMs(),
+            unserved ? nowMs : findings.unservedMs(),
+            unserved ? unservedForMs : findings.unservedForMs());
   }
 }

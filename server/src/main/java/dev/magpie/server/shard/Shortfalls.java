@@ -33,7 +33,8 @@ final class Shortfalls {
   private final Layout layout;
   private final GroupState state;
   private final Absentees absentees;
-  private final SealPolicy policy;
+  private final ClosingRule rule;
+  private final Interruptions interruptions;
   private final RollCall rollCall;
   private final BooleanSupplier marksAreUsed;
   // The windows that the last owner would have marked, for senders that this one does not know.
@@ -46,14 +47,16 @@ final class Shortfalls {
   Shortfalls(
       Context context,
       GroupState state,
-      SealPolicy policy,
+      ClosingRule rule,
+      Interruptions interruptions,
       RollCall rollCall,
       BooleanSupplier marksAreUsed) {
     this.context = context;
     this.layout = context.layout();
     this.state = state;
     this.absentees = state.absentees();
-    this.policy = policy;
+    this.rule = rule;
+    this.interruptions = interruptions;
     this.rollCall = rollCall;
     this.silentMs = context.timeMs() - ROLL_CALL_LEAD_MS;
     this.marksAreUsed = marksAreUsed;
@@ -63,9 +66,9 @@ final class Shortfalls {
   /** To be called at each tick and before each seal. */
   void look(boolean hasRoom) {
     long nowMs = context.timeMs();
-    policy.interruptions().look(nowMs, hasRoom);
-    if (policy.interruptions().lastOutageMs() > outageMs) {
-      outageMs = policy.interruptions().lastOutageMs();
+    interruptions.look(nowMs, hasRoom);
+    if (interruptions.lastOutageMs() > outageMs) {
+      outageMs = interruptions.lastOutageMs();
       absentees.suspect(liveSenders(), outageMs, true);
     }
     lookForMissingNodes(nowMs);
@@ -85,7 +88,7 @@ final class Shortfalls {
             .filter(node -> node.has(Role.INGEST) && !node.leaving())
             .map(Member::id)
             .toList();
-    if (!missingNodes.containsAll(missing) || rollCall.findings().silentMs() > silentMs) {
+    if (!missingNodes.containsAll(missing) || rollCall.findings().outageMs() > silentMs) {
       silentMs = nowMs;
       absentees.suspect(liveSenders(), nowMs, false);
     } else if (!missing.isEmpty()) {
@@ -119,7 +122,7 @@ final class Shortfalls {
     long oldestOpen = state.oldestOpen();
     List<Laggard> laggards = state.sessions().laggardsAt(window - 1);
     boolean negligible =
-        state.sessions().awaited(window - 1).owedShare() < SealPolicy.NEGLIGIBLE_SHARE;
+        state.sessions().awaited(window - 1).owedShare() < ClosingRule.NEGLIGIBLE_SHARE;
     NavigableMap<Long, Totals> added = new TreeMap<>();
     Map<String, Named> sources = new HashMap<>();
     for (Laggard laggard : laggards) {
@@ -155,9 +158,18 @@ final class Shortfalls {
   private RangeSet<Long> interrupted(long window, List<Laggard> laggards) {
     long oldestOpen = state.oldestOpen();
     boolean sendersAreKnown = state.sessions().hasLiveSenders() || marksAreUsed.getAsBoolean();
+    long nowMs = context.timeMs();
+    long unheardBelow = sendersAreKnown ? rule.oldestAllowed(nowMs) : Long.MAX_VALUE;
     RangeSet<Long> windows =
-        policy.cutShort(
-            Range.closedOpen(oldestOpen, window), laggards, sendersAreKnown, context.timeMs());
+        interruptions.cutShort(
+            Range.closedOpen(oldestOpen, window), unheardBelow, context.graceMs(), laggards);
+    long arrivalMs = rule.lastBacklogMs(window);
+    // Without watermarks, only its arrival shows that a backlog has not ended.
+    if (nowMs < arrivalMs + ClosingRule.BACKLOG_GAP_MS
+        && !laggards.stream().allMatch(Laggard::marked)) {
+      long overdueBelow = layout.windowOf(arrivalMs - context.graceMs());
+      Interruptions.add(windows, oldestOpen, Math.min(overdueBelow, window));
+    }
     Interruptions.add(windows, oldestOpen, layout.windowOf(absentees.lacksUnknownUntilMs()) + 1);
     windows.addAll(inherited.subRangeSet(Range.atLeast(oldestOpen)));
     return windows;

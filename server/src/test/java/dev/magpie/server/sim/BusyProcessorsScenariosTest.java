@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On busy processors, the threads of the groups stand still for a moment again and again. */
 @Tag("slow")
@@ -40,9 +39,6 @@ class BusyProcessorsScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No session ages while each seal leaves an overdue window open",
-      withExceptions = AssertionError.class)
   void aSenderThatHasLeftIsNotAwaitedForAsLongAsThePausesGoOn() {
     addSenderWhoseWatermarksLagBy(100);
     beginPauses();
@@ -51,11 +47,7 @@ class BusyProcessorsScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A sender counts as held up if its events were punctual, whatever its watermarks were",
-      withExceptions = AssertionError.class)
-  void norIsOneWhoseWatermarksHaveAlwaysLagged() {
+  void aSenderWhoseWatermarksHaveAlwaysLaggedIsNotAwaitedWhileThePausesGoOn() {
     addSenderWhoseWatermarksLagBy(2 * WINDOW_MS);
     beginPauses();
     assertMostResultsArePromptAfter90Seconds();

@@ -42,7 +42,8 @@ class CutShortScenariosTest {
 
   CutShortScenariosTest() {
     ClusterSettings settings =
-        new ClusterSettings(layout, "auto", "auto", 500, 8000, Scenario.HOUR_MS);
+        new ClusterSettings(
+            layout, "auto", "auto", false, true, 500, 8000, 60_000, Scenario.HOUR_MS);
     Seeds.silenceNodes();
     world =
         new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));

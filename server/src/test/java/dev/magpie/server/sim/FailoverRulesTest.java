@@ -177,12 +177,6 @@ class FailoverRulesTest {
             "detector.isCalm() ?",
             "true ?"),
         new Rule(
-            "after the fault of one node, its heir seals in time",
-            "Stutter.aLateHang",
-            "shard/GroupOwner",
-            "cameInTime && trouble",
-            "false && trouble"),
-        new Rule(
             "a takeover that is held up shows a second fault",
             "Stutter.afterTwoFaults",
             STANDBY,

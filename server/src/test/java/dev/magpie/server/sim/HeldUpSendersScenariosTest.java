@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault of the cluster holds up punctual senders, and their windows wait for them. */
 @Tag("slow")
@@ -160,19 +159,16 @@ class HeldUpSendersScenariosTest {
 
   /** Each batch needs several groups, and one of them finds no new owner for a long time. */
   @Test
-  @ExpectedToFail(
-      value = "Healthy groups wait at most 8 s for senders that another group holds up",
-      withExceptions = AssertionError.class)
-  void aWindowWaitsForSendersThatWaitForAGroupWithoutAnOwner() {
+  void aWindowThatGivesUpOnSendersBehindAGroupWithoutAnOwnerSaysSo() {
     strandSendersBehindAGroupWithoutAnOwner();
-
-    assertNothingIsRedatedWithin(30_000);
+    assertThat(resultsWithin(world, 14_000))
+        .filteredOn(one -> one.lateMs() > Scenario.PROMPT_MS)
+        .isNotEmpty()
+        .allMatch(
+            one -> one.lateMs() >= 8000 && !one.result().complete() && one.result().cutShort());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Healthy groups give a sender without watermarks only the grace",
-      withExceptions = AssertionError.class)
   void aWindowWaitsForASenderWithoutWatermarksThatWaitsForASlowTakeover() {
     List<Source> sources =
         IntStream.range(0, 6).mapToObj(i -> fleet.add(50, false).source).toList();

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender counts as punctual, although its events come late from some time on, or always. */
 @Tag("slow")
@@ -53,9 +52,6 @@ class LateSenderScenariosTest {
 
   /** On busy processors, the nodes use 40 of the 90 seconds before they serve. */
   @Test
-  @ExpectedToFail(
-      value = "The wait of max_wait begins only when the nodes serve",
-      withExceptions = AssertionError.class)
   void resultsAreOnTime90SecondsAfterASlowRestartOfAll() {
     Simulation world = settled(1, Plan.of(3, 1000, 8000));
     addPunctualSender(world);
@@ -74,10 +70,7 @@ class LateSenderScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A seal of several windows counts as on time if it is so for the last of them",
-      withExceptions = AssertionError.class)
-  void norDoesOneThatBeganWhileWindowsWaitedForAnEarlierOutage() {
+  void aLateSenderThatBeganWhileWindowsWaitedHoldsNoneAfterTheNextOutage() {
     assertASlowClockDelaysNoResultIfItsSenderBeginsAfter(0);
   }
 

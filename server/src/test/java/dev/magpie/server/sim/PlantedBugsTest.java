@@ -96,7 +96,7 @@ class PlantedBugsTest {
         new Bug(
             "sealing early although a sender is late",
             List.of(SEALED_ON_TIME),
-            new Edit(SERVER + "shard/SealPolicy.java", "if (!awaited.late())", "if (true)")),
+            new Edit(SERVER + "shard/ClosingRule.java", "if (!awaited.late())", "if (true)")),
         new Bug(
             "a latency bound that is too narrow",
             List.of(BOUNDS_HOLD),

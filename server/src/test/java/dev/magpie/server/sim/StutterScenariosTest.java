@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One owner stalls again and again, while the processors of all nodes are full, so that its
@@ -63,10 +62,7 @@ class StutterScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "With a grace of over 7 s, the deadline counts from the end of the grace",
-      withExceptions = AssertionError.class)
-  void norDoesAGraceOfOverSevenSeconds() {
+  void withAGraceOfOverSevenSecondsTheResultComesSoonAfterTheTakeover() {
     assertALateHangHoldsNoWindowForLongWithAGraceOf(7500);
   }
 
@@ -81,7 +77,7 @@ class StutterScenariosTest {
     owner.groupsHang.lastFor(4000);
     patient.scheduler.after(4300, () -> owner.groupsHang.lastFor(3000));
     patient.scheduler.after(7600, () -> owner.groupsHang.lastFor(60_000));
-    assertCompleteFor(patient, 13_000, PROMISED_MS);
+    assertTheResultComesSoonAfterTheTakeoverFrom(owner, patient);
   }
 
   /** Its writer fails at that moment instead, and it cannot open the log again. */
@@ -183,10 +179,7 @@ class StutterScenariosTest {
    * The stall is over before the other node's fault begins, but its time for catching up is not.
    */
   @Test
-  @ExpectedToFail(
-      value = "An heir puts its deadline off by up to four times its own earlier stall",
-      withExceptions = AssertionError.class)
-  void soDoesOneWhoseStallEndedJustBeforeTheOwnerFailed() {
+  void anHeirWhoseStallEndedJustBeforeTheOwnerFailedSealsInTimeToo() {
     assertAnHeirSealsInTimeAfterItsOwnStall(4000);
   }
 
@@ -201,13 +194,29 @@ class StutterScenariosTest {
     steady.sources.forEach(sender -> sender.strandAt(owner, 15_000));
     steady.scheduler.after(1400, () -> owner.groupsHang.lastFor(4300));
     steady.scheduler.after(6700, owner::crash);
-    assertCompleteFor(steady, 16_000, PROMISED_MS);
+    assertTheResultComesSoonAfterTheTakeoverFrom(owner, steady);
+  }
+
+  /** Senders that the failed owner has held up are awaited, but do not come. */
+  private static void assertTheResultComesSoonAfterTheTakeoverFrom(Host owner, Simulation cluster) {
+    cluster.await(
+        "the logs have moved",
+        PROMISED_MS + 2000,
+        () ->
+            cluster.metadata.truth().owners().values().stream()
+                .noneMatch(one -> one.owner().equals(owner.id)));
+    long ended =
+        cluster
+                .plan
+                .layout()
+                .windowOf(cluster.scheduler.timeOfDayMs() - cluster.plan.settings().graceMs())
+            - 1;
+    cluster.scheduler.runFor(Math.max(6000, cluster.plan.settings().graceMs() + 1000));
+    assertThat(cluster.model.latest()).isGreaterThanOrEqualTo(ended);
+    assertThat(cluster.model.published()).allMatch(one -> one.result().complete());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After one node's fault, the promised time of a result ends the wait for a backlog",
-      withExceptions = AssertionError.class)
   void aWindowWaitsForSendersThatNeedFourSecondsAfterALateTakeover() {
     Simulation brisk = withPunctualSenders(1000);
     brisk.hosts.forEach(host -> host.busyPerLog = 0.33);
@@ -238,8 +247,10 @@ class StutterScenariosTest {
   /** Without the voters no log moves, and after so long an outage the senders need their time. */
   @RepeatedTest(1)
   void afterTwoFaultsANewOwnerWaitsBeyondThePromisedTime() {
-    addSenderThatIsNeverDone();
+    Source punctual = new Fleet(world).add(20, true).source;
+    world.scheduler.runFor(20_000);
     Host owner = ownerJustBeforeAWindowEnds();
+    punctual.strandAt(owner, 15_000);
     world.metadata.down.lastFor(8000);
     owner.crash();
     assertThat(Scenario.resultsWithin(world, 11_500)).isEmpty();

@@ -41,11 +41,6 @@ final class Progress {
     return markSequence != NO_MARK;
   }
 
-  /** Whether its watermark has reached this time, even if a batch before it is missing. */
-  boolean hasMarked(long timeMs) {
-    return markMs >= timeMs;
-  }
-
   /**
    * One that falls silent is awaited for one more window, by when its last has only a part of its
    * usual events. So the window before that counts too.
@@ -60,6 +55,11 @@ final class Progress {
         events);
   }
 
+  /** Whether its watermark has reached this time, even if a batch before it is missing. */
+  boolean hasMarked(long timeMs) {
+    return markMs >= timeMs;
+  }
+
   boolean isDoneWith(long window) {
     return doneBelow > window;
   }
@@ -69,7 +69,10 @@ final class Progress {
     return eventsLastWindow != UNKNOWN;
   }
 
-  /** Whether it has had events before the last seal, and none of the latest was redated. */
+  /**
+   * Whether it has had events before the last seal, none of the latest was redated, and its
+   * watermarks kept up.
+   */
   boolean wasPunctual() {
     return punctual;
   }
@@ -128,8 +131,14 @@ final class Progress {
     }
   }
 
-  void noteSeal() {
-    punctual = events > 0 ? !redated : punctual;
+  /** A window has closed without it. */
+  void giveUp() {
+    punctual = false;
+  }
+
+  /** A sender with watermarks keeps up if it is done with the window before the one that closes. */
+  void noteSeal(long window) {
+    punctual = (events > 0 ? !redated : punctual) && (!sendsWatermarks() || isDoneWith(window - 1));
     eventsWindowBefore = eventsLastWindow;
     eventsLastWindow = events;
     events = 0;

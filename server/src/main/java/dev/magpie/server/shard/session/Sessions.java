@@ -603,6 +603,22 @@ public final class Sessions {
     doubtAll();
   }
 
+  /**
+   * Those that have neither finished this window nor been heard since are no longer punctual. It
+   * gets no entry, so a new owner may wait for them once more.
+   */
+  public void giveUpOnSilent(long window) {
+    for (Session session : sessions.values()) {
+      Progress progress = session.progress;
+      if (progress != null
+          && progress.sendsWatermarks()
+          && !progress.isDoneWith(window)
+          && progress.heardWindow() <= window) {
+        progress.giveUp();
+      }
+    }
+  }
+
   private void doubtAll() {
     for (Session session : sessions.values()) {
       if (session.progress != null) {
@@ -622,7 +638,7 @@ public final class Sessions {
       Key key = named.getKey();
       Session session = named.getValue();
       if (session.progress != null && session.progress.heardWindow() >= liveFrom) {
-        session.progress.noteSeal();
+        session.progress.noteSeal(oldestOpen - 1);
       } else if (session.progress != null) {
         liveSessions--;
         session.progress = null;

@@ -1,0 +1,57 @@
+package dev.magpie.server.sim;
+
+import static dev.magpie.server.sim.Scenario.resultsWithin;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.sim.Model.Published;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A sender has an event each second, and works off a backlog in order, at three times that pace.
+ */
+class BacklogScenariosTest {
+  private long nextEventMs;
+  private boolean sending = true;
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 300_000})
+  void theBacklogOfAnOutageCountsInItsOwnWindowsOneAfterAnother(long outageMs) {
+    Seeds.silenceNodes();
+    ClusterSettings settings =
+        new ClusterSettings(
+            new Layout(10_000, 1, 1, 1), "auto", "auto", 500, 8000, Scenario.HOUR_MS);
+    Simulation world =
+        new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    Source sender = new Source(world, "shop", "shop", 0);
+    nextEventMs = sender.clockMs() / 1000 * 1000 + 1000;
+    world.scheduler.every(333, () -> sendNext(sender));
+    world.scheduler.runFor(30_000);
+
+    sending = false;
+    world.hosts.forEach(Host::crash);
+    world.scheduler.runFor(outageMs);
+    world.hosts.forEach(world::start);
+    world.scheduler.after(2000, () -> sending = true);
+    List<Published> results = resultsWithin(world, outageMs / 2 + 40_000);
+
+    assertThat(results).extracting(one -> one.result().events()).containsOnly(10L);
+    assertThat(results).allMatch(one -> one.result().complete() && !one.result().cutShort());
+    assertThat(results.get(0).lateMs()).isLessThan(outageMs + 15_000);
+    assertThat(results.get(results.size() - 1).lateMs()).isLessThan(Scenario.PROMPT_MS);
+  }
+
+  private void sendNext(Source sender) {
+    if (sending && nextEventMs <= sender.clockMs()) {
+      sender.sendWatermarks(sender.clockMs() - nextEventMs);
+      sender.send(List.of(new Event(nextEventMs, "m", "eu", 1)));
+      nextEventMs += 1000;
+    }
+  }
+}
