@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes events as a {@link Batch}, one at a time. Not thread-safe. */
 public final class BatchBuilder {
@@ -25,6 +26,9 @@ public final class BatchBuilder {
   private boolean flagged;
   private int size;
   private long previousTimeMs;
+  // The next event is most likely of this region, and the list may have left the cache.
+  private @Nullable String lastRegion;
+  private int lastRegionIndex;
 
   public void add(Event event) {
     byte[] merchant = event.merchant().getBytes(UTF_8);
@@ -56,11 +60,13 @@ public final class BatchBuilder {
     if (failed) {
       reserveFlags(size + 1);
     }
-    int regionIndex = indexOf(region);
+    boolean isLast = region.equals(lastRegion);
+    int regionIndex = isLast ? lastRegionIndex : indexOf(region);
+    boolean isNew = !isLast && regionIndex == regions.size();
     int bytesBefore = events.size();
     try {
       events.event(merchant, offset, length, regionIndex, timeMs - previousTimeMs, latencyUs);
-      if (regionIndex == regions.size()) {
+      if (isNew) {
         list(region);
       }
     } catch (RuntimeException | Error failure) {
@@ -70,6 +76,8 @@ public final class BatchBuilder {
       }
       throw failure;
     }
+    lastRegion = region;
+    lastRegionIndex = regionIndex;
     previousTimeMs = timeMs;
     size++;
     flagLast(failed ? EventFlags.FAILED : 0);
@@ -130,7 +138,8 @@ public final class BatchBuilder {
     events.clear();
     regions.clear();
     furtherRegions.clear();
-    Arrays.fill(flags, (byte) 0);
+    Arrays.fill(flags, 0, Math.min(size, flags.length), (byte) 0);
+    lastRegion = null;
     flagged = false;
     size = 0;
     previousTimeMs = 0;

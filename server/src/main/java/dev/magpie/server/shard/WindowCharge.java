@@ -59,7 +59,6 @@ final class WindowCharge {
       for (Batch.Cursor event = batch.cursor(); event.next(); ) {
         if (counted.test(event.timeMs())) {
           events++;
-          int offset = event.merchantOffset();
           int length = event.merchantLength();
           nameBytes += merchants.add(event.merchant()) ? length : 0;
           failedBytes += event.failed() ? SuspectRecorder.bytesForMerchants(1, length) : 0;

@@ -87,6 +87,37 @@ class WindowRecorderTest {
     }
   }
 
+  /** The tables overflow, so the order in which counts reach them shows in the part. */
+  @Test
+  void anOwnerThatIsMeasuredAtAnyTimeMakesTheSamePartAsAReplay() {
+    Layout layout = new Layout(10_000, 2, 1, 1);
+    WindowRecorder owner = new WindowRecorder(layout, FoldSettings.of(2, 1), 0, 0);
+    WindowRecorder replay = new WindowRecorder(layout, FoldSettings.of(2, 1), 0, 0);
+    Dictionary written = new Dictionary(owner::leaveDictionary);
+    Dictionary read = new Dictionary(replay::leaveDictionary);
+    OpenWindows open = new OpenWindows(0, 1);
+    Random random = new Random(2);
+    for (int entry = 0; entry < 100; entry++) {
+      List<Event> events =
+          IntStream.range(0, 2000)
+              .mapToObj(i -> new Event(0, "m" + random.nextInt(1 << random.nextInt(24)), "r", i))
+              .toList();
+      List<Batch> batches = List.of(Batch.of(new BatchId("s", "t", entry), events));
+      Columns columns = Columns.of(batches, written, random.nextInt(Dictionary.FULL_SIZE));
+      owner.add(columns, open, NewLimits.NONE);
+      replay.add(
+          Columns.parse(new ArrayList<>(columns.items())).readInto(read), open, NewLimits.NONE);
+      if (columns.endsRun() || entry % 17 == 0) {
+        written.restart();
+      }
+      if (random.nextBoolean()) {
+        owner.measure();
+      }
+    }
+
+    assertThat(owner.seal().toBytes()).isEqualTo(replay.seal().toBytes());
+  }
+
   @Test
   void entriesThatListManyRegionsForOneEventDoNotPileUp() {
     ByteSink bytes = new ByteSink(0).unsigned(1).text("s").text("t").unsigned(0).unsigned(0);

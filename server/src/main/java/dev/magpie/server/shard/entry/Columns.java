@@ -45,6 +45,9 @@ public final class Columns {
   /** The most that a label takes beside its token's name. */
   private static final int LABEL_BYTES = 36;
 
+  /** About the most that an event's merchant takes beyond what it took in its batch. */
+  private static final int MERCHANT_BYTES = 3;
+
   /** An event counts for at least this, which bounds the arrays of an entry's {@link Events}. */
   private static final int MIN_EVENT_BYTES = 16;
 
@@ -67,11 +70,12 @@ public final class Columns {
   }
 
   /**
-   * What a batch counts for when an entry is filled. It takes at most four bytes an event more than
-   * this, so a full entry and one more batch still fit the log.
+   * What a batch counts for when an entry is filled. A full entry and the largest batch together
+   * still fit the log.
    */
   public static int bytesOf(Batch batch) {
-    return Math.max(batch.bytes().length + batch.numbers().length(), MIN_EVENT_BYTES * batch.size())
+    int most = batch.bytes().length + batch.numbers().length() + MERCHANT_BYTES * batch.size();
+    return Math.max(most, MIN_EVENT_BYTES * batch.size())
         + batch.spans().bytes().length
         + LABEL_BYTES
         + batch.label().token().length();
