@@ -138,7 +138,7 @@ public final class BatchBuilder {
     events.clear();
     regions.clear();
     furtherRegions.clear();
-    Arrays.fill(flags, 0, Math.min(size, flags.length), (byte) 0);
+    flags = NO_FLAGS;
     lastRegion = null;
     flagged = false;
     size = 0;

@@ -78,7 +78,7 @@ final class ListedMerchants {
         merchants[count++] = name;
         slots[slot] = (char) count;
       }
-      places[i] = slots[slot] - 1;
+      places[i] = slots[slot] - 1L;
     }
     out.unsigned(count);
     for (int i = 0; i < count; i++) {
