@@ -1,5 +1,10 @@
 package dev.magpie.cli.read;
 
+import java.util.function.Consumer;
+import java.io.UncheckedIOException;
+import dev.magpie.protocol.ReplayRows;
+import dev.magpie.protocol.ByteSink;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.cli.terminal.Terminal;
@@ -33,6 +38,8 @@ import picocli.CommandLine.Option;
     footer = {"  magpie replay --from -5m --to -1m > events.csv"})
 @SuppressWarnings("NullAway.Init")
 public final class ReplayCommand implements Callable<Integer> {
+  private static final int WRITE_BYTES = 64 << 10;
+
   @Mixin private UrlOption url;
 
   @Option(names = "--from", required = true, paramLabel = "W", description = "The first window.")
@@ -64,23 +71,57 @@ public final class ReplayCommand implements Callable<Integer> {
     Layout layout = node.settings().layout();
     // System.out would hide a full disk or a closed pipe.
     OutputStream out = new FileOutputStream(FileDescriptor.out);
+    if (spreadsheet || Terminal.OUT.isWatched()) {
+      printForPeople(node, layout, out);
+    } else {
+      printAsSaved(node, layout, out);
+    }
+    return 0;
+  }
+
+  private void printAsSaved(NodeApi node, Layout layout, OutputStream out) throws IOException {
+    byte[] header = ReplayRows.HEADER.getBytes(UTF_8);
+    ByteSink text = new ByteSink(2 * WRITE_BYTES).raw(header, 0, header.length);
+    replay(node, layout, saved -> {
+      ReplayRows rows = new ReplayRows(saved, layout, first, last);
+      while (!rows.writeTo(text, WRITE_BYTES)) {
+        drain(text, out);
+      }
+    });
+    drain(text, out);
+  }
+
+  private static void drain(ByteSink text, OutputStream out) {
+    try {
+      out.write(text.array(), 0, text.size());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    text.clear();
+  }
+
+  /** With names that neither a terminal nor a spreadsheet acts on. */
+  private void printForPeople(NodeApi node, Layout layout, OutputStream out) throws IOException {
     UnaryOperator<String> names =
         Terminal.OUT.isWatched() ? TextTable::printable : UnaryOperator.identity();
     EventCsv.Writer csv =
         spreadsheet
             ? EventCsv.Writer.forSpreadsheet(out, EventCsv.REPLAY_COLUMNS, names)
             : new EventCsv.Writer(out, EventCsv.REPLAY_COLUMNS, names);
+    replay(node, layout, saved -> write(saved, layout, csv));
+    csv.flush();
+  }
+
+  private void replay(NodeApi node, Layout layout, Consumer<SavedBatch> sink) throws IOException {
     // Rows on the screen are progress enough.
     try (Activity activity = Terminal.OUT.isWatched() ? null : new Activity("Replaying")) {
       for (int group = 0; group < layout.groups(); group++) {
         if (activity != null) {
           activity.update("Replaying group " + (group + 1) + " of " + layout.groups());
         }
-        node.replay(group, first, last, saved -> write(saved, layout, csv));
+        node.replay(group, first, last, sink);
       }
     }
-    csv.flush();
-    return 0;
   }
 
   private static NodeApi servingReaders(NodeApi node) throws IOException {

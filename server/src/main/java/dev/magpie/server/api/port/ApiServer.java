@@ -195,6 +195,7 @@ public final class ApiServer implements AutoCloseable {
                 resume -> new CreditGate(connection.channel(), backend, buffer, ticker, resume),
                 limits.creditPatienceMs());
         connection.readBy(session::readSize);
+        connection.sliceBy(session::sliceBytes);
         connection.add(session);
         context.pipeline().addLast(session.decoder(), session.encoder(), session);
       }

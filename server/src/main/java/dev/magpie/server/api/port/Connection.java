@@ -33,7 +33,7 @@ final class Connection extends ChannelDuplexHandler {
   }
 
   /** Input is passed on in slices, so that a hold takes effect within a few requests. */
-  private static final int SLICE_BYTES = 4096;
+  static final int SLICE_BYTES = 4096;
 
   /** After so many requests, a connection reads no more until it has had to wait for its turn. */
   private static final int REQUESTS_PER_TURN = 8;
@@ -293,7 +293,7 @@ final class Connection extends ChannelDuplexHandler {
       progressed(true);
     }
     ByteBuf first = backlog.element();
-    int most = Math.min(SLICE_BYTES, bytesToNextRequest.getAsInt());
+    int most = bytesToNextRequest.getAsInt();
     ByteBuf slice = first.readableBytes() > most ? first.readRetainedSlice(most) : backlog.remove();
     bytesInTurn += slice.readableBytes();
     channel.pipeline().context(this).fireChannelRead(slice);

@@ -1,5 +1,6 @@
 package dev.magpie.server.api.port;
 
+import dev.magpie.server.net.Pacing;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import dev.magpie.protocol.Headers;
@@ -61,6 +62,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   private final UnaryOperator<StreamedBody> inSlices;
   private final CreditGate gate;
   private final long creditPatienceMs;
+  private final Runnable wakeLoop = Pacing.waker();
   private final RequestDecoder decoder = new RequestDecoder();
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
 
@@ -69,6 +71,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   private boolean hasEvents;
   // Whether the body may yet ask for credit by its beginning, and so wait in its socket.
   private boolean mayAskEarly;
+  private boolean carriesEvents;
   private boolean idle = true;
   private boolean answering;
   private boolean lastRequest;
@@ -98,6 +101,11 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
 
   int readSize() {
     return gate.readSize(mayAskEarly);
+  }
+
+  /** A body that has its credit is taken in as few pieces as it comes in. */
+  int sliceBytes() {
+    return Math.max(Connection.SLICE_BYTES, gate.hasCredit() ? bodyLimit - body.size() : 0);
   }
 
   RequestDecoder decoder() {
@@ -233,8 +241,9 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
       throw Request.tooLarge();
     }
     bodyLimit = scope == null ? 0 : (int) length;
+    carriesEvents = scope == Scope.INGEST;
     mayAskEarly =
-        scope == Scope.INGEST
+        carriesEvents
             && HttpUtil.isContentLengthSet(request)
             && !bare.path().equals(Traces.PATH);
     if (HttpUtil.is100ContinueExpected(request)) {
@@ -433,7 +442,12 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
             connection.endWork();
           }
         },
-        channel.eventLoop());
+        carriesEvents ? channel.eventLoop() : this::runAtOnce);
+  }
+
+  private void runAtOnce(Runnable task) {
+    channel.eventLoop().execute(task);
+    wakeLoop.run();
   }
 
   @Override

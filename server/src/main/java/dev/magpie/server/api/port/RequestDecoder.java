@@ -1,5 +1,6 @@
 package dev.magpie.server.api.port;
 
+import dev.magpie.server.api.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
@@ -29,7 +30,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   private int largestHeadBytes;
 
   RequestDecoder() {
-    super(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES));
+    super(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(Limits.MAX_BODY_BYTES));
   }
 
   @Override

@@ -37,15 +37,39 @@ final class BatchJson {
                   .build())
           .build();
 
-  private static final List<String> BATCH_KEYS =
+  static final List<String> BATCH_KEYS =
       List.of("source", "session", "sequence", "events", "may_differ", "watermark_ms", "stamp_ms");
-  private static final int REQUIRED_BATCH_KEYS = 4;
-  private static final List<String> EVENT_KEYS =
+  static final int REQUIRED_BATCH_KEYS = 4;
+  static final List<String> EVENT_KEYS =
       List.of("time_ms", "merchant", "region", "latency_us", "failed");
-  private static final int REQUIRED_EVENT_KEYS = 4;
+  static final int REQUIRED_EVENT_KEYS = 4;
+
+  /** A batch as far as it has been read. */
+  static final class Fields {
+    final BatchBuilder events = new BatchBuilder();
+    String source = "";
+    String session = "";
+    long sequence;
+    boolean mayDiffer;
+    long watermarkMs = Batch.NO_WATERMARK;
+    long stampMs = Batch.NO_STAMP;
+
+    void checkRoom() {
+      if (events.size() == Batch.MAX_EVENTS || events.eventBytes() > Batch.MAX_BYTES) {
+        throw Batch.tooLarge();
+      }
+    }
+
+    Batch toBatch() {
+      Batch batch =
+        Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0, stampMs))
+            .withWatermark(watermarkMs);
+      return Fingerprint.checkAbsent(mayDiffer ? batch.allowedToDiffer() : batch);
+    }
+  }
 
   private final JsonParser json;
-  private final BatchBuilder events = new BatchBuilder();
+  private final Fields batch = new Fields();
 
   private BatchJson(JsonParser json) {
     this.json = json;
@@ -53,6 +77,11 @@ final class BatchJson {
 
   /** Returns the batch, or throws a {@link Refusal}. */
   static Batch parse(byte[] body) {
+    Batch plain = PlainBatchJson.tryParse(body);
+    return plain != null ? plain : parseAny(body);
+  }
+
+  static Batch parseAny(byte[] body) {
     try {
       // Jackson's own decoder lets overlong forms through, and takes some input for UTF-16.
       return parse(body, UTF_8.newDecoder());
@@ -95,45 +124,34 @@ final class BatchJson {
   private Batch readBatch() throws IOException {
     json.nextToken();
     Keys keys = new Keys(BATCH_KEYS, REQUIRED_BATCH_KEYS);
-    String source = "";
-    String session = "";
-    long sequence = 0;
-    boolean mayDiffer = false;
-    long watermarkMs = Batch.NO_WATERMARK;
-    long stampMs = Batch.NO_STAMP;
     while (keys.next()) {
       switch (json.currentName()) {
-        case "source" -> source = text();
-        case "session" -> session = text();
-        case "sequence" -> sequence = number();
+        case "source" -> batch.source = text();
+        case "session" -> batch.session = text();
+        case "sequence" -> batch.sequence = number();
         // Lets a try with other events pass for a retry, instead of getting 409. That is no gain in
         // speed, and none was measured. Off, since a number that is reused by mistake would then
         // lose its events without a sign. Turn it on if, like the Kafka bridge, you cannot repeat a
         // batch exactly but know that one number means one range of input. See journal/retries.md.
-        case "may_differ" -> mayDiffer = flag();
-        case "watermark_ms" -> watermarkMs = number();
-        case "stamp_ms" -> stampMs = number();
+        case "may_differ" -> batch.mayDiffer = flag();
+        case "watermark_ms" -> batch.watermarkMs = number();
+        case "stamp_ms" -> batch.stampMs = number();
         default -> readEvents();
       }
     }
     if (json.nextToken() != null) {
       throw invalid("holds more than one JSON value");
-    }
-    Batch batch =
-        Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0, stampMs))
-            .withWatermark(watermarkMs);
-    return Fingerprint.checkAbsent(mayDiffer ? batch.allowedToDiffer() : batch);
-  }
+}
+return batch.toBatch();
+}
 
   private void readEvents() throws IOException {
     if (!json.isExpectedStartArrayToken()) {
       throw invalid("must be an array");
     }
     while (json.nextToken() != JsonToken.END_ARRAY) {
-      if (events.size() == Batch.MAX_EVENTS || events.eventBytes() > Batch.MAX_BYTES) {
-        throw Batch.tooLarge();
-      }
-      events.add(readEvent());
+batch.checkRoom();
+batch.events.add(readEvent());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.magpie.server.api.routes;
 
+import org.jspecify.annotations.Nullable;
+import dev.magpie.protocol.SavedBatch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Layout;
@@ -32,6 +34,8 @@ final class ReplayBody implements StreamedBody {
   private final ReplayFormat format;
   private final Queue<Backend.Replay> groups = new ArrayDeque<>();
   private final Queue<Predicate<ByteBuf>> batches = new ArrayDeque<>();
+  // The next batches, which are read and decoded while the last are sent.
+  private volatile @Nullable CompletableFuture<List<SavedBatch>> ahead;
   private boolean begun;
   private boolean ended;
   private volatile boolean closed;
@@ -122,7 +126,7 @@ final class ReplayBody implements StreamedBody {
   public CompletableFuture<List<byte[]>> next() {
     CompletableFuture<byte[]> piece = new CompletableFuture<>();
     making = piece;
-    workers.execute(() -> fill(Unpooled.buffer(), piece));
+    workers.execute(() -> fill(Unpooled.buffer(PIECE_BYTES + PIECE_BYTES / 4), piece));
     return piece.thenApply(bytes -> bytes.length == 0 ? List.of() : List.of(bytes));
   }
 
@@ -153,9 +157,9 @@ final class ReplayBody implements StreamedBody {
 
   /** Only called when no batch is left over, so that none is once the last group has ended. */
   private void readMore(ByteBuf out, CompletableFuture<byte[]> piece) {
-    groups
-        .element()
-        .next()
+    CompletableFuture<List<SavedBatch>> step = ahead != null ? ahead : groups.element().next();
+    ahead = null;
+    step
         .whenCompleteAsync(
             (more, failure) -> {
               if (failure != null) {
@@ -165,6 +169,7 @@ final class ReplayBody implements StreamedBody {
               if (more.isEmpty()) {
                 groups.remove();
               }
+              ahead = closed || groups.isEmpty() ? null : completedFuture(groups.element()).thenCompose(Backend.Replay::next);
               more.forEach(batch -> batches.add(format.writerOf(batch)));
               fill(out, piece);
             },
@@ -187,6 +192,8 @@ final class ReplayBody implements StreamedBody {
   public void close() {
     closed = true;
     // A read that is under way takes its memory, whether or not anyone waits for it.
-    making.whenComplete((piece, failure) -> replays.giveBack(1));
+    making.handle((piece, failure) -> ahead)
+.thenCompose(step -> step == null ? completedFuture(null) : step)
+.whenComplete((last, failure) -> replays.giveBack(1));
   }
 }

@@ -1,5 +1,7 @@
 package dev.magpie.server.api.routes;
 
+import dev.magpie.protocol.ReplayRows;
+import dev.magpie.protocol.ByteSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.Batch;
@@ -59,7 +61,13 @@ interface ReplayFormat {
   }
 
   /** A row for each event that counts in one of the windows. */
-  record Csv(Layout layout, WindowParameters.Range range) implements ReplayFormat {
+  record Csv(Layout layout, WindowParameters.Range range, ByteSink text) implements ReplayFormat {
+private static final int STEP_BYTES = 8 << 10;
+
+Csv(Layout layout, WindowParameters.Range range) {
+this(layout, range, new ByteSink(2 * STEP_BYTES));
+}
+
     @Override
     public String contentType() {
       return "text/csv; charset=utf-8; header=present";
@@ -67,37 +75,17 @@ interface ReplayFormat {
 
     @Override
     public void begin(ByteBuf out) {
-      ByteBufUtil.writeAscii(
-          out, "time_ms,source,merchant,region,latency_us,shard,window,failed\n");
+      ByteBufUtil.writeAscii(out, ReplayRows.HEADER);
     }
 
-    /** One row at a time, since a batch can take 20 MB as text. */
     @Override
     public Predicate<ByteBuf> writerOf(SavedBatch saved) {
-      Batch batch = saved.batch();
-      byte[] source = batch.id().source().getBytes(UTF_8);
-      List<byte[]> regions = batch.regions().stream().map(name -> name.getBytes(UTF_8)).toList();
-      int rowStart = layout.rowStartOf(batch.id().source());
-      Batch.Cursor event = batch.cursor();
+      ReplayRows rows = new ReplayRows(saved, layout, range.from(), range.to());
       return out -> {
-        if (!event.next()) {
-          return true;
-        }
-        long window = saved.open().place(layout.windowOf(event.timeMs()));
-        if (window < range.from() || window > range.to()) {
-          return false;
-        }
-        byte[] region = regions.get(event.regionIndex());
-        int column = layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength());
-        number(out, event.timeMs(), ',');
-        name(out, source, 0, source.length);
-        name(out, batch.bytes(), event.merchantOffset(), event.merchantLength());
-        name(out, region, 0, region.length);
-        number(out, event.latencyUs(), ',');
-        number(out, rowStart + column, ',');
-        number(out, window, ',');
-        ByteBufUtil.writeAscii(out, event.failed() ? "true\n" : "false\n");
-        return false;
+        text.clear();
+        boolean done = rows.writeTo(text, STEP_BYTES);
+        out.writeBytes(text.array(), 0, text.size());
+        return done;
       };
     }
 
@@ -109,27 +97,5 @@ interface ReplayFormat {
     public byte[] brokenOff(Refusal why) {
       return ("\"BROKEN OFF: " + why.detail().replace('"', '\'') + "\n").getBytes(UTF_8);
     }
-
-    private static void number(ByteBuf out, long value, char separator) {
-      ByteBufUtil.writeAscii(out, Long.toString(value));
-      out.writeByte(separator);
-    }
-
-    private static void name(ByteBuf out, byte[] name, int offset, int length) {
-      // Only a name with an end that is not visible ASCII can be padded.
-      boolean plain =
-          (name[offset] > ' ' && name[offset + length - 1] > ' ')
-              || !Names.isPadded(new String(name, offset, length, UTF_8));
-      for (int i = offset; i < offset + length; i++) {
-        plain &= name[i] != ',' && name[i] != '"' && name[i] != '\n' && name[i] != '\r';
-      }
-      if (plain) {
-        out.writeBytes(name, offset, length);
-      } else {
-        String text = new String(name, offset, length, UTF_8);
-        ByteBufUtil.writeUtf8(out, '"' + text.replace("\"", "\"\"") + '"');
-      }
-      out.writeByte(',');
-    }
-  }
+}
 }

@@ -85,7 +85,11 @@ final class SourceFinder {
     if (to > json.length || to - from > LONGEST_NAME_BYTES) {
       return null;
     }
-    try (JsonParser text = FACTORY.createParser(new String(json, from, to - from, UTF_8))) {
+    String quoted = new String(json, from, to - from, UTF_8);
+    if (quoted.indexOf('\\') < 0) {
+      return quoted.substring(1, quoted.length() - 1);
+    }
+    try (JsonParser text = FACTORY.createParser(quoted)) {
       return text.nextTextValue();
     } catch (IOException malformed) {
       return null;

@@ -1,0 +1,269 @@
+package dev.magpie.server.api.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Words;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a valid batch in plain JSON straight from its bytes, with no object for an event. Plain
+ * means no escapes, no long strings, only whole numbers from 0 up, and no unknown field that is an
+ * object or an array. It gives up on all else, so {@link BatchJson} alone decides what is refused.
+ * See journal/ways-in-and-out.md.
+ */
+final class PlainBatchJson {
+  private static final long ONES = 0x0101_0101_0101_0101L;
+  private static final int MAX_DIGITS = 18;
+  private static final int END = -1;
+
+  private static final Key[] BATCH_KEYS = keysOf(BatchJson.BATCH_KEYS);
+  private static final Key[] EVENT_KEYS = keysOf(BatchJson.EVENT_KEYS);
+
+  /** With its quotes, which make it 8 to 16 bytes long. */
+  private record Key(int length, long firstWord, long lastWord) {
+    static Key of(String name) {
+      byte[] bytes = ('"' + name + '"').getBytes(UTF_8);
+      if (bytes.length > 2 * Long.BYTES) {
+        throw new IllegalArgumentException(name + " does not fit two words");
+      }
+      return new Key(bytes.length, Words.get(bytes, 0), Words.get(bytes, bytes.length - Long.BYTES));
+    }
+  }
+
+  private final byte[] json;
+  private final BatchJson.Fields batch = new BatchJson.Fields();
+  // The regions so far, each in a slot that its last bytes pick, and where each stood in the input.
+  private final String[] regions = new String[32];
+  private final int[] regionOffsets = new int[regions.length];
+  private int at;
+
+  private PlainBatchJson(byte[] json) {
+    this.json = json;
+  }
+
+  private static Key[] keysOf(List<String> names) {
+    return names.stream().map(Key::of).toArray(Key[]::new);
+  }
+
+  /** Null unless the body is plain and valid. */
+  static @Nullable Batch tryParse(byte[] body) {
+    try {
+      return new PlainBatchJson(body).readBatch();
+    } catch (Refusal notPlainOrInvalid) {
+      return null;
+    }
+  }
+
+  private Batch readBatch() {
+    take('{');
+    int seen = 0;
+    do {
+      int key = readKey(BATCH_KEYS, seen);
+      seen |= 1 << key;
+      switch (key < BATCH_KEYS.length ? BatchJson.BATCH_KEYS.get(key) : "") {
+        case "source" -> batch.source = textFrom(string());
+        case "session" -> batch.session = textFrom(string());
+        case "sequence" -> batch.sequence = number();
+        case "events" -> readEvents();
+        case "may_differ" -> batch.mayDiffer = flag();
+        case "watermark_ms" -> batch.watermarkMs = number();
+        case "stamp_ms" -> batch.stampMs = number();
+        case "" -> skipValue();
+        default -> require(false);
+      }
+    } while (hasMoreBefore('}'));
+    require(peek() == END && Integer.numberOfTrailingZeros(~seen) >= BatchJson.REQUIRED_BATCH_KEYS);
+    return batch.toBatch();
+  }
+
+  private void readEvents() {
+    take('[');
+    if (peek() == ']') {
+      at++;
+      return;
+    }
+    do {
+      batch.checkRoom();
+      readEvent();
+    } while (hasMoreBefore(']'));
+  }
+
+  /** Its values are checked when the batch is made. */
+  private void readEvent() {
+    take('{');
+    long timeMs = 0;
+    int merchant = 0;
+    int merchantLength = 0;
+    String region = "";
+    long latencyUs = 0;
+    boolean failed = false;
+    int seen = 0;
+    do {
+      int key = readKey(EVENT_KEYS, seen);
+      seen |= 1 << key;
+      // In the order of the keys.
+      switch (key) {
+        case 0 -> timeMs = number();
+        case 1 -> {
+          merchant = string();
+          merchantLength = at - 1 - merchant;
+        }
+        case 2 -> region = regionFrom(string());
+        case 3 -> latencyUs = number();
+        case 4 -> failed = flag();
+        default -> {
+          require(key == EVENT_KEYS.length);
+          skipValue();
+        }
+      }
+    } while (hasMoreBefore('}'));
+    require(Integer.numberOfTrailingZeros(~seen) >= BatchJson.REQUIRED_EVENT_KEYS);
+    batch.events.add(timeMs, json, merchant, merchantLength, region, latencyUs, failed);
+  }
+
+  /** Reads up to the value. Returns the key's index, or the number of keys for an unknown one. */
+  private int readKey(Key[] keys, int seen) {
+    require(peek() == '"');
+    // Keys usually come in their order.
+    int index = Integer.numberOfTrailingZeros(~seen);
+    if (index >= keys.length || !isAt(keys[index])) {
+      index = 0;
+      while (index < keys.length && !isAt(keys[index])) {
+        index++;
+      }
+    }
+    if (index < keys.length) {
+      require((seen & 1 << index) == 0);
+      at += keys[index].length;
+    } else {
+      requireUtf8From(string());
+    }
+    take(':');
+    return index;
+  }
+
+  private boolean isAt(Key key) {
+    return at + key.length <= json.length
+        && Words.get(json, at) == key.firstWord
+        && Words.get(json, at + key.length - Long.BYTES) == key.lastWord;
+  }
+
+  /** Moves past a string, and returns where its content begins. */
+  private int string() {
+    take('"');
+    int start = at;
+    int end = start;
+    for (; end + Long.BYTES <= json.length; end += Long.BYTES) {
+      // The lowest of these bits is that of the first quote, backslash or control character.
+      long word = Words.get(json, end);
+      long special =
+          (((word ^ '"' * ONES) - ONES) | ((word ^ '\\' * ONES) - ONES) | (word - ' ' * ONES))
+              & ~word
+              & (ONES << 7);
+      if (special != 0) {
+        end += Long.numberOfTrailingZeros(special) >>> 3;
+        break;
+      }
+    }
+    while (end < json.length && json[end] != '"') {
+      require(json[end] != '\\' && (json[end] & 0xFF) >= ' ');
+      end++;
+    }
+    require(end < json.length && end - start <= Names.MAX_BYTES);
+    at = end + 1;
+    return start;
+  }
+
+  private String textFrom(int start) {
+    requireUtf8From(start);
+    return new String(json, start, at - 1 - start, UTF_8);
+  }
+
+  private void requireUtf8From(int start) {
+    require(Utf8.isWellFormed(json, start, at - 1 - start));
+  }
+
+  /** Compares with the closing quote, so that no name passes for a longer one. */
+  private String regionFrom(int start) {
+    int slot = (int) Words.fold(Words.get(json, at - Long.BYTES), ONES) & (regions.length - 1);
+    int known = regionOffsets[slot];
+    if (known == 0 || !Arrays.equals(json, start, at, json, known, known + at - start)) {
+      regions[slot] = textFrom(start);
+      regionOffsets[slot] = start;
+    }
+    return regions[slot];
+  }
+
+  private long number() {
+    peek();
+    int start = at;
+    int end = start;
+    long value = 0;
+    for (int digit; end < json.length && (digit = (char) (json[end] - '0')) <= 9; end++) {
+      value = 10 * value + digit;
+    }
+    require(end > start && end - start <= MAX_DIGITS && (json[start] != '0' || end == start + 1));
+    at = end;
+    return value;
+  }
+
+  private boolean flag() {
+    boolean value = peek() == 't';
+    takeWord(value ? "true" : "false");
+    return value;
+  }
+
+  private void skipValue() {
+    switch (peek()) {
+      case '"' -> requireUtf8From(string());
+      case 't', 'f' -> flag();
+      case 'n' -> takeWord("null");
+      default -> number();
+    }
+  }
+
+  private void takeWord(String word) {
+    for (int i = 0; i < word.length(); i++) {
+      require(at < json.length && json[at++] == word.charAt(i));
+    }
+  }
+
+  private boolean hasMoreBefore(char closing) {
+    int next = peek();
+    require(next == ',' || next == closing);
+    at++;
+    return next == ',';
+  }
+
+  private void take(char expected) {
+    require(peek() == expected);
+    at++;
+  }
+
+  /** Moves past any white space. */
+  private int peek() {
+    return at < json.length && json[at] > ' ' ? json[at] : peekPastSpace();
+  }
+
+  private int peekPastSpace() {
+    for (; at < json.length; at++) {
+      int next = json[at] & 0xFF;
+      if (next != ' ' && next != '\n' && next != '\r' && next != '\t') {
+        return next;
+      }
+    }
+    return END;
+  }
+
+  private static void require(boolean plain) {
+    if (!plain) {
+      throw new Refusal(Refusal.INVALID, null, "the body is not plain");
+    }
+  }
+}
