@@ -35,7 +35,7 @@ public final class Names {
         && (isPadding(name.charAt(0)) || isPadding(name.charAt(name.length() - 1)));
   }
 
-  static boolean isValid(byte[] bytes, int offset, int length) {
+  public static boolean isValid(byte[] bytes, int offset, int length) {
     if (length < 1 || length > MAX_BYTES) {
       return false;
     }

@@ -91,6 +91,12 @@ final class Columns {
     }
   }
 
+  /** For each field, its index in {@link EventCsv#COLUMNS_WITH_FAILED}, or -1. */
+  int[] byPosition() {
+    List<String> known = EventCsv.COLUMNS_WITH_FAILED.stream().map(Columns::keyOf).toList();
+    return header.stream().map(Columns::keyOf).mapToInt(known::indexOf).toArray();
+  }
+
   /** Whether the field at this position is no part of the event. */
   boolean isIgnored(int position) {
     return position != failedPosition

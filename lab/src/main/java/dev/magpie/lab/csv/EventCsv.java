@@ -1,5 +1,9 @@
 package dev.magpie.lab.csv;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.io.ByteArrayInputStream;
+import java.io.SequenceInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -55,7 +59,16 @@ public final class EventCsv {
   /** An event and the source that sent it. */
   public record Row(String source, Event event) {}
 
+  /** Takes each row before it is overwritten by the next. */
+  public interface RowSink {
+    void accept(RowBytes row) throws IOException;
+  }
+
   private EventCsv() {}
+
+  static boolean looksLikeSeconds(long timeMs) {
+    return timeMs >= 1_000_000_000L && timeMs < 10_000_000_000L;
+  }
 
   /** Opens a file, or standard input for {@code -}. A file that cannot be read is bad input. */
   public static InputStream open(Path file) throws IOException {
@@ -78,29 +91,79 @@ public final class EventCsv {
 
   /** Reads one row at a time. */
   public static final class Reader implements Closeable {
-    private static final int HEAD_CHARS = 1 << 16;
+    private static final int HEAD_BYTES = 1 << 16;
 
+    private final InputStream file;
     private final Consumer<String> warnings;
-    private final TableStart start;
-    private final CsvReader<CsvRecord> csv;
-    private final Iterator<CsvRecord> records;
+    private final Dialect dialect;
+    private final byte[] firstLine;
+    // The general parser begins here, below so many lines, once it is needed.
+    private InputStream rest;
+    private long linesBefore;
+    private @Nullable Iterator<CsvRecord> records;
     private Columns columns = Columns.WITHOUT_HEADER;
     private boolean warnedOfUnit;
 
     public Reader(InputStream in, Consumer<String> warnings) throws IOException {
+      this.file = in;
       this.warnings = warnings;
-      CharsetDecoder decoder =
-          UTF_8
-              .newDecoder()
-              .onMalformedInput(CodingErrorAction.REPLACE)
-              .replaceWith(Cells.UNDECODED);
-      PushbackReader text = new PushbackReader(new InputStreamReader(in, decoder), HEAD_CHARS);
-      CharBuffer head = CharBuffer.allocate(HEAD_CHARS);
-      while (head.hasRemaining() && text.read(head) >= 0) {}
-      start = TableStart.in(head.flip().toString().replaceFirst("^\uFEFF", ""));
-      text.unread(start.text().toCharArray());
-      csv = start.dialect().parse(text);
-      records = csv.iterator();
+      byte[] head = in.readNBytes(HEAD_BYTES);
+      CharBuffer chars = CharBuffer.allocate(head.length);
+      newDecoder().decode(ByteBuffer.wrap(head), chars, head.length < HEAD_BYTES);
+      String text = chars.flip().toString();
+      String mark = text.startsWith("\uFEFF") ? "\uFEFF" : "";
+      TableStart start = TableStart.in(text.substring(mark.length()));
+      dialect = start.dialect();
+      linesBefore = start.linesBefore();
+      int at = mark.getBytes(UTF_8).length;
+      for (int line = 0; line < linesBefore; line++) {
+        at = endOfLine(head, at);
+      }
+      firstLine = Arrays.copyOfRange(head, at, endOfLine(head, at));
+      rest = new SequenceInputStream(new ByteArrayInputStream(head, at, head.length - at), in);
+    }
+
+    private static CharsetDecoder newDecoder() {
+      return UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith(Cells.UNDECODED);
+    }
+
+    /** After its CR, LF or both. */
+    private static int endOfLine(byte[] text, int from) {
+      int at = from;
+      while (at < text.length && text[at] != '\r' && text[at] != '\n') {
+        at++;
+      }
+      at += at < text.length && text[at] == '\r' ? 1 : 0;
+      return at < text.length && text[at] == '\n' ? at + 1 : at;
+    }
+
+    /** Gives what {@link #next} would, with no object for a plain row. Call no other method first. */
+    public void readAll(RowSink rows) throws IOException {
+      RowBytes bytes = new RowBytes();
+      skipPlainHeader();
+      PlainRows plain = new PlainRows(rest, dialect, columns);
+      while (plain.next(bytes)) {
+        rows.accept(bytes);
+      }
+      rest = plain.rest();
+      linesBefore += plain.lines();
+      for (Row row = next(); row != null; row = next()) {
+        rows.accept(bytes.set(row));
+      }
+    }
+
+    private void skipPlainHeader() throws IOException {
+      String line = new String(firstLine, UTF_8);
+      List<String> fields = dialect.firstFieldsOf(line);
+      if (line.endsWith("\n") && Columns.lackingIn(fields).isEmpty()) {
+        try {
+          columns = Columns.of(fields);
+        } catch (IllegalArgumentException bad) {
+          throw new IllegalArgumentException(at(1) + bad.getMessage(), bad);
+        }
+        rest.skipNBytes(firstLine.length);
+        linesBefore++;
+      }
     }
 
     /**
@@ -131,11 +194,14 @@ public final class EventCsv {
 
     @Override
     public void close() throws IOException {
-      csv.close();
+      file.close();
     }
 
     private @Nullable CsvRecord nextRecord() {
       try {
+if (records == null) {
+records = dialect.parse(new InputStreamReader(rest, newDecoder())).iterator();
+}
         return records.hasNext() ? records.next() : null;
       } catch (CsvParseException bad) {
         // The parser tells the line only in its message, in words for the first.
@@ -170,7 +236,7 @@ public final class EventCsv {
         columns = Columns.of(fields);
         return null;
       }
-      if (StrayQuotes.swallowRows(fields, columns, start.dialect())) {
+      if (StrayQuotes.swallowRows(fields, columns, dialect)) {
         throw new IllegalArgumentException(
             "a quote is not closed until a later line, so this field would swallow events");
       }
@@ -180,7 +246,7 @@ public final class EventCsv {
 
     /** Between 2001 and 2286, a time has ten digits in seconds, and sixteen in microseconds. */
     private void warnOfUnit(long timeMs, CsvRecord record) {
-      boolean seconds = timeMs >= 1_000_000_000L && timeMs < 10_000_000_000L;
+      boolean seconds = looksLikeSeconds(timeMs);
       if (!warnedOfUnit && (seconds || timeMs >= 1_000_000_000_000_000L)) {
         warnedOfUnit = true;
         warnings.accept(
@@ -194,7 +260,7 @@ public final class EventCsv {
     }
 
     private String at(long lineOfTable) {
-      return "line " + (start.linesBefore() + lineOfTable) + ": ";
+      return "line " + (linesBefore + lineOfTable) + ": ";
     }
   }
 

@@ -8,9 +8,8 @@ import java.util.List;
  * Where a file's table begins, and how it is written.
  *
  * @param linesBefore the titles and empty lines above it
- * @param text the file's first part, from the table's first line on
  */
-record TableStart(Dialect dialect, int linesBefore, String text) {
+record TableStart(Dialect dialect, int linesBefore) {
   private static final int MAX_TITLE_LINES = 100;
 
   /**
@@ -36,9 +35,9 @@ record TableStart(Dialect dialect, int linesBefore, String text) {
                   : "line %d: this is no event, but has a number or a time as a damaged one would. If it is a title of the header in line %d, delete it"
                       .formatted(firstRow + 1, i + 1));
         } else if (lacking.isEmpty()) {
-          return new TableStart(dialect.quotingAs(fields), i, rest);
+          return new TableStart(dialect.quotingAs(fields), i);
         } else if (Columns.WITHOUT_HEADER.isEvent(fields) && incomplete == null) {
-          return new TableStart(dialect, 0, head);
+          return new TableStart(dialect, 0);
         } else if (lacking.size() < EventCsv.COLUMNS.size() - 1 && incomplete == null) {
           incomplete =
               "line %d: the header lacks %s. It must name %s, in any order"
@@ -53,7 +52,7 @@ record TableStart(Dialect dialect, int linesBefore, String text) {
     // No row can be read. The likeliest dialect tells best what is wrong with the first.
     Cells.decoded("the file", head.contains("\0") ? Cells.UNDECODED : head);
     Comparator<Dialect> byFields = Comparator.comparing(each -> each.firstFieldsOf(head).size());
-    return new TableStart(Dialect.ALL.stream().max(byFields).orElseThrow(), 0, head);
+    return new TableStart(Dialect.ALL.stream().max(byFields).orElseThrow(), 0);
   }
 
   /** As a row does that was cut at either end, or belongs to a joined file with other columns. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * See journal/ways-in-and-out.md.
  */
 final class PlainBatchJson {
-  private static final long ONES = 0x0101_0101_0101_0101L;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int MAX_DIGITS = 18;
   private static final int END = -1;
 
@@ -139,7 +139,7 @@ final class PlainBatchJson {
       }
     }
     if (index < keys.length) {
-      require((seen & 1 << index) == 0);
+      require((seen & (1 << index)) == 0);
       at += keys[index].length;
     } else {
       requireUtf8From(string());
@@ -160,14 +160,9 @@ final class PlainBatchJson {
     int start = at;
     int end = start;
     for (; end + Long.BYTES <= json.length; end += Long.BYTES) {
-      // The lowest of these bits is that of the first quote, backslash or control character.
-      long word = Words.get(json, end);
-      long special =
-          (((word ^ '"' * ONES) - ONES) | ((word ^ '\\' * ONES) - ONES) | (word - ' ' * ONES))
-              & ~word
-              & (ONES << 7);
-      if (special != 0) {
-        end += Long.numberOfTrailingZeros(special) >>> 3;
+int found = Words.findDelimiter(Words.get(json, end), '"', '\\');
+if (found < Long.BYTES) {
+end += found;
         break;
       }
     }
@@ -191,7 +186,7 @@ final class PlainBatchJson {
 
   /** Compares with the closing quote, so that no name passes for a longer one. */
   private String regionFrom(int start) {
-    int slot = (int) Words.fold(Words.get(json, at - Long.BYTES), ONES) & (regions.length - 1);
+    int slot = (int) Words.fold(Words.get(json, at - Long.BYTES), GOLDEN_RATIO) & (regions.length - 1);
     int known = regionOffsets[slot];
     if (known == 0 || !Arrays.equals(json, start, at, json, known, known + at - start)) {
       regions[slot] = textFrom(start);
