@@ -126,8 +126,13 @@ public final class Credits {
       credit =
           new Credit(this, claim, queue, window, order, askedMs, nowMs + patienceMs, bufferedBytes);
       buffered.add(claim.token(), claim.source(), bufferedBytes);
-      queue.enqueue(credit);
-      serve(queue, credit);
+      if (queue.grantsAtOnce() && hasMemoryFor(queue)) {
+        grant(credit);
+        credit.granted().complete(credit);
+      } else {
+        queue.enqueue(credit);
+        serve(queue, credit);
+      }
       if (credit.state == State.WAITING) {
         makeRoomToWait(credit);
         startTicking();
@@ -182,22 +187,30 @@ public final class Credits {
    */
   private void serve(GroupQueue queue, @Nullable Credit asking) {
     for (Credit next; (next = queue.next()) != null; ) {
-      // So groups that have stalled leave room for the others.
-      if (queue.heldBytes() >= capacity.nodeBytes() - heldBytes) {
+      if (!hasMemoryFor(queue)) {
         shortOfMemory.add(queue);
         return;
       }
       Credit credit = next;
-      leaveBuffer(credit);
-      credit.state = State.GRANTED;
-      credit.grantedMs = loop.nowMs();
-      hold(credit, Math.max(LEAST_BYTES, credit.claim.bytes()));
+      grant(credit);
       if (credit.equals(asking)) {
         credit.granted().complete(credit);
       } else {
         outcomes.add(() -> credit.granted().complete(credit));
       }
     }
+  }
+
+  /** So groups that have stalled leave room for the others. */
+  private boolean hasMemoryFor(GroupQueue queue) {
+    return queue.heldBytes() < capacity.nodeBytes() - heldBytes;
+  }
+
+  private void grant(Credit credit) {
+    leaveBuffer(credit);
+    credit.state = State.GRANTED;
+    credit.grantedMs = loop.nowMs();
+    hold(credit, Math.max(LEAST_BYTES, credit.claim.bytes()));
   }
 
   private void hold(Credit credit, long bytes) {

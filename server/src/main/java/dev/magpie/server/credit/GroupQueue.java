@@ -105,6 +105,12 @@ final class GroupQueue {
     update(credit, false, 0);
   }
 
+  /** Whether {@link #next} would give any request that is put in line now. */
+  boolean grantsAtOnce() {
+    // Its source cannot hold more than all do.
+    return waiting() == 0 && heldBytes < limitBytes / 2;
+  }
+
   /** The request that may have credit now, if there is one. */
   @Nullable Credit next() {
     if (waiting() == 0 || countedBytes >= limitBytes) {

@@ -32,7 +32,7 @@ final class CreditGate implements Ticker.Listener {
   private final Channel channel;
   private final Backend backend;
   private final RequestBuffer buffer;
-  private final Ticker ticker;
+  private final Ticker.Subscription ticks;
   private final Consumer<@Nullable Refusal> resume;
 
   // Of the request that is arriving.
@@ -56,7 +56,7 @@ final class CreditGate implements Ticker.Listener {
     this.channel = channel;
     this.backend = backend;
     this.buffer = buffer;
-    this.ticker = ticker;
+    this.ticks = ticker.subscribe(this);
     this.resume = resume;
   }
 
@@ -94,7 +94,7 @@ final class CreditGate implements Ticker.Listener {
     if (buffer.size() < length) {
       buffer.prepay(length);
       tickedBytes = -1;
-      ticker.add(this);
+      ticks.start();
     }
   }
 

@@ -20,16 +20,34 @@ final class Ticker {
   }
 
   private final EventExecutor loop;
-  private final Set<Listener> listeners = new HashSet<>();
+  private final Queue<Subscription> listeners = new ArrayDeque<>();
   private boolean tickDue;
 
   Ticker(EventExecutor loop) {
     this.loop = loop;
   }
 
-  void add(Listener listener) {
-    listeners.add(listener);
-    askForTick();
+  /** One listener's place among those that tick. It is taken for each batch, so it is cheap. */
+  final class Subscription {
+    private final Listener listener;
+    private boolean active;
+
+    private Subscription(Listener listener) {
+      this.listener = listener;
+    }
+
+    /** It ticks until it wants no more. */
+    void start() {
+      if (!active) {
+        active = true;
+        listeners.add(this);
+        askForTick();
+      }
+    }
+  }
+
+  Subscription subscribe(Listener listener) {
+    return new Subscription(listener);
   }
 
   private void askForTick() {
@@ -41,9 +59,11 @@ final class Ticker {
 
   private void tick() {
     try {
-      for (Listener listener : List.copyOf(listeners)) {
-        if (!listener.tick()) {
-          listeners.remove(listener);
+      for (int left = listeners.size(); left > 0; left--) {
+        Subscription next = listeners.remove();
+        next.active = false;
+        if (next.listener.tick()) {
+          next.start();
         }
       }
     } finally {
