@@ -48,46 +48,50 @@ import picocli.CommandLine.TypeConversionException;
     footerHeading = "%nExamples:%n",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      NodeCommand.class,
-      ClusterCommand.class,
-      SetupCommand.class,
-      SecretsCommand.class,
-      TokenCommand.class,
-      StatusCommand.class,
-      TopCommand.class,
-      RollupCommand.class,
-      ReplayCommand.class,
-      VerifyCommand.class,
-      RegionsCommand.class,
-      DrainCommand.class,
-      RemoveCommand.class,
-      ReplaceVoterCommand.class,
-      AddVotersCommand.class,
-      GiveUpCommand.class,
-      LeapCommand.class,
-      UpgradeCommand.class,
-      MigrateCommand.class,
-      BridgeCommand.class,
-      LoadCommand.class,
-      BenchCommand.class,
-      TortureCommand.class,
-      FoldCommand.class,
-      ShapesCommand.class,
-      CompletionCommand.class,
-      CommandLine.HelpCommand.class,
-    },
     footer = {
       "  magpie demo",
       "  magpie cluster start --dir /tmp/magpie && magpie top",
       "  magpie help rollup"
     })
 public final class Magpie {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          NodeCommand.class,
+          ClusterCommand.class,
+          SetupCommand.class,
+          SecretsCommand.class,
+          TokenCommand.class,
+          StatusCommand.class,
+          TopCommand.class,
+          RollupCommand.class,
+          ReplayCommand.class,
+          VerifyCommand.class,
+          RegionsCommand.class,
+          DrainCommand.class,
+          RemoveCommand.class,
+          ReplaceVoterCommand.class,
+          AddVotersCommand.class,
+          GiveUpCommand.class,
+          LeapCommand.class,
+          UpgradeCommand.class,
+          MigrateCommand.class,
+          BridgeCommand.class,
+          LoadCommand.class,
+          BenchCommand.class,
+          TortureCommand.class,
+          FoldCommand.class,
+          ShapesCommand.class,
+          CompletionCommand.class,
+          CommandLine.HelpCommand.class);
+
+  /** These tell of the others. */
+  private static final List<String> ABOUT_ALL = List.of("help", "completion");
+
   private Magpie() {}
 
   public static void main(String[] args) {
-    CommandLine magpie = commandLine().setOut(new StandardOutput());
+    CommandLine magpie = commandLine(neededFor(args)).setOut(new StandardOutput());
     try {
       System.exit(magpie.execute(Arguments.asTyped(args)));
     } catch (IllegalArgumentException | Error beyondPicocli) {
@@ -95,9 +99,27 @@ public final class Magpie {
     }
   }
 
+  /** To read the options of all commands takes a third of a second. */
+  private static List<Class<?>> neededFor(String[] args) {
+    if (args.length > 0 && !ABOUT_ALL.contains(args[0])) {
+      for (Class<?> command : COMMANDS) {
+        if (command.getAnnotation(Command.class).name().equals(args[0])) {
+          return List.of(command);
+        }
+      }
+    }
+    return COMMANDS;
+  }
+
   static CommandLine commandLine() {
+    return commandLine(COMMANDS);
+  }
+
+  private static CommandLine commandLine(List<Class<?>> commands) {
+    CommandLine magpie = new CommandLine(new Magpie());
+    commands.forEach(magpie::addSubcommand);
     // Names are UTF-8 whatever the locale, which in a container is often ASCII.
-    return new CommandLine(new Magpie())
+    return magpie
         .setOut(new PrintWriter(System.out, true, UTF_8))
         .setErr(new PrintWriter(System.err, true, UTF_8))
         .setColorScheme(
