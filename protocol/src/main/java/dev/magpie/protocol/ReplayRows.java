@@ -6,7 +6,8 @@ import java.util.List;
 
 /** Writes the CSV rows of one saved batch: one for each event that counts in the wanted windows. */
 public final class ReplayRows {
-  public static final String HEADER = "time_ms,source,merchant,region,latency_us,shard,window,failed\n";
+  public static final String HEADER =
+      "time_ms,source,merchant,region,latency_us,shard,window,failed\n";
 
   private static final byte[] FAILED = "true\n".getBytes(UTF_8);
   private static final byte[] SUCCEEDED = "false\n".getBytes(UTF_8);

@@ -47,11 +47,14 @@ public final class Words {
     return values + '0' * ones + ('a' - '0' - 10) * letters;
   }
 
-  /** The place of the first control character or of either ASCII delimiter, or 8 if there is none. */
+  /**
+   * The place of the first control character or of either ASCII delimiter, or 8 if there is none.
+   */
   public static int findDelimiter(long word, int one, int other) {
     long ones = TOP_BITS >>> 7;
     // A byte borrows if it is such a one, and no byte below the first of them does.
-    long borrows = ((word ^ (one * ones)) - ones) | ((word ^ (other * ones)) - ones) | (word - ' ' * ones);
+    long borrows =
+        ((word ^ (one * ones)) - ones) | ((word ^ (other * ones)) - ones) | (word - ' ' * ones);
     return Long.numberOfTrailingZeros(borrows & ~word & TOP_BITS) >>> 3;
   }
 

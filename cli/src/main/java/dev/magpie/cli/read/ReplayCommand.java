@@ -1,10 +1,7 @@
 package dev.magpie.cli.read;
 
-import java.util.function.Consumer;
-import java.io.UncheckedIOException;
-import dev.magpie.protocol.ReplayRows;
-import dev.magpie.protocol.ByteSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.cli.terminal.Terminal;
@@ -12,17 +9,21 @@ import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.csv.EventCsv;
+import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.ReplayRows;
 import dev.magpie.protocol.SavedBatch;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -82,12 +83,15 @@ public final class ReplayCommand implements Callable<Integer> {
   private void printAsSaved(NodeApi node, Layout layout, OutputStream out) throws IOException {
     byte[] header = ReplayRows.HEADER.getBytes(UTF_8);
     ByteSink text = new ByteSink(2 * WRITE_BYTES).raw(header, 0, header.length);
-    replay(node, layout, saved -> {
-      ReplayRows rows = new ReplayRows(saved, layout, first, last);
-      while (!rows.writeTo(text, WRITE_BYTES)) {
-        drain(text, out);
-      }
-    });
+    replay(
+        node,
+        layout,
+        saved -> {
+          ReplayRows rows = new ReplayRows(saved, layout, first, last);
+          while (!rows.writeTo(text, WRITE_BYTES)) {
+            drain(text, out);
+          }
+        });
     drain(text, out);
   }
 

@@ -1,13 +1,8 @@
 package dev.magpie.lab.csv;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.io.ByteArrayInputStream;
-import java.io.SequenceInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
@@ -15,14 +10,16 @@ import de.siegmar.fastcsv.writer.QuoteStrategy;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
-import java.io.PushbackReader;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
@@ -30,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -124,7 +122,10 @@ public final class EventCsv {
     }
 
     private static CharsetDecoder newDecoder() {
-      return UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith(Cells.UNDECODED);
+      return UTF_8
+          .newDecoder()
+          .onMalformedInput(CodingErrorAction.REPLACE)
+          .replaceWith(Cells.UNDECODED);
     }
 
     /** After its CR, LF or both. */
@@ -137,7 +138,9 @@ public final class EventCsv {
       return at < text.length && text[at] == '\n' ? at + 1 : at;
     }
 
-    /** Gives what {@link #next} would, with no object for a plain row. Call no other method first. */
+    /**
+     * Gives what {@link #next} would, with no object for a plain row. Call no other method first.
+     */
     public void readAll(RowSink rows) throws IOException {
       RowBytes bytes = new RowBytes();
       skipPlainHeader();
@@ -199,9 +202,9 @@ public final class EventCsv {
 
     private @Nullable CsvRecord nextRecord() {
       try {
-if (records == null) {
-records = dialect.parse(new InputStreamReader(rest, newDecoder())).iterator();
-}
+        if (records == null) {
+          records = dialect.parse(new InputStreamReader(rest, newDecoder())).iterator();
+        }
         return records.hasNext() ? records.next() : null;
       } catch (CsvParseException bad) {
         // The parser tells the line only in its message, in words for the first.

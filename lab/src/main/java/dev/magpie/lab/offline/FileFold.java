@@ -2,15 +2,15 @@ package dev.magpie.lab.offline;
 
 import dev.magpie.lab.csv.EventCsv;
 import dev.magpie.lab.csv.Progress;
-import dev.magpie.protocol.Event;
+import dev.magpie.lab.csv.RowBytes;
+import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.baseline.Baseline;
 import dev.magpie.server.publish.Results;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
-import dev.magpie.summary.ShardRecorder;
-import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
@@ -40,6 +40,7 @@ public final class FileFold {
   private final Consumer<String> notes;
   private final Progress progress;
   private final Baseline baseline;
+  private final NameCache names = new NameCache();
   private long readEvents;
   private long foldedEvents;
   private @Nullable WindowFold open;
@@ -67,22 +68,11 @@ public final class FileFold {
   private void run(InputStream csv) throws IOException {
     try (WindowSorter sorter = new WindowSorter(SORT_BYTES);
         EventCsv.Reader rows = new EventCsv.Reader(csv, notes)) {
-      for (EventCsv.Row row = rows.next(); row != null; row = rows.next()) {
-        readEvents++;
-        Event event = row.event();
-        String source = row.source();
-        int shard = layout.shardOf(source, event.merchant());
-        sorter.add(
-            layout.windowOf(event.timeMs()),
-            out -> {
-              out.writeVarint(shard);
-              out.writeString(source);
-              out.writeString(event.merchant());
-              out.writeString(event.region());
-              out.writeVarint(event.latencyUs());
-              out.writeByte(event.failed() ? 1 : 0);
-            });
-      }
+      rows.readAll(
+          row -> {
+            readEvents++;
+            sorter.add(layout.windowOf(row.timeMs), out -> write(row, out));
+          });
       sorter.drain(this::record);
     }
     if (open != null) {
@@ -92,19 +82,33 @@ public final class FileFold {
     }
   }
 
-  private void record(long window, WireReader events) throws IOException {
+  private static void write(RowBytes row, WireWriter out) {
+    write(row.source, out);
+    write(row.region, out);
+    write(row.merchant, out);
+    out.writeVarint(2 * row.latencyUs + (row.failed ? 1 : 0));
+  }
+
+  private static void write(RowBytes.Name name, WireWriter out) {
+    out.writeVarint(name.length);
+    out.writeBytes(name.bytes, name.offset, name.length);
+  }
+
+  private String readName(ByteSource in, byte[] page) {
+    int length = in.count();
+    int offset = in.skip(length);
+    return names.decode(page, offset, offset + length);
+  }
+
+  private void record(long window, byte[] page) throws IOException {
     WindowFold fold = advanceTo(window);
-    while (events.remaining() > 0) {
-      int number = (int) events.readVarint();
-      ShardRecorder shard = fold.shard(number);
-      String source = events.readString();
-      fold.noteSource(source);
-      byte[] merchant = events.readBytes((int) events.readVarint());
-      String region = events.readString();
-      long latencyUs = events.readVarint();
-      shard.add(merchant, 0, merchant.length, shard.region(region), latencyUs);
-      boolean slow = fold.isSlow(number, region, latencyUs, baseline.limits());
-      fold.noteOutcome(number, source, merchant, region, slow, events.readByte() != 0);
+    for (ByteSource in = new ByteSource(page); in.hasMore(); ) {
+      String source = readName(in, page);
+      String region = readName(in, page);
+      int length = in.count();
+      int offset = in.skip(length);
+      long outcome = in.unsigned();
+      fold.add(source, page, offset, length, region, outcome / 2, outcome % 2 == 1);
       foldedEvents++;
     }
     progress.report(foldedEvents, () -> "folded " + foldedEvents + " of " + readEvents + " events");
@@ -112,7 +116,7 @@ public final class FileFold {
 
   private WindowFold advanceTo(long window) throws IOException {
     if (open == null) {
-      open = new WindowFold(layout, settings, window);
+      open = new WindowFold(layout, settings, window, baseline.limits());
     }
     if (window - open.window() > SUSPICIOUS_GAP_WINDOWS) {
       notes.accept(
@@ -122,7 +126,7 @@ public final class FileFold {
     }
     while (open.window() < window) {
       results.accept(resultOf(open));
-      open = new WindowFold(layout, settings, open.window() + 1);
+      open = new WindowFold(layout, settings, open.window() + 1, baseline.limits());
     }
     return open;
   }

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -12,7 +11,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class WindowSorter implements Closeable {
   /** Gets whole records of one window. Windows never fall, and one may come several times. */
   interface Chunks {
-    void accept(long window, WireReader records) throws IOException;
+    void accept(long window, byte[] records) throws IOException;
   }
 
   /** What an open window costs beside its records, so that tiny windows count as well. */
@@ -34,11 +35,32 @@ final class WindowSorter implements Closeable {
 
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
+  /** Small pages stay in the processor's cache while they are copied. */
+  private static final int PAGE_BYTES = 60 << 10;
+
+  /** One window's records in memory. */
+  private static final class Pages {
+    final List<byte[]> full = new ArrayList<>();
+    final WireWriter last = new WireWriter();
+
+    void turn() {
+      full.add(last.toByteArray());
+      last.clear();
+    }
+
+    List<byte[]> all() {
+      if (last.size() > 0) {
+        turn();
+      }
+      return full;
+    }
+  }
+
   /** The next chunk of a run that ends at {@code runEnd} in the file. */
   private record Cursor(long window, long position, int length, long runEnd) {}
 
   private final long memoryBytes;
-  private final Map<Long, WireWriter> windows = new TreeMap<>();
+  private final Map<Long, Pages> windows = new TreeMap<>();
   private final PriorityQueue<Cursor> runs =
       new PriorityQueue<>(
           Comparator.comparingLong(Cursor::window).thenComparingLong(Cursor::position));
@@ -50,10 +72,14 @@ final class WindowSorter implements Closeable {
   }
 
   void add(long window, Consumer<WireWriter> record) throws IOException {
-    WireWriter out = windows.computeIfAbsent(window, unused -> new WireWriter());
+    Pages pages = windows.computeIfAbsent(window, unused -> new Pages());
+    WireWriter out = pages.last;
     int before = out.size();
     record.accept(out);
     heldBytes += out.size() - before + (before == 0 ? BYTES_PER_WINDOW : 0);
+    if (out.size() >= PAGE_BYTES) {
+      pages.turn();
+    }
     if (heldBytes > memoryBytes) {
       spill();
     }
@@ -61,15 +87,17 @@ final class WindowSorter implements Closeable {
 
   void drain(Chunks chunks) throws IOException {
     if (file == null) {
-      for (Map.Entry<Long, WireWriter> window : windows.entrySet()) {
-        chunks.accept(window.getKey(), new WireReader(window.getValue().toByteArray()));
+      for (Map.Entry<Long, Pages> window : windows.entrySet()) {
+        for (byte[] page : window.getValue().all()) {
+          chunks.accept(window.getKey(), page);
+        }
       }
       return;
     }
     spill();
     while (!runs.isEmpty()) {
       Cursor next = runs.remove();
-      chunks.accept(next.window, new WireReader(read(next.position, next.length).array()));
+      chunks.accept(next.window, read(next.position, next.length).array());
       enqueue(next.position + next.length, next.runEnd);
     }
   }
@@ -83,12 +111,15 @@ final class WindowSorter implements Closeable {
 
   private void spill() throws IOException {
     long start = file().position();
-    for (Map.Entry<Long, WireWriter> window : windows.entrySet()) {
-      byte[] records = window.getValue().toByteArray();
-      ByteBuffer chunk = ByteBuffer.allocate(HEADER_BYTES + records.length);
-      chunk.putLong(window.getKey()).putInt(records.length).put(records).flip();
-      while (chunk.hasRemaining()) {
-        file().write(chunk);
+    for (Map.Entry<Long, Pages> window : windows.entrySet()) {
+      for (byte[] page : window.getValue().all()) {
+        ByteBuffer[] chunk = {
+          ByteBuffer.allocate(HEADER_BYTES).putLong(window.getKey()).putInt(page.length).flip(),
+          ByteBuffer.wrap(page)
+        };
+        while (chunk[1].hasRemaining()) {
+          file().write(chunk);
+        }
       }
     }
     windows.clear();

@@ -17,8 +17,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PlainRowsTest {
   private static final List<String> PIECES =
       List.of(
-          "", " ", "\t", "\"", "\"\"", "'", ",", ";", "\r", "\n", "\r\n", "-", ".0", "9999999",
-          "\u00C2\u00A0", "x".repeat(125), "\ntime_ms,merchant,source,region,latency_us\n");
+          "",
+          " ",
+          "\t",
+          "\"",
+          "\"\"",
+          "'",
+          ",",
+          ";",
+          "\r",
+          "\n",
+          "\r\n",
+          "-",
+          ".0",
+          "9999999",
+          "\u00C2\u00A0",
+          "x".repeat(125),
+          "\ntime_ms,merchant,source,region,latency_us\n");
 
   @Test
   void plainRowsNeedNoGeneralParserHoweverManyBuffersTheyFill() throws IOException {

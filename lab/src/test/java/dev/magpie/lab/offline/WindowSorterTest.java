@@ -2,6 +2,7 @@ package dev.magpie.lab.offline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.summary.wire.WireReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +27,8 @@ class WindowSorterTest {
         sorter.add(item.window, out -> out.writeVarint(item.number));
       }
       sorter.drain(
-          (window, records) -> {
+          (window, page) -> {
+            WireReader records = new WireReader(page);
             while (records.remaining() > 0) {
               drained.add(new Item(window, records.readVarint()));
             }

@@ -1,8 +1,8 @@
 package dev.magpie.server.net;
 
-import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -10,8 +10,8 @@ import java.util.concurrent.locks.LockSupport;
  * a loop that has run out of work sleeps until its round is over, and then takes all that has come.
  * An idle loop still answers at once, and one with a backlog never sleeps.
  *
- * <p>Only a batch can afford that wait, since it waits for its group's next entry anyway. Other work
- * {@linkplain #waker wakes} the loop, which then does not sleep for a round.
+ * <p>Only a batch can afford that wait, since it waits for its group's next entry anyway. Other
+ * work {@linkplain #waker wakes} the loop, which then does not sleep for a round.
  */
 public final class Pacing implements SelectStrategy {
   private static final FastThreadLocal<Alarm> ALARMS =

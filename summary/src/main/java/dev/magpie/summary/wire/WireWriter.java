@@ -48,6 +48,11 @@ public final class WireWriter {
     return size;
   }
 
+  /** Starts again, in the same buffer. */
+  public void clear() {
+    size = 0;
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
   }

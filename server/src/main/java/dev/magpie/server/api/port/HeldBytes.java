@@ -46,8 +46,8 @@ final class HeldBytes {
   void set(Connection connection, long bytes) {
     long excess = Math.max(0, bytes - Limits.FREE_HELD_BYTES);
     if (excess == 0 && holdings.isEmpty()) {
-return;
-}
+      return;
+    }
     Holding before = holdings.remove(connection);
     total += excess - (before == null ? 0 : before.bytes);
     if (excess > 0) {

@@ -1,6 +1,5 @@
 package dev.magpie.server.api.port;
 
-import dev.magpie.server.net.Pacing;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import dev.magpie.protocol.Headers;
@@ -15,6 +14,7 @@ import dev.magpie.server.api.routes.JsonClaims;
 import dev.magpie.server.api.routes.Traces;
 import dev.magpie.server.credit.Claim;
 import dev.magpie.server.credit.Credit;
+import dev.magpie.server.net.Pacing;
 import dev.magpie.server.security.Grant;
 import dev.magpie.server.security.Scope;
 import io.netty.buffer.ByteBuf;
@@ -243,9 +243,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
     bodyLimit = scope == null ? 0 : (int) length;
     carriesEvents = scope == Scope.INGEST;
     mayAskEarly =
-        carriesEvents
-            && HttpUtil.isContentLengthSet(request)
-            && !bare.path().equals(Traces.PATH);
+        carriesEvents && HttpUtil.isContentLengthSet(request) && !bare.path().equals(Traces.PATH);
     if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
     }

@@ -30,7 +30,10 @@ final class RequestDecoder extends HttpRequestDecoder {
   private int largestHeadBytes;
 
   RequestDecoder() {
-    super(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(Limits.MAX_BODY_BYTES));
+    super(
+        new HttpDecoderConfig()
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(Limits.MAX_BODY_BYTES));
   }
 
   @Override

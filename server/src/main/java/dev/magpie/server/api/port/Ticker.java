@@ -3,9 +3,8 @@ package dev.magpie.server.api.port;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
  * Wakes one event loop once for all its connections that have a request under way. A timer for each

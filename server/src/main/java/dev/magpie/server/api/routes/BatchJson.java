@@ -62,8 +62,8 @@ final class BatchJson {
 
     Batch toBatch() {
       Batch batch =
-        Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0, stampMs))
-            .withWatermark(watermarkMs);
+          Batch.parse(events.toBytes(new BatchId(source, session, sequence), 0, stampMs))
+              .withWatermark(watermarkMs);
       return Fingerprint.checkAbsent(mayDiffer ? batch.allowedToDiffer() : batch);
     }
   }
@@ -141,17 +141,17 @@ final class BatchJson {
     }
     if (json.nextToken() != null) {
       throw invalid("holds more than one JSON value");
-}
-return batch.toBatch();
-}
+    }
+    return batch.toBatch();
+  }
 
   private void readEvents() throws IOException {
     if (!json.isExpectedStartArrayToken()) {
       throw invalid("must be an array");
     }
     while (json.nextToken() != JsonToken.END_ARRAY) {
-batch.checkRoom();
-batch.events.add(readEvent());
+      batch.checkRoom();
+      batch.events.add(readEvent());
     }
   }
 

@@ -32,7 +32,8 @@ final class PlainBatchJson {
       if (bytes.length > 2 * Long.BYTES) {
         throw new IllegalArgumentException(name + " does not fit two words");
       }
-      return new Key(bytes.length, Words.get(bytes, 0), Words.get(bytes, bytes.length - Long.BYTES));
+      return new Key(
+          bytes.length, Words.get(bytes, 0), Words.get(bytes, bytes.length - Long.BYTES));
     }
   }
 
@@ -160,9 +161,9 @@ final class PlainBatchJson {
     int start = at;
     int end = start;
     for (; end + Long.BYTES <= json.length; end += Long.BYTES) {
-int found = Words.findDelimiter(Words.get(json, end), '"', '\\');
-if (found < Long.BYTES) {
-end += found;
+      int found = Words.findDelimiter(Words.get(json, end), '"', '\\');
+      if (found < Long.BYTES) {
+        end += found;
         break;
       }
     }
@@ -186,7 +187,8 @@ end += found;
 
   /** Compares with the closing quote, so that no name passes for a longer one. */
   private String regionFrom(int start) {
-    int slot = (int) Words.fold(Words.get(json, at - Long.BYTES), GOLDEN_RATIO) & (regions.length - 1);
+    int slot =
+        (int) Words.fold(Words.get(json, at - Long.BYTES), GOLDEN_RATIO) & (regions.length - 1);
     int known = regionOffsets[slot];
     if (known == 0 || !Arrays.equals(json, start, at, json, known, known + at - start)) {
       regions[slot] = textFrom(start);

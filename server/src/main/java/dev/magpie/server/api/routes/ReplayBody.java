@@ -1,11 +1,10 @@
 package dev.magpie.server.api.routes;
 
-import org.jspecify.annotations.Nullable;
-import dev.magpie.protocol.SavedBatch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.http.Request;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The body of a replay: one group after another, each in its log's order. */
 final class ReplayBody implements StreamedBody {
@@ -159,21 +159,23 @@ final class ReplayBody implements StreamedBody {
   private void readMore(ByteBuf out, CompletableFuture<byte[]> piece) {
     CompletableFuture<List<SavedBatch>> step = ahead != null ? ahead : groups.element().next();
     ahead = null;
-    step
-        .whenCompleteAsync(
-            (more, failure) -> {
-              if (failure != null) {
-                piece.completeExceptionally(failure);
-                return;
-              }
-              if (more.isEmpty()) {
-                groups.remove();
-              }
-              ahead = closed || groups.isEmpty() ? null : completedFuture(groups.element()).thenCompose(Backend.Replay::next);
-              more.forEach(batch -> batches.add(format.writerOf(batch)));
-              fill(out, piece);
-            },
-            workers);
+    step.whenCompleteAsync(
+        (more, failure) -> {
+          if (failure != null) {
+            piece.completeExceptionally(failure);
+            return;
+          }
+          if (more.isEmpty()) {
+            groups.remove();
+          }
+          ahead =
+              closed || groups.isEmpty()
+                  ? null
+                  : completedFuture(groups.element()).thenCompose(Backend.Replay::next);
+          more.forEach(batch -> batches.add(format.writerOf(batch)));
+          fill(out, piece);
+        },
+        workers);
   }
 
   @Override
@@ -192,8 +194,9 @@ final class ReplayBody implements StreamedBody {
   public void close() {
     closed = true;
     // A read that is under way takes its memory, whether or not anyone waits for it.
-    making.handle((piece, failure) -> ahead)
-.thenCompose(step -> step == null ? completedFuture(null) : step)
-.whenComplete((last, failure) -> replays.giveBack(1));
+    making
+        .handle((piece, failure) -> ahead)
+        .thenCompose(step -> step == null ? completedFuture(null) : step)
+        .whenComplete((last, failure) -> replays.giveBack(1));
   }
 }

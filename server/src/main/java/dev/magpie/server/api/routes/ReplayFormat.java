@@ -1,18 +1,15 @@
 package dev.magpie.server.api.routes;
 
-import dev.magpie.protocol.ReplayRows;
-import dev.magpie.protocol.ByteSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Layout;
-import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.ReplayRows;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.api.http.StreamedBody;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.util.List;
 import java.util.function.Predicate;
 
 /** How a replay is written. */
@@ -62,11 +59,11 @@ interface ReplayFormat {
 
   /** A row for each event that counts in one of the windows. */
   record Csv(Layout layout, WindowParameters.Range range, ByteSink text) implements ReplayFormat {
-private static final int STEP_BYTES = 8 << 10;
+    private static final int STEP_BYTES = 8 << 10;
 
-Csv(Layout layout, WindowParameters.Range range) {
-this(layout, range, new ByteSink(2 * STEP_BYTES));
-}
+    Csv(Layout layout, WindowParameters.Range range) {
+      this(layout, range, new ByteSink(2 * STEP_BYTES));
+    }
 
     @Override
     public String contentType() {
@@ -97,5 +94,5 @@ this(layout, range, new ByteSink(2 * STEP_BYTES));
     public byte[] brokenOff(Refusal why) {
       return ("\"BROKEN OFF: " + why.detail().replace('"', '\'') + "\n").getBytes(UTF_8);
     }
-}
+  }
 }

@@ -29,8 +29,23 @@ class PlainBatchJsonTest {
   void whateverItTakesOfADamagedBodyIsWhatTheGeneralParserReads() {
     List<String> pieces =
         List.of(
-            "", " ", "\\", "\\u0041", "\"", ",", "0", "-", ".5", "e1", "}", "]", "9".repeat(12),
-            "x".repeat(120), "\"region\":\"r\",", "\"sequence\":1,", "\"events\":[],");
+            "",
+            " ",
+            "\\",
+            "\\u0041",
+            "\"",
+            ",",
+            "0",
+            "-",
+            ".5",
+            "e1",
+            "}",
+            "]",
+            "9".repeat(12),
+            "x".repeat(120),
+            "\"region\":\"r\",",
+            "\"sequence\":1,",
+            "\"events\":[],");
     String whole = new String(BODY.getBytes(UTF_8), ISO_8859_1);
     Random random = new Random(1);
     int taken = 0;
