@@ -8,6 +8,7 @@ import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.Stage;
+import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.suspect.Outcomes;
 import dev.magpie.summary.suspect.Outcomes.Kind;
 import dev.magpie.summary.suspect.SuspectRecorder;
@@ -53,6 +54,8 @@ final class WindowFold {
   private final FoldSettings settings;
   private final long window;
   private final List<ShardRecorder> shards;
+  private final List<CountQueue> counts;
+  private final List<GroupFold> groups;
   private final List<SuspectRecorder> suspectsByGroup;
   private final Map<String, Source> sources = new HashMap<>();
   // In the order of their first events, since a group names only so many sources.
@@ -66,12 +69,22 @@ final class WindowFold {
     this.window = window;
     this.shards =
         IntStream.range(0, layout.shards()).mapToObj(s -> new ShardRecorder(settings, s)).toList();
+    this.counts = shards.stream().map(ShardRecorder::newCountQueue).toList();
+    this.groups =
+        IntStream.range(0, layout.groups())
+            .mapToObj(g -> shards.subList(layout.firstShardOf(g), layout.firstShardOf(g + 1)))
+            .map(members -> new GroupFold(members, settings))
+            .toList();
     this.suspectsByGroup =
         IntStream.range(0, layout.groups()).mapToObj(g -> new SuspectRecorder()).toList();
   }
 
   long window() {
     return window;
+  }
+
+  ShardRecorder shard(int shard) {
+    return shards.get(shard);
   }
 
   void add(
@@ -88,10 +101,10 @@ final class WindowFold {
       sources.put(source, known);
     }
     int number = known.rowStart + layout.columnOf(merchant, offset, length);
-    ShardRecorder shard = shards.get(number);
-    shard.add(merchant, offset, length, shard.region(region), latencyUs);
-
     Sent sent = sentOf(source, known, layout.groupOf(number));
+    counts.get(number).add(merchant, offset, length, 1);
+    groups.get(sent.group).region(region).add(latencyUs);
+
     SuspectRecorder suspects = suspectsByGroup.get(sent.group);
     sent.events++;
     if (latencyUs > slowLimitOf(region, suspects)) {
@@ -145,14 +158,9 @@ final class WindowFold {
   }
 
   Contribution root() {
-    List<Contribution> groups =
-        IntStream.range(0, layout.groups()).parallel().mapToObj(this::group).toList();
-    return Contribution.fold(groups, settings, Stage.ROOT);
-  }
-
-  private Contribution group(int group) {
-    List<ShardRecorder> members =
-        shards.subList(layout.firstShardOf(group), layout.firstShardOf(group + 1));
-    return new GroupFold(members, settings).seal(window, region -> {});
+    counts.forEach(CountQueue::release);
+    List<Contribution> parts =
+        groups.parallelStream().map(group -> group.seal(window, region -> {})).toList();
+    return Contribution.fold(parts, settings, Stage.ROOT);
   }
 }

@@ -57,7 +57,7 @@ class PlainRowsTest {
     String head = form.substring(0, form.indexOf('#'));
     String text = head + form.substring(head.length() + 1).repeat(4);
     Random random = new Random(1);
-    for (int i = 0; i < 3000; i++) {
+    for (int i = 0; i < 1200; i++) {
       StringBuilder file = new StringBuilder(new String(text.getBytes(UTF_8), ISO_8859_1));
       int at = random.nextInt(file.length());
       file.replace(

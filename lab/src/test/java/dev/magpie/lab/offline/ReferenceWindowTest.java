@@ -10,6 +10,7 @@ import dev.magpie.lab.verify.ResultChecker;
 import dev.magpie.lab.verify.Verdict;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.publish.Results;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Failures;
@@ -33,7 +34,7 @@ class ReferenceWindowTest {
         IntStream.range(0, traffic.mix().sources())
             .map(source -> LAYOUT.rowStartOf(traffic.sourceName(source)))
             .toArray();
-    WindowFold fold = new WindowFold(LAYOUT, SETTINGS, 0);
+    WindowFold fold = new WindowFold(LAYOUT, SETTINGS, 0, SlowLimits.NONE);
     ExactTally truth = new ExactTally();
     Traffic.Generator event = traffic.generator(0);
     for (int i = 0; i < EVENTS; i++) {
