@@ -100,7 +100,9 @@ Read these first:
 | [measured-again](measured-again.md) | Did the rules for overload cost anything? | No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy. |
 | [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |
 | [storage-protocol](storage-protocol.md) | How does a bookie's answer prove which request it is for? | By frames of our own, in place of BookKeeper's client and server. |
-| [append-path](append-path.md) | What does an entry cost on its way to the disks? | Mostly wake-ups. The beat is now 50 ms everywhere, and the writers share their sockets' thread. That halved it; the aim was a third. |
+| [storage-cpu](storage-cpu.md) | How far is storage from the hardware? | Sending a beat's entries together and a protocol of our own nearly halved it. It is still twice the roofline of a journal with ledgers. |
+| [crash-of-all](crash-of-all.md) | Where does the time go after a crash of all nodes? | Journals are now replayed during the election. Most of the rest is cold code and the backlog. |
+| [append-path](append-path.md) † | What does an entry cost on its way to the disks? | Mostly wake-ups. The beat is now 50 ms everywhere, and the writers share their sockets' thread. That halved it; the aim was a third. † Two changes that it dropped [are now in](storage-cpu.md). |
 | [wake-ups](wake-ups.md) | Why were a thousand nodes slow? | They woke too often. Beyond 128 members the beat is 50 ms. |
 | [cold-starts](cold-starts.md) | Why were cores full for 40 s after a start? | The optimising compiler. Less inlining, a warm-up that gives way to senders, and an archive of classes. |
 | [resident-memory](resident-memory.md) | Why did a node take 2.6 GiB, and what does an idle one do? | G1 grew the heap for its garbage. The limit stays at 2 GB, and the heap follows what is alive. |

@@ -44,3 +44,5 @@ To the publisher and to C, that is exactly the same as a plain failure of B, wit
 ## Test
 
 `TwoVersionsTest` has real bookies with forgotten entries, a forgotten segment, and members that are down or have restarted. `PublisherTest` shows that the publisher confirms nothing without that proof.
+
+The tester's reproduction with CRIU then gave no old `latest` in three resumes. That is weak evidence, since some runs had shown none before.

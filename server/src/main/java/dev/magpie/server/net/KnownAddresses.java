@@ -24,9 +24,9 @@ import org.slf4j.LoggerFactory;
  * Answers with a name's last known addresses while the name server fails or is slow. Otherwise a
  * cluster could not fail over meanwhile, since that takes new connections. Thread-safe.
  *
- * <p>ZooKeeper and BookKeeper look names up themselves, on threads that must not wait. So this
- * wraps the resolver of the whole JVM. Java 17 has no public way to do that, and the launcher opens
- * {@code java.net} for it. The JVM's own cache stays in front.
+ * <p>ZooKeeper looks names up itself, on threads that must not wait. So this wraps the resolver of
+ * the whole JVM. Java 17 has no public way to do that, and the launcher opens {@code java.net} for
+ * it. The JVM's own cache stays in front.
  */
 public final class KnownAddresses implements InvocationHandler {
   private static final Logger LOG = LoggerFactory.getLogger(KnownAddresses.class);

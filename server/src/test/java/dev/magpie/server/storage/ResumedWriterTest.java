@@ -52,6 +52,18 @@ class ResumedWriterTest extends OldMetadataFixture {
   }
 
   @Test
+  void oneOfThreeMembersKeepsItFromConfirmingItsOldEnd() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    cluster.stop("c");
+    assertThat(writer.confirmEnd().join()).isEqualTo(10);
+
+    send(client, FORGOTTEN, 5, "b");
+
+    assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("put back");
+  }
+
+  @Test
   void itWritesOverNoEntry() throws Exception {
     Client client = cluster.client();
     LogWriter writer = writeTen(client);

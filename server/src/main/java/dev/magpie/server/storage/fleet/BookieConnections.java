@@ -221,8 +221,9 @@ public final class BookieConnections implements Bookies {
       String node, Request request, @Nullable LedgerEntry entry, Responder responder) {
     if (loop.inEventLoop()) {
       BookieLink link = linkTo(node);
-      if (link != null) {
-        link.send(request, entry == null ? Unpooled.EMPTY_BUFFER : bytesOf(entry), responder);
+      ByteBuf body = entry == null ? Unpooled.EMPTY_BUFFER : bytesOf(entry);
+      if (link != null && body != null) {
+        link.send(request, body, responder);
         return;
       }
     } else if (onLoop(() -> send(node, request, entry, responder))) {
@@ -231,10 +232,16 @@ public final class BookieConnections implements Bookies {
     responder.reply(Reply.FAILED, Unpooled.EMPTY_BUFFER);
   }
 
+  /** Null while direct memory is used up. */
   @SuppressWarnings("ReferenceEquality")
-  private ByteBuf bytesOf(LedgerEntry entry) {
+  private @Nullable ByteBuf bytesOf(LedgerEntry entry) {
     if (entry != lastEntry) {
-      ByteBuf bytes = entry.writeTo(PooledByteBufAllocator.DEFAULT.directBuffer(entry.size()));
+      ByteBuf bytes;
+      try {
+        bytes = entry.writeTo(PooledByteBufAllocator.DEFAULT.directBuffer(entry.size()));
+      } catch (OutOfMemoryError e) {
+        return null;
+      }
       lastBytes.release();
       lastBytes = bytes;
       lastEntry = entry;
