@@ -22,6 +22,8 @@ Read these first:
 | [shape-policy](shape-policy.md) † | Which tree for which summary? | `kary:16` for counts, a chain for latency. † [A cluster](trees-on-a-cluster.md) gains far less from it. |
 | [trees-on-a-cluster](trees-on-a-cluster.md) | Does the shape still matter in a cluster's stages? | Little. Flat is as good, and the policy stays for its bound on memory. |
 | [second-round](second-round.md) † | What if flat traffic leaves the top 100 uncertain? | Ask the shards again: first for bounds without names, then for a few names. † It must now [end sooner](one-detector.md#what-went-wrong). |
+| [suspects](suspects.md) | Who is slow or failing? | Two more counter tables and exact counts by source, by limits that each group's own entries state. |
+| [baseline](baseline.md) | What has changed, and against what? | Averages that freeze during a change, stored in each result's entry. |
 | [rollup](rollup.md) | How is an hour or a day answered? | Keep each window's root, and fold aligned blocks of 8. |
 
 ## Events, keys and retries

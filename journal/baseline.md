@@ -1,49 +1,52 @@
-# The baseline: v0.1.0
+# What has changed, and the baseline
 
-Commit `09e28cc4b2e415c308b4c617d035a6288ef5f3d6`, tagged `v0.1.0`. Later versions are measured
-against it. Nothing in it was tuned for speed.
+## The problem
 
-## The run
+In an on-call trial, the third largest merchant vanished and a region fell silent, and the page stayed green. The dashboard compared each window with the one before, so a surge read "▼ 0.5%" after 20 s.
+Changes need a baseline that an incident does not drag along, and the same answer from every node and through restarts.
 
-Five 4-core VMs with every role (three voters), OpenJDK 17, `-Xms1g -Xmx1g -XX:+UseG1GC
--XX:MaxGCPauseMillis=50`, and default settings but for `retention = "60s"`. Three more 4-core VMs
-sent the reference load for 350 s, from a cold start, and an 8-core VM checked each window against
-an exact replay as it was published. One run.
+## Where it lives
 
-```sh
-./magpie node --config node.toml                                                  # on each node
-./magpie load --url $NODES --rate 3M --sources 6000 --seed 52817 --part $I/3 --duration 350s
-./magpie verify --url $NODES --follow
-```
+Only the last option was built.
 
-| | |
+| Option | Why not, or why |
 |---|---|
-| Events sent, saved and found in the replay | 1,050,000,007 of each |
-| Windows | 37, all complete, none with a false claim |
-| Freshness of the 34 windows at full load | least 599 ms, median 649, worst 917; 500 of that is the grace |
-| The window in which the load began | 1,320 ms |
-| Receipts, for each load machine | p50 12 ms; p99 68, 72 and 76; worst 1.0 s |
-| Redated | 3,890 events, all in the last window of the load |
-| Bounds | top 100 exact and certain; percentiles within 0.78% |
-| CPU of the five node processes | 4.8 cores, or 1.6 s a million events, with the replay's reads |
-| CPU of the five machines | 2.0 to 2.6 cores each |
-| Peak resident memory of a node | 1.2 to 1.6 GB |
+| Each node works it out from the results that it has seen | Nodes that started at different times disagree. |
+| A median of the last N results, without state | An incident of N/2 windows becomes the baseline, and a new publisher must first read N results. |
+| A document in the metadata | It can disagree with the results log, and puts the voters on a result's path. |
+| **In each result's own entry** | Chosen. One append stores both, and a new publisher reads the last entry anyway. |
 
-The machines' network ran through tunnels in user space, which took 0.7 to 0.9 of a core on each.
-That is the gap between the two CPU rows. Their processors also differ in speed.
+It takes 4,187 bytes at the reference load, beside 15,400 of JSON, and is kept as long: a quarter more disk for results. Nearly all of it is the names of the top 100.
+While it does not change, as in an outage or after a leap of the clock, entries only point to the last one that has it. The changes themselves are a field of the result, so the stream, history and `/metrics` have them with no second request.
 
-## What did not work first
+## How it resists an incident
 
-**Five 2-core VMs, from a cold start.** With the tunnels, the machines were saturated while the
-JIT was still compiling. Pings shared threads with 1,200 client connections, so owners looked dead;
-each takeover added a replay and a wave of reconnecting clients, and the storm fed itself. Every
-window was partial. [takeover.md](takeover.md) has the cure. After it there were no takeovers, but a
-cold cluster still could not catch up with 3 M events/s within 90 s. Once warm, the same machines
-carried the load for the three windows that were tried: 3.9 cores of process CPU, complete results
-after 1.5 to 2.7 s, and four of five machines at least 84% busy. That leaves no room for a failure,
-so the baseline uses four cores.
+Each figure is an average over about 90 windows, weighted by their events, so the short first window of a cluster soon counts for nothing. It is frozen while it is listed as changed.
+A milder rise counts as at most 20%. A fall is not capped, or the slow first windows of a cold service would be the baseline for hours. The p99 is also frozen while its region fails, since fast failures would lower it and the recovery would then look slow.
 
-**One 8-core VM for all the load.** Receipts took 3 s at p99 and 2% of events were redated. The
-first guess was the servers. They were a third idle; the sender's kernel had retransmitted 1.5 million
-segments, because one tunnel could not carry 6,000 connections' packets. Three senders mended it.
-The same happens when a sender also fetches the replay, hence `torture record --no-replay`.
+Merchants are kept as shares. One has changed only if both its count and its odds against the others have. By counts alone the morning would list all hundred, and by shares alone the end of one huge surge would.
+
+A change that is meant must end some time. Six hours is a guess: longer than most incidents, and shorter than a night. Retiring a silent region ends its change at once.
+
+## False alarms
+
+With the random mixes of [`OrdinaryTrafficTest`](suspects.md#whom-to-list):
+
+| `sources_silent` begins when the missing sources exceed | Seeds with a false change |
+|---|--:|
+| 5% of the usual, five times their usual variation, and for sparse sources five times the square root | 19 of 1,500 |
+| **that, plus those that would be idle at the window's lower traffic** | 0 of 10,000 |
+
+The wrong guess was that the number of sources does not depend on the rate. All 19 had sources with one to three events a window, and traffic that ebbed. No other kind ever began falsely.
+This traffic has independent events. Real traffic comes in bursts, and was not tried.
+
+## Alerts and the histogram
+
+A rule in PromQL over the percentiles would need its own baseline, which an incident drags along, and would not know the bounds. So the rules only ask whether a result has listed something for 20 s.
+
+Counts for a histogram in each result would have cost about 1 KB a result, and time at the close. `/metrics` reads them from the stored summaries instead, and only on nodes that are asked for the answer.
+
+## On a cluster
+
+In [the same run](suspects.md#on-a-cluster), each incident began in the middle of a 10 s window. The surge and the failures were listed in that window, and the vanished merchant, the silent region and its 21 sources in the next.
+Nothing else was listed. The publisher was killed and restarted during the failures, and all three nodes then gave the same bytes, with the same `since`. A real Prometheus fired one alert for each of these five and for both suspects, within 45 s of the onset, and no other.
