@@ -125,6 +125,7 @@ Read these first:
 | [upgrading](upgrading.md) † | What can an upgrade promise? | One format number, checked in three places. † Data is [now kept](keeping-data-across-upgrades.md), and the tripwires for 0.1 are gone. |
 | [keeping-data-across-upgrades](keeping-data-across-upgrades.md) | How does stored data survive an upgrade? | One stop from 0.3.0. After that, the charter names the format in force, and an operator raises it. |
 | [monitoring](monitoring.md) | Which node shows the answer to Prometheus? | All do, and the scrape chooses. |
+| [incident-first](incident-first.md) | How do the dashboard and `top` show an incident? | From the results alone, grouped by kind, and kept until it ends. It replaces the p99 badge. |
 | [dashboard](dashboard.md) | What is the dashboard made of? | uPlot and plain modules; it marks whatever is partial or stale. |
 | [requests-as-meant](requests-as-meant.md) | What keeps a request from meaning something else? | Only the parameters in `openapi.json`, times for windows, and no path in a URL. |
 | [files-as-saved](files-as-saved.md) | Which forms of CSV and TOML are read? | All that have one meaning. The others are refused with their cause. |

@@ -34,6 +34,65 @@ class DashboardModulesIT {
   }
 
   @Test
+  void changesAndSuspectsLeadThePageUntilTheyEnd() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const slow = { source: "api-17", kind: "slow", lower: 59, upper: 60, events_upper: 70, at_least_times: 21 };
+              const failing = { kind: "region_failing", name: "eu", since: 990, usual: 0.002, now: 0.2 };
+              const calm = { failed_events: 0, suspects: [], changes: [] };
+              test.cluster.oddResults = {
+                1000: { failed_events: 400, suspects: [slow], changes: [failing] },
+                1001: calm, 1002: { ...calm, cut_short: true }, 1003: calm, 1004: calm,
+              };
+              return test.start();
+              """);
+          page.await("#incidents", "400 of 2,000", "Region failing", "20% failed, usually 0.2%");
+          page.click("#incidents a[href*=source]");
+          page.await("#detail", "api-17", "59 to 60 slow of at most 70", "Slow requests a second");
+          page.click("#detail .close");
+          await(page, "location.hash", "\"#view=overview\"");
+
+          page.run("test.cluster.publish(1001, 1002, 1003)");
+          page.awaitWindow(1003);
+          assertThat(page.texts("#incidents .chip")).containsExactly("Slow source");
+          page.run("test.cluster.publish(1004)");
+          page.await("#incidents h2", "No change or suspect found");
+          page.await("#incidents .ended", "api-17", "Region failing");
+          page.click("#incidents .ended a");
+          page.awaitWindow(1000);
+
+          page.follow("from=995&to=1004");
+          page.await("#incidents", "2 findings");
+          for (long unknown : new long[] {1002, 900}) {
+            page.follow("at=" + unknown);
+            page.awaitWindow(unknown);
+            assertThat(page.text("#incidents")).doesNotContain("No change");
+          }
+        });
+  }
+
+  @Test
+  void theFocusFollowsItsMerchantWhenTheListIsSortedAnew() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const merchant = (merchant, count) => ({ merchant, count, lower: count, upper: count });
+              test.cluster.oddResults[1001] = { top_merchants: [merchant("cafe", 900), merchant("shop_12", 700)] };
+              return test.start();
+              """);
+          page.await("#ranking", "shop_12");
+          page.press("j");
+          await(page, "document.activeElement.textContent", "\"shop_12\"");
+          page.run("test.cluster.publish(1001)");
+          page.awaitWindow(1001);
+          assertThat(json(page, "document.activeElement.textContent")).isEqualTo("\"shop_12\"");
+        });
+  }
+
+  @Test
   void aLinkShowsTheTimeThatItNamesOrSaysWhyNot() throws Exception {
     onAPage(
         page -> {

@@ -94,6 +94,8 @@ export async function request(path, newSignal = () => AbortSignal.timeout(TIMEOU
 
 export function reasonOf(error) {
   if (!(error instanceof Refusal)) return "the node does not answer";
+  const [, longest] = /must end a range of .*: (.+)$/.exec(error.message) ?? [];
+  if (longest) return `a range can cover at most ${longest}`;
   return error.message.endsWith("the cluster that the request names")
     ? "the node has not joined the cluster that this page shows (reload if that was replaced)"
     : error.message;

@@ -48,6 +48,9 @@ function timeLabel(ms, stepMs) {
   return stepMs < 60_000 ? clock(ms) : clock(ms).slice(0, 5);
 }
 
+/** Since the pointer last moved. */
+let hasScrolled = false;
+
 const SCALES = {
   zero: { range: (plot, min, max) => [0, max * 1.15 || 1] },
   close: {
@@ -243,7 +246,7 @@ export class Chart {
 
   #showTooltip() {
     const { over, cursor } = this.#plot;
-    if (!over.matches(":hover")) return;
+    if (hasScrolled || !over.matches(":hover")) return;
     const tooltip = byId("tooltip");
     const point = this.#points[cursor.idx];
     tooltip.hidden = !point || point.gap;
@@ -320,3 +323,7 @@ function decades(min, max) {
     ? all.filter((tick, i) => all.length < 5 || i % 2 === 0)
     : [Math.sqrt(min * max)];
 }
+
+// A finger never leaves a chart as a mouse does.
+addEventListener("scroll", () => (byId("tooltip").hidden = hasScrolled = true), true);
+addEventListener("mousemove", () => (hasScrolled = false), true);

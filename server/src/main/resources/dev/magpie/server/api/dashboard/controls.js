@@ -3,7 +3,7 @@
 import { announce, workingLink } from "./api.js";
 import { byId, chip, h, show } from "./dom.js";
 import { counted, day, duration, isWhole, period, zone } from "./format.js";
-import { LIVE, SPANS_MS, VIEWS, adjust, go, linkTo, viewLink } from "./link.js";
+import { CLOSED, LIVE, SPANS_MS, VIEWS, adjust, go, linkTo, viewLink } from "./link.js";
 import { isBehind, live, nowMs } from "./live.js";
 import { currentScene, marksOf } from "./scene.js";
 
@@ -114,7 +114,7 @@ const KEYS = new Map(
     t: switchTheme,
     "/": () => byId("search").focus(),
     "?": () => byId("help-dialog").showModal(),
-    escape: () => go({ merchant: null, region: null }),
+    escape: () => go(CLOSED),
     ...Object.fromEntries(Object.keys(VIEWS).map((view, i) => [i + 1, () => go(viewLink(view))])),
   }),
 );
@@ -148,7 +148,7 @@ export function connectControls() {
   byId("range-dialog").addEventListener("submit", showRange);
   byId("search").addEventListener("input", () => adjust({ q: byId("search").value }));
   byId("any-region").addEventListener("change", () =>
-    go({ region: byId("any-region").value, merchant: null }),
+    go({ ...CLOSED, region: byId("any-region").value }),
   );
   document.addEventListener("keydown", (event) => {
     const action = !event.metaKey && !event.ctrlKey && !event.altKey && actionFor(event);
@@ -176,6 +176,19 @@ function momentOf({ link, layout, answer, isLive }) {
   ];
 }
 
+/**
+ * What the figures can cover.
+ * @param {Scene} scene
+ */
+function scopesOf({ link, drawn, charts }) {
+  const range = { ...drawn, from: Math.max(drawn.from, charts.points[0]?.from ?? 0) };
+  const ranged = link.from !== null;
+  return [
+    h("a", { href: linkTo(ranged ? { ...LIVE, at: link.to } : {}), "aria-current": !ranged }, "One window"),
+    h("a", { href: linkTo({ ...LIVE, ...range }), "aria-current": ranged }, "Sum of charts"),
+  ];
+}
+
 export function drawControls(scene) {
   const { link, view, isLive } = scene;
   show(
@@ -189,7 +202,8 @@ export function drawControls(scene) {
   show(byId("pause"), isLive ? "Pause" : "Go live");
   byId("pause").classList.toggle("primary", !isLive);
   byId("later").ariaDisabled = String((link.to ?? link.at ?? Infinity) >= live.latest);
-  byId("spans").parentElement.hidden = view !== "overview";
+  ["spans", "scope"].forEach((id) => (byId(id).parentElement.hidden = view !== "overview"));
+  show(byId("scope"), scopesOf(scene));
   show(byId("moment"), momentOf(scene));
   show(
     byId("spans"),

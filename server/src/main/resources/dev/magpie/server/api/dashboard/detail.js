@@ -3,9 +3,10 @@
 import { Remote } from "./api.js";
 import { Chart } from "./chart.js";
 import { byId, h, nameOf, show, visible } from "./dom.js";
-import { compact, counted, exactLatency, interval, isWhole, lacksOf, latency, whole } from "./format.js";
+import { compact, counted, exactLatency, interval, isWhole, lacksOf, latency, percent, whole } from "./format.js";
 import { stepsOf } from "./history.js";
-import { linkTo } from "./link.js";
+import { findingsOn } from "./incidents.js";
+import { CLOSED, linkTo } from "./link.js";
 import { live } from "./live.js";
 import { PERCENTILES, latencyChart, regionIn } from "./regions.js";
 import { rateOf } from "./scene.js";
@@ -109,39 +110,78 @@ function countsOf(name, { charts, range }) {
 }
 
 function merchantPanel(name) {
+  const requests = rateFigure("Requests", "accent", name, (/** @type {any} */ point) => point);
+  const draw = (scene) => {
+    const { points, error } = countsOf(name, scene);
+    requests.draw(scene, error ? `From the top 100 alone: ${error}.` : truthIn(points, "the band"), points);
+    return scene.answer && totalOf(scene.answer, name);
+  };
+  return { charts: [requests.chart], draw };
+}
+
+/**
+ * @param {string} label
+ * @param {string} colour
+ * @param {string} name
+ * @param {(point: Answer) => {count: number, lower?: number, upper?: number} | undefined} countIn
+ */
+function rateFigure(label, colour, name, countIn) {
   const { caption, chart } = figure(
     (host) =>
       new Chart(host, {
-        label: `Requests a second of ${visible(name)} over time`,
+        label: `${label} a second of ${visible(name)} over time`,
         height: HEIGHT,
         scale: "zero",
         format: compact,
-        lines: [{ label: "Requests", colour: "accent", read: (point) => rateOf(point, point) }],
+        lines: [{ label, colour, read: (point) => countIn(point) && rateOf(countIn(point), point) }],
         describe: ({ total }) => [whole(total.count), interval(total)],
       }),
   );
-  const draw = (scene) => {
-    const { points, error } = countsOf(name, scene);
-    show(
-      caption,
-      h("span.key.accent", "Requests a second"),
-      h(
-        "span.muted",
-        error ? `From the top 100 alone: ${error}.` : truthIn(points, "the band"),
-      ),
-    );
+  /** @type {(scene: Scene, note: string, points?: Answer[]) => void} */
+  const draw = (scene, note, points) => {
+    show(caption, h(`span.key.${colour}`, `${label} a second`), h("span.muted", note));
     chart.draw(scene, points);
-    return scene.answer && totalOf(scene.answer, name);
   };
-  return { charts: [chart], draw };
+  return { chart, draw };
 }
+
+/** @type {(point: Answer, subject: Subject, kind: string) => Suspect | undefined} */
+const suspectIn = (point, { type, name }, kind) =>
+  point.suspects?.find((suspect) => suspect.kind === kind && suspect[type] === name);
+
+/**
+ * Results count the slow and the failed requests only of suspects, so these charts have gaps.
+ * @param {Subject} subject
+ * @param {string} kind
+ */
+const suspectFigure = (subject, kind) =>
+  rateFigure(kind === "slow" ? "Slow requests" : "Failures", kind === "slow" ? "delayed" : "partial", subject.name, (point) => {
+    const suspect = suspectIn(point, subject, kind);
+    return suspect && { ...suspect, count: suspect.lower };
+  });
+
+const sourcePanel = () => ({
+  charts: [],
+  draw: () => "Results tell of a source only in the windows in which it is a suspect.",
+});
 
 function regionPanel(name) {
   const figures = PERCENTILES.map((line) =>
     figure((host) => latencyChart(host, name, [line], { height: HEIGHT, scale: "close" })),
   );
+  const counts = [
+    ["Requests", "accent", "events"],
+    ["Failures", "partial", "failed_events"],
+  ].map(([label, colour, field]) =>
+    rateFigure(label, colour, name, (point) => {
+      const count = point[field] === undefined ? undefined : (regionIn(point, name)?.[field] ?? 0);
+      return count === undefined ? undefined : { count };
+    }),
+  );
   const draw = (scene) => {
     const region = regionIn(scene.answer, name);
+    counts[0].draw(scene, "");
+    counts[1].draw(scene, region?.failed_events === undefined ? "" : `${percent(region.failed_events / region.events)} failed`);
     PERCENTILES.forEach(({ label, colour, of }, i) => {
       const at = of(region);
       show(
@@ -155,23 +195,34 @@ function regionPanel(name) {
     const requests = `${isWhole(scene.answer) ? "" : "At least "}${counted(region?.events ?? 0, "request")}`;
     return `${requests}. ${truthIn([...scene.charts.points, scene.answer], "each band")}`;
   };
-  return { charts: figures.map(({ chart }) => chart), draw };
+  return { charts: [...figures, ...counts].map(({ chart }) => chart), draw };
 }
 
+const PANELS = { merchant: merchantPanel, region: regionPanel, source: sourcePanel };
+
 export function drawDetail(scene) {
-  const { merchant, region } = scene.link;
-  const name = scene.view === "overview" && scene.charts ? merchant || region : null;
-  const key = name ? JSON.stringify([merchant, region]) : undefined;
+  const type = Object.keys(PANELS).find((field) => scene.link[field]);
+  const name = scene.view === "overview" && scene.charts ? scene.link[type] : null;
+  const subject = { type, name };
+  const key = name ? JSON.stringify(subject) : undefined;
   const panel = byId("detail");
   if (key !== open?.key) {
     const opener = panel.contains(document.activeElement) ? open?.opener : document.activeElement;
     open?.charts.forEach((chart) => chart.destroy());
     byId("detail-charts").replaceChildren();
     panel.hidden = !name;
-    open = name ? { key, opener, ...(merchant ? merchantPanel : regionPanel)(name) } : null;
+    open = name ? { key, opener, blamed: {}, ...PANELS[type](name) } : null;
     (name ? panel : opener)?.focus({ preventScroll: true });
   }
   if (!open) return;
+  for (const kind of ["slow", "failed"]) {
+    if (!open.blamed[kind] && scene.charts.points.some((point) => suspectIn(point, subject, kind))) {
+      open.blamed[kind] = suspectFigure(subject, kind);
+      open.charts.push(open.blamed[kind].chart);
+    }
+    open.blamed[kind]?.draw(scene, "Known only while it is a suspect.");
+  }
+  show(byId("detail-findings"), findingsOn(subject, scene));
   show(
     byId("detail-heading"),
     h("h2", nameOf(name)),
@@ -179,7 +230,7 @@ export function drawDetail(scene) {
     h(
       "a.close",
       {
-        href: linkTo({ merchant: null, region: null }),
+        href: linkTo(CLOSED),
         "aria-label": "Close",
         title: "Close (Esc)",
       },

@@ -10,7 +10,7 @@ export const VIEWS = { overview: "Overview", trees: "Merge trees", nodes: "Nodes
 export const SPANS_MS = { "5m": 3e5, "15m": 9e5, "1h": 36e5, "6h": 216e5, "24h": 864e5 };
 export const LIVE = { at: null, end: null, from: null, to: null };
 /** No panel is open. */
-export const CLOSED = { merchant: null, region: null };
+export const CLOSED = { merchant: null, region: null, source: null };
 
 const TIMES = Object.keys(LIVE);
 const CHOICES = { view: VIEWS, span: SPANS_MS };
@@ -29,7 +29,8 @@ const fieldsIn = (part = location.hash) =>
  * @returns {number} NaN for anything else
  */
 function timeMsOf(text) {
-  const [, amount, unit] = /^-(\d{1,9})(ms|s|m|h|d)$/.exec(text) ?? [];
+  if (text === "now") return nowMs();
+  const [, amount, unit] = /^-(\d{1,9}(?:\.\d+)?)(ms|s|m|h|d)$/.exec(text) ?? [];
   if (unit) return nowMs() - Number(amount) * UNITS_MS[unit];
   const [, date, time, zone] = RFC_3339.exec(text) ?? [];
   // Date.parse would take 30 February for a day in March.
@@ -90,6 +91,7 @@ export function currentLink() {
     q: text("q"),
     merchant: text("merchant"),
     region: text("region"),
+    source: text("source"),
   };
 }
 

@@ -1,6 +1,6 @@
 import { byId, empty, h, nameOf, row, show, table, visible } from "./dom.js";
 import { interval, isWhole, share, tenths, whole } from "./format.js";
-import { LIVE, linkTo } from "./link.js";
+import { CLOSED, linkTo } from "./link.js";
 
 const COLUMNS = [
   ["#", "rank"],
@@ -88,7 +88,7 @@ function ranking(scene) {
   const wanted = sought.toLowerCase();
   const largest = Math.max(...answer.top_merchants.map((merchant) => merchant.upper));
   const open = (merchant, text, tabindex) =>
-    h("a", { href: linkTo({ merchant, region: null }), tabindex }, text);
+    h("a", { href: linkTo({ ...CLOSED, merchant }), tabindex, "data-merchant": merchant }, text);
   const rows = [...answer.top_merchants.entries()]
     .filter(([, { merchant }]) =>
       [merchant, visible(merchant)].some((name) => name.toLowerCase().includes(wanted)),
@@ -151,27 +151,15 @@ function ranking(scene) {
   );
 }
 
+/** @param {Scene} scene */
 export function drawMerchants(scene) {
-  const { link, drawn, charts } = scene;
-  const range = { ...drawn, from: Math.max(drawn.from, charts.points[0]?.from ?? 0) };
-  const ranged = link.from !== null;
-  show(
-    byId("scope"),
-    h(
-      "a",
-      { href: linkTo(ranged ? { ...LIVE, at: link.to } : {}), "aria-current": !ranged },
-      "Window",
-    ),
-    h(
-      "a",
-      {
-        href: linkTo({ ...LIVE, ...range }),
-        "aria-current": ranged,
-        title: "Sum all that the charts cover",
-      },
-      "Range",
-    ),
-  );
-  if (document.activeElement !== byId("search")) byId("search").value = link.q ?? "";
+  if (document.activeElement !== byId("search")) byId("search").value = scene.link.q ?? "";
+  const focused = document.activeElement.getAttribute("data-merchant");
   show(byId("ranking"), ranking(scene));
+  if (focused === null) return;
+  // Rows are reused, so the focus must follow its merchant, or Enter would open another.
+  const links = [...byId("ranking").querySelectorAll("a")];
+  const moved = links.find(({ dataset }) => dataset.merchant === focused);
+  if (moved) moved.focus({ preventScroll: true });
+  else links.forEach((link) => link.blur());
 }

@@ -2,6 +2,7 @@ import { missingShardsOf, shardMap } from "./alerts.js";
 import { Chart } from "./chart.js";
 import { byId, h, show, tile } from "./dom.js";
 import { compact, counted, duration, lacksOf, percent, whole } from "./format.js";
+import { drawIncidents } from "./incidents.js";
 import { drawMerchants } from "./merchants.js";
 import { PERCENTILES, drawRegions } from "./regions.js";
 import { marksOf, rateOf } from "./scene.js";
@@ -100,6 +101,7 @@ function noteOn({ charts, layout }) {
 }
 
 export function drawOverview(scene) {
+  drawIncidents(scene);
   show(byId("tiles"), tiles(scene));
   show(byId("timeline-note"), noteOn(scene));
   traffic ??= new Chart(byId("traffic"), {

@@ -1,13 +1,11 @@
 import { Remote } from "./api.js";
 import { Chart } from "./chart.js";
-import { byId, h, nameOf, show, visible } from "./dom.js";
+import { byId, chip, h, nameOf, show, visible } from "./dom.js";
 import { compact, exactLatency, interval, isWhole, latency, listed } from "./format.js";
-import { linkTo } from "./link.js";
+import { CLOSED, linkTo } from "./link.js";
 
 /** A cluster may have a thousand regions. The busiest get a chart, and a list opens the others. */
 const MOST_CHARTS = 16;
-/** With fewer requests, a p99 doubles by chance. */
-const FEWEST_FOR_SURGE = 1_000;
 
 /** A new region shows with its first request, so the list only has to bring those that are silent. */
 const LIST_FRESH_MS = 300_000;
@@ -70,20 +68,10 @@ function newCard(name) {
   };
 }
 
-/** Says so if the p99 is proven to be at least twice its median over the charts. */
-function surge(name, { answer, charts }) {
-  const p99 = (point) => PERCENTILES[1].of(regionIn(point, name));
-  const usual = charts.points.flatMap((point) => p99(point)?.upper ?? []).sort((a, b) => a - b);
-  const times = p99(answer)?.lower / Math.max(1, usual[usual.length >> 1]);
-  return (
-    times >= 2 &&
-    regionIn(answer, name).events >= FEWEST_FOR_SURGE &&
-    h(
-      "span.chip.accent",
-      { title: "Against its median in this chart" },
-      `p99 ▲ ${Math.floor(times * 10) / 10}×`,
-    )
-  );
+/** @type {(name: string, answer?: Answer) => HTMLElement | undefined} */
+function worstChange(name, answer) {
+  const change = answer?.changes?.find((one) => one.name === name && one.kind.startsWith("region_"));
+  return change && chip(change.kind === "region_slow" ? "degraded" : "failing", change.kind.replace("region_", ""));
 }
 
 function headingOf(name, scene) {
@@ -92,8 +80,8 @@ function headingOf(name, scene) {
   return [
     h(
       "h3",
-      h("a", { href: linkTo({ region: name, merchant: null }) }, nameOf(name)),
-      surge(name, scene) ||
+      h("a", { href: linkTo({ ...CLOSED, region: name }) }, nameOf(name)),
+      worstChange(name, answer) ||
         (answer && h("small", `${compact(region?.events ?? 0)} requests`)),
     ),
     h(

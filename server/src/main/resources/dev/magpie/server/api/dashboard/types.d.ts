@@ -20,7 +20,41 @@ interface Merchant extends Bounds {
 interface Region {
   region: string;
   events: number;
+  failed_events?: number;
+  slow_us?: number;
   percentiles: { q: number; value_us: number; lower_us: number; upper_us: number }[];
+}
+
+interface Suspect extends Bounds {
+  source?: string;
+  merchant?: string;
+  kind: string;
+  events_upper: number;
+  at_least_times: number;
+}
+
+interface Change {
+  kind: string;
+  name: string;
+  since: number;
+  usual: number;
+  now: number;
+}
+
+/** A merchant, a source or a region, or the sources as a whole. */
+interface Subject {
+  type: string;
+  name: string;
+}
+
+/** The windows in which a change or a suspect was stated, and what the last of them said. */
+interface Episode extends Windows {
+  kind: string;
+  subject: Subject;
+  change?: Change;
+  suspect?: Suspect;
+  /** The whole windows since then. */
+  quiet: number;
 }
 
 /** A result, a rollup, or a point of a series or of a merchant's history. */
@@ -30,6 +64,7 @@ interface Answer extends Windows {
   status: "complete" | "partial";
   events: number;
   redated_events?: number;
+  failed_events?: number;
   sampled_events?: number;
   /** A rollup lists the windows. */
   cut_short?: boolean | Windows[];
@@ -39,6 +74,8 @@ interface Answer extends Windows {
 
   // Only in a result.
   window?: number;
+  suspects?: Suspect[];
+  changes?: Change[];
   missing_shards?: number[];
   sources?: { reporting: number; behind: number; behind_names?: string[] };
 

@@ -1,0 +1,148 @@
+// The first card of the overview: what failed, what changed, and who is to blame.
+
+import { byId, chip, h, nameOf, show } from "./dom.js";
+import { episodesIn, resultsIn } from "./episodes.js";
+import { clock, compact, counted, day, isWhole, latency, percent, whole } from "./format.js";
+import { CLOSED, LIVE, linkTo } from "./link.js";
+
+/** Of each kind. One cause may make ten suspects, which must not push another cause off the screen. */
+const MOST_EXPLAINED = 3;
+const MOST_ENDED = 6;
+
+const TITLES = {
+  region_failing: "Region failing",
+  region_silent: "Region silent",
+  region_slow: "Region slow",
+  sources_silent: "Sources silent",
+  merchant_vanished: "Merchant vanished",
+  merchant_surged: "Merchant surged",
+};
+
+/** @type {(episode: Episode) => string} */
+const titleOf = ({ kind, subject, change }) =>
+  change ? (TITLES[kind] ?? kind) : `${kind === "slow" ? "Slow" : "Failing"} ${subject.type}`;
+
+/**
+ * @param {Episode} episode
+ * @param {Scene} scene
+ * @returns {string}
+ */
+function evidenceOf({ kind, change, suspect }, { layout }) {
+  if (suspect) {
+    const { lower, upper, events_upper, at_least_times } = suspect;
+    const count = lower === upper ? whole(lower) : `${whole(lower)} to ${whole(upper)}`;
+    return `${count} ${kind} of at most ${whole(events_upper)}: at least ${whole(at_least_times)}× the overall rate`;
+  }
+  const { now, usual } = change;
+  if (kind === "region_failing") return `${percent(now)} failed, usually ${percent(usual)}`;
+  if (kind === "region_slow") return `p99 ${latency(now)}, usually ${latency(usual)}`;
+  if (kind === "sources_silent") return `${whole(now)} report, usually ${whole(usual)}`;
+  const rate = (count) => compact((count * 1000) / layout.window_ms);
+  // An unlisted merchant's count is known only by the bound on all such merchants.
+  const atMost = (/** @type {string} */ ofKind) => (kind === ofKind ? "at most " : "");
+  return `${atMost("merchant_vanished")}${rate(now)} requests a second, usually ${atMost("merchant_surged")}${rate(usual)}`;
+}
+
+/** @type {(window: number, scene: Scene) => string} */
+function startOf(window, { layout, answer }) {
+  const ms = window * layout.window_ms;
+  return day(ms) === day(answer.start_ms) ? clock(ms) : `${day(ms)} ${clock(ms)}`;
+}
+
+/** @type {(episode: Episode, scene: Scene) => string} */
+function timeOf({ from, to, suspect }, scene) {
+  if (to !== scene.answer.window) return `${startOf(from, scene)} – ${startOf(to + 1, scene)}`;
+  const isOlder = suspect && from === resultsIn(scene)[0].window;
+  return `since ${startOf(from, scene)}${isOlder ? " or before" : ""}`;
+}
+
+/** @type {(subject: Subject) => object} */
+const panelOf = ({ type, name }) => ({ ...CLOSED, ...(type in CLOSED && { [type]: name }) });
+
+/** @type {(episode: Episode) => HTMLElement} */
+const nameLink = ({ subject }) =>
+  subject.type in CLOSED ? h("a", { href: linkTo(panelOf(subject)) }, nameOf(subject.name)) : h("span");
+
+/** @type {(episode: Episode, scene: Scene) => HTMLElement} */
+const explained = (episode, scene) =>
+  h(
+    "li",
+    chip(/slow|surged/.test(episode.kind) ? "degraded" : "failing", titleOf(episode)),
+    nameLink(episode),
+    h("span.evidence", evidenceOf(episode, scene), " ", h("small", timeOf(episode, scene))),
+  );
+
+/**
+ * Those of one window, or all that a range had.
+ * @param {Scene} scene
+ * @returns {{open: Episode[], ended: Episode[]}}
+ */
+function episodesOf(scene) {
+  const { open, ended } = episodesIn(resultsIn(scene));
+  return scene.answer.window === undefined ? { open: [...open, ...ended.reverse()], ended: [] } : { open, ended };
+}
+
+/** @type {(subject: Subject, scene: Scene) => HTMLElement[]} */
+export const findingsOn = ({ type, name }, scene) =>
+  (scene.answer ? episodesOf(scene).open : [])
+    .filter(({ subject }) => subject.type === type && subject.name === name)
+    .map((episode) => explained(episode, scene));
+
+/** @type {(answer: Answer) => string} */
+const failuresIn = ({ events, failed_events }) =>
+  failed_events === undefined || events === 0
+    ? ""
+    : `${percent(failed_events / events)} failed: ${whole(failed_events)} of ${counted(events, "request")}.`;
+
+/** @type {(scene: Scene, found: number) => string} */
+function headline({ answer, charts }, found) {
+  if (found > 0) return counted(found, "finding");
+  const isKnown = answer.window === undefined ? charts.step === 1 && !charts.loading : answer.changes;
+  return isKnown && isWhole(answer) ? "No change or suspect found" : "Changes and suspects are not known";
+}
+
+/** @param {Scene} scene */
+export function drawIncidents(scene) {
+  const { answer, charts, range } = scene;
+  byId("incidents").hidden = !answer;
+  if (!answer) return;
+  const { open, ended } = episodesOf(scene);
+  byId("incidents").classList.toggle("failing", open.length > 0);
+  const lastSeen = (episode) =>
+    h(
+      "a",
+      { href: linkTo({ ...LIVE, at: episode.to, end: range.to }), title: timeOf(episode, scene) },
+      `${titleOf(episode)} `,
+      episode.subject.type in CLOSED && nameOf(episode.subject.name),
+    );
+  show(
+    byId("incidents"),
+    h(
+      "div.heading",
+      h("h2", headline(scene, open.length)),
+      h(
+        "p",
+        failuresIn(answer),
+        !isWhole(answer) && " All of this covers only the requests that are included.",
+        answer.window === undefined && charts.step > 1 && " Choose a shorter range to see all its changes and suspects.",
+      ),
+    ),
+    h(
+      "ul.findings",
+      [...new Set(open.map(titleOf))].map((title) => {
+        const alike = open.filter((episode) => titleOf(episode) === title);
+        return [
+          alike.slice(0, MOST_EXPLAINED).map((episode) => explained(episode, scene)),
+          alike.length > MOST_EXPLAINED && h("li.names", "Likewise:", alike.slice(MOST_EXPLAINED).map(nameLink)),
+        ];
+      }),
+      ended.length > 0 &&
+        h(
+          "li.names.ended",
+          "Ended:",
+          ended.slice(-MOST_ENDED).reverse().map(lastSeen),
+          ended.length > MOST_ENDED && `and ${ended.length - MOST_ENDED} more`,
+        ),
+    ),
+  );
+}
