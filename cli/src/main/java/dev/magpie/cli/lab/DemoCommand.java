@@ -1,8 +1,11 @@
 package dev.magpie.cli.lab;
 
+import dev.magpie.cli.read.LiveView;
 import dev.magpie.cli.read.ResultView;
 import dev.magpie.cli.terminal.Activity;
+import dev.magpie.cli.terminal.Screen;
 import dev.magpie.cli.terminal.StandardOutput;
+import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.load.Load;
@@ -39,8 +42,9 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description =
-        "Starts three local nodes and some load, and shows their answers, each checked against an"
-            + " exact replay. It leaves nothing behind.",
+        "Starts three local nodes, and plays a surge, a slow server, a failing merchant and the"
+            + " death of a node. Each answer is checked against an exact replay."
+            + " It leaves nothing behind.",
     footer = {"  magpie demo", "  magpie demo --duration 1m --rate 20k"})
 @SuppressWarnings("NullAway.Init")
 public final class DemoCommand implements Callable<Integer> {
@@ -72,10 +76,11 @@ public final class DemoCommand implements Callable<Integer> {
     }
     LoadPlan plan =
         new LoadPlan(
-            rate == null ? Math.min(100_000, 10_000L * CORES) : LoadPlan.parseRate(rate),
-            Mix.REFERENCE.withSources(SOURCES),
-            new SplittableRandom().nextLong(),
-            Part.WHOLE);
+                rate == null ? Math.min(100_000, 10_000L * CORES) : LoadPlan.parseRate(rate),
+                Mix.REFERENCE.withSources(SOURCES).withNaming(Mix.Naming.WORDS),
+                new SplittableRandom().nextLong(),
+                Part.WHOLE)
+            .withIncidents(DemoStory.INCIDENTS);
     spec.commandLine().getErr().println("Starting three nodes...");
     try (TemporaryCluster temporary = TemporaryCluster.create(3, SETTINGS)) {
       LocalCluster cluster = temporary.cluster();
@@ -92,10 +97,9 @@ public final class DemoCommand implements Callable<Integer> {
       String heading =
           String.format(
               Locale.ROOT,
-              "Dashboard: %s/\nThree nodes in %s take %,d events a second. Ctrl-C ends it.\n\n",
+              "Dashboard: %s/ (Ctrl-C ends the demo)\nThree nodes run in %s\n",
               cluster.urls().get(0),
-              cluster.dir(),
-              plan.rate());
+              cluster.dir());
       PrintWriter out = spec.commandLine().getOut();
       out.print(heading);
       out.flush();
@@ -104,7 +108,7 @@ public final class DemoCommand implements Callable<Integer> {
           new FutureTask<>(() -> Load.run(target, plan, 0, durationMs, progress -> {}));
       new Thread(load, "load").start();
       try {
-        return show(new ClusterApi(cluster.urls()), load, heading) && load.get().ok() ? 0 : 1;
+        return show(cluster, load, heading) && load.get().ok() ? 0 : 1;
       } finally {
         load.cancel(true);
       }
@@ -112,22 +116,30 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   /** Shows results until the load's last window. False at the first one that is not true. */
-  private boolean show(ClusterApi cluster, Future<LoadReport> load, String heading)
+  private boolean show(LocalCluster cluster, Future<LoadReport> load, String heading)
       throws IOException, InterruptedException, ExecutionException {
     PrintWriter out = spec.commandLine().getOut();
+    DemoStory story = new DemoStory(cluster.nodes().get(2));
+    long startMs = System.currentTimeMillis();
+    LiveView view = new LiveView(List.of());
     try (ResultFeed feed = ResultFeed.live(cluster.urls());
-        ReplayVerifier verifier = new ReplayVerifier(cluster)) {
+        ReplayVerifier verifier = new ReplayVerifier(new ClusterApi(cluster.urls()))) {
       while (true) {
         Optional<ResultFeed.Arrival> next = feed.next(GIVE_UP_MS);
         WindowResult result =
             next.orElseThrow(() -> new IOException("no result came. " + feed.trouble())).result();
         if (result.events() > 0) {
           Verdict verdict = verifier.verify(result);
-          out.print(ResultView.newPage(heading) + ResultView.render(result, List.of(), ROWS));
-          out.println(
+          String caption = "Story: " + story.advanceTo(result.endMs() - startMs) + "\n";
+          String check =
               verdict.holds()
-                  ? "\nChecked against an exact replay: every bound holds."
-                  : "\nFALSE: " + String.join("; ", verdict.violations()));
+                  ? "Checked against an exact replay: every bound holds.\n"
+                  : "FALSE: " + String.join("; ", verdict.violations()) + "\n";
+          String answer =
+              Terminal.OUT.canRedraw()
+                  ? view.next(result, Screen.current(), heading + caption + check)
+                  : view.next(result, ROWS);
+          out.print(ResultView.newPage(heading) + caption + answer + check);
           if (!verdict.holds()) {
             return false;
           }

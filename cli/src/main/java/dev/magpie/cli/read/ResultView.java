@@ -31,15 +31,11 @@ public final class ResultView {
     return Terminal.OUT.canRedraw() ? CLEAR_SCREEN + heading : "\n";
   }
 
-  /**
-   * Shows at most {@code rows} merchants, as many regions, and as many of the registered ones that
-   * were silent.
-   */
-  public static String render(WindowResult result, Collection<String> registered, int rows) {
+  static String heading(WindowResult result) {
     String heading =
         String.format(
             Locale.ROOT,
-            "window %d, ended %s, %s\n%s events (%s a second), %s redated\n",
+            "window %d, ended %s, %s\n%s events (%s a second), %s failed, %s redated\n",
             result.window(),
             Instant.ofEpochMilli(result.endMs()),
             verdict(
@@ -47,10 +43,9 @@ public final class ResultView {
                 result.cutShort()),
             number(result.events()),
             number(result.events() * 1000 / (result.endMs() - result.startMs())),
+            number(result.failedEvents()),
             number(result.redatedEvents()));
-    return heading
-        + (result.cutShort() ? cutShort(result.sources()) : "")
-        + tables(result, registered, rows);
+    return heading + (result.cutShort() ? cutShort(result.sources()) : "");
   }
 
   /** {@code partial} is empty if no shard or window is missing. */
@@ -101,7 +96,7 @@ public final class ResultView {
     return String.join(",", runs);
   }
 
-  private static String merchants(Claims result, int rows) {
+  static String merchants(Claims result, int rows) {
     TextTable table = new TextTable(">#", "MERCHANT", ">REQUESTS", ">SHARE", "BOUNDS", "TOP 100");
     List<Merchant> top = result.topMerchants();
     for (int i = 0; i < Math.min(rows, top.size()); i++) {
@@ -110,7 +105,7 @@ public final class ResultView {
           i + 1,
           merchant.merchant(),
           number(merchant.count()),
-          String.format(Locale.ROOT, "%.2f%%", 100.0 * merchant.count() / result.events()),
+          percent((double) merchant.count() / result.events()),
           number(merchant.lower()) + ".." + number(merchant.upper()),
           merchant.certain() ? "certain" : "unproven");
       if (!merchant.certain()) {
@@ -153,6 +148,10 @@ public final class ResultView {
     }
     int others = regions.size() - shown.size();
     return table + (others > 0 ? others + " more regions.\n" : "");
+  }
+
+  static String percent(double share) {
+    return String.format(Locale.ROOT, "%.2f%%", 100 * share);
   }
 
   /** Not rounded, since a rounded bound may not hold. */

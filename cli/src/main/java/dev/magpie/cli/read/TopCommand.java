@@ -2,6 +2,8 @@ package dev.magpie.cli.read;
 
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.options.UrlOption;
+import dev.magpie.cli.terminal.Screen;
+import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.client.http.ResultFeed;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,13 +31,17 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public final class TopCommand implements Callable<Integer> {
   private static final long OVERDUE_MS = 3_000;
+  private static final int ROWS_IN_A_PIPE = 16;
 
   @Spec private CommandSpec spec;
   @Mixin private JsonOption json;
   @Mixin private UrlOption url;
 
-  @Option(names = "--rows", paramLabel = "N", description = "Merchants and regions to show (16).")
-  private int rows = 16;
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      description = "Rows in each list (as many as the terminal holds, or else 16).")
+  private @Nullable Integer rows;
 
   // For scripts and quick looks. Off, since an operator usually keeps watching. It only chooses
   // what the command does, so it has no figures and no journal entry.
@@ -43,19 +50,19 @@ public final class TopCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (rows < 1) {
+    if (rows != null && rows < 1) {
       throw new IllegalArgumentException("--rows must be at least 1");
     }
     PrintWriter out = spec.commandLine().getOut();
     ClusterApi cluster = url.discover();
     ClusterSettings settings = cluster.read(NodeApi::settings);
     Optional<WindowResult> latest = cluster.read(NodeApi::latest);
-    Set<String> regions = json.isWanted() ? new HashSet<>() : registeredRegions(cluster);
+    LiveView view = new LiveView(json.isWanted() ? Set.of() : registeredRegions(cluster));
     if (once) {
       WindowResult result =
           latest.orElseThrow(
               () -> new IOException("no window is published yet; try again in a moment"));
-      json.print(result, ResultView.render(result, regions, rows));
+      json.print(result, render(view, result));
       return 0;
     }
     if (latest.isEmpty()) {
@@ -72,8 +79,7 @@ public final class TopCommand implements Callable<Integer> {
         Optional<ResultFeed.Arrival> next = feed.next(patienceMs);
         if (next.isPresent()) {
           WindowResult result = next.get().result();
-          result.regions().forEach(region -> regions.add(region.region()));
-          json.print(result, ResultView.newPage("") + ResultView.render(result, regions, rows));
+          json.print(result, ResultView.newPage("") + render(view, result));
           if (result.window() > expected) {
             spec.commandLine()
                 .getErr()
@@ -91,6 +97,12 @@ public final class TopCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private String render(LiveView view, WindowResult result) throws InterruptedException {
+    return rows == null && Terminal.OUT.canRedraw()
+        ? view.next(result, Screen.current(), "")
+        : view.next(result, rows == null ? ROWS_IN_A_PIPE : rows);
   }
 
   /** The list needs a quorum of the voters, and results are shown without one too. */

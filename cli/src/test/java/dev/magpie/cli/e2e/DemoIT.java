@@ -37,7 +37,8 @@ class DemoIT {
       awaitNodes(demo);
       assertThat(demo.waitFor(2 * Eventually.LIMIT_MS, TimeUnit.MILLISECONDS)).isTrue();
       assertThat(demo.exitValue()).as(Files.readString(output)).isZero();
-      assertThat(Files.readString(output)).contains("acct_", "P99.9", "every bound holds");
+      assertThat(Files.readString(output))
+          .contains("Story: ", "amber-market", "P99.9", "every bound holds");
       assertNothingIsLeft();
     } finally {
       demo.destroyForcibly();

@@ -36,11 +36,11 @@ class ResultViewTest {
             8,
             List.of(new Region("eu", 2000, percentiles)),
             new Fold(new Tree("flat", 1), new Tree("chain", 2)));
-    assertThat(ResultView.render(result, List.of("eu"), 5))
+    assertThat(new LiveView(List.of("eu")).next(result, 5))
         .isEqualTo(
             """
             window 7, ended 1970-01-01T00:01:20Z, PARTIAL, without shards 0-2,9,254-255
-            2,000 events (200 a second), 3 redated
+            2,000 events (200 a second), 0 failed, 3 redated
 
             #  MERCHANT  REQUESTS   SHARE  BOUNDS        TOP 100
             1  big          1,500  75.00%  1,500..1,500  certain
@@ -73,11 +73,11 @@ class ResultViewTest {
             0,
             List.of(),
             fold);
-    assertThat(ResultView.render(result, List.of("sa"), 5))
+    assertThat(new LiveView(List.of("sa")).next(result, 5))
         .isEqualTo(
             """
             window 7, ended 1970-01-01T00:01:20Z, CUT SHORT
-            0 events (0 a second), 0 redated
+            0 events (0 a second), 0 failed, 0 redated
             The window closed before all its events had come, so the real traffic may be higher.
             Still awaited: api-17, ?[2J and 38 more
 

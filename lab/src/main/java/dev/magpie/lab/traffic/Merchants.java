@@ -21,6 +21,7 @@ final class Merchants {
   private static final byte[] FORM = "acct_0000000000000000".getBytes(ISO_8859_1);
 
   private final long salt;
+  private final Mix.Naming naming;
   private final long[] bandStarts;
   private final int newKeyBand;
   private final AliasTable bands;
@@ -28,6 +29,7 @@ final class Merchants {
 
   Merchants(Mix mix, long salt) {
     this.salt = salt;
+    naming = mix.naming();
     bandStarts = bandStarts(mix.merchants());
     newKeyBand = bandStarts.length - 1;
     double[] weights = new double[bandStarts.length];
@@ -72,6 +74,9 @@ final class Merchants {
 
   /** Every step is reversible, so no two ranks share a name. */
   String name(long rank) {
+    if (naming == Mix.Naming.WORDS && rank >= 0) {
+      return ShopNames.of(rank);
+    }
     long bits = (rank + salt) * 0x9E37_79B9_7F4A_7C15L;
     bits = (bits ^ (bits >>> 32)) * 0xD6E8_FEB8_6659_FD93L;
     bits ^= bits >>> 32;

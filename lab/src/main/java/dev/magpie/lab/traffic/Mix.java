@@ -15,7 +15,8 @@ public record Mix(
     double exponent,
     double hotShare,
     double newKeyShare,
-    Latency latency) {
+    Latency latency,
+    Naming naming) {
   public static final Mix REFERENCE = new Mix(6000, 16, 1_000_000, 1.1, 0.2, 0, Latency.REFERENCE);
 
   /** How latencies are spread. */
@@ -25,6 +26,25 @@ public record Mix(
     NARROW,
     /** As the reference, but one request in a hundred times out at 10 s. */
     CLIFF
+  }
+
+  /** What merchants are called. */
+  public enum Naming {
+    /** As in {@code acct_5d8b03c1e7a4f692}. */
+    IDS,
+    /** As in {@code amber-books}. */
+    WORDS
+  }
+
+  public Mix(
+      int sources,
+      int regions,
+      int merchants,
+      double exponent,
+      double hotShare,
+      double newKeyShare,
+      Latency latency) {
+    this(sources, regions, merchants, exponent, hotShare, newKeyShare, latency, Naming.IDS);
   }
 
   public Mix {
@@ -39,15 +59,19 @@ public record Mix(
     }
   }
 
+  public Mix withNaming(Naming names) {
+    return new Mix(sources, regions, merchants, exponent, hotShare, newKeyShare, latency, names);
+  }
+
   public Mix withSources(int count) {
-    return new Mix(count, regions, merchants, exponent, hotShare, newKeyShare, latency);
+    return new Mix(count, regions, merchants, exponent, hotShare, newKeyShare, latency, naming);
   }
 
   public Mix withMerchants(int count, double zipfExponent) {
-    return new Mix(sources, regions, count, zipfExponent, hotShare, newKeyShare, latency);
+    return new Mix(sources, regions, count, zipfExponent, hotShare, newKeyShare, latency, naming);
   }
 
   public Mix withShares(double hot, double newKeys) {
-    return new Mix(sources, regions, merchants, exponent, hot, newKeys, latency);
+    return new Mix(sources, regions, merchants, exponent, hot, newKeys, latency, naming);
   }
 }
