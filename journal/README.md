@@ -94,6 +94,7 @@ Read these first:
 | [dictionary](dictionary.md) | A list of frequent merchants, or a dictionary? And what should clients send? | A bounded dictionary for each run of entries. Clients send columns, whose numbers the log takes as they are. |
 | [beat-and-warm-up](beat-and-warm-up.md) † | And the work for each entry, and of cold code? | One beat for the cluster, and a rehearsal at the start. † [Large clusters](wake-ups.md) beat more slowly, and [real events](overload.md) end the rehearsal. |
 | [batch-interval](batch-interval.md) | How often does a client send? | Every 500 ms, and at once for the last events of a window. |
+| [ways-in-and-out](ways-in-and-out.md) | How fast are JSON, replays, `fold` and `status`? | Plain input is read from its bytes, and readers wake the port. A binary batch is mostly the kernel's work. |
 | [cost-of-a-batch](cost-of-a-batch.md) | What does a batch cost on both sides of the socket? | Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often. |
 | [reconnect-storm](reconnect-storm.md) | Why did a cluster with TLS stay saturated? | It shook hands with callers that had left. Now the newest goes first. |
 | [cost-results](cost-results.md) | What did those two give? | A third less server CPU, and a third fewer bytes. |
