@@ -203,16 +203,16 @@ final class Outbox {
   }
 
   /** The usual name needs no allocation. False if this one is not valid ASCII. */
+  @SuppressWarnings("deprecation") // It drops high bytes, and ASCII has none.
   private boolean copyAscii(String name) {
     if (name.isEmpty() || name.length() > asciiName.length) {
       return false;
     }
     int allBits = 0;
     for (int i = 0; i < name.length(); i++) {
-      char letter = name.charAt(i);
-      asciiName[i] = (byte) letter;
-      allBits |= letter;
+      allBits |= name.charAt(i);
     }
+    name.getBytes(0, name.length(), asciiName, 0);
     return allBits < 0x80;
   }
 

@@ -70,8 +70,20 @@ public final class ByteSink {
 
   /** An event of a {@link Batch}. */
   void event(byte[] merchant, int offset, int length, int region, long stepMs, long latencyUs) {
-    unsigned(length).raw(merchant, offset, length);
-    unsigned(region).signed(stepMs).unsigned(latencyUs);
+    long step = (stepMs << 1) ^ (stepMs >> 63);
+    if ((length | region | step) >>> 7 == 0) {
+      // The usual event, in which each of those takes a byte.
+      reserve(length + 3);
+      int at = size;
+      bytes[at] = (byte) length;
+      System.arraycopy(merchant, offset, bytes, at + 1, length);
+      bytes[at + length + 1] = (byte) region;
+      bytes[at + length + 2] = (byte) step;
+      size = at + length + 3;
+    } else {
+      unsigned(length).raw(merchant, offset, length).unsigned(region).unsigned(step);
+    }
+    unsigned(latencyUs);
   }
 
   public ByteSink raw(ByteSink other) {

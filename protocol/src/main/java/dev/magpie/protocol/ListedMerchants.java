@@ -94,15 +94,27 @@ final class ListedMerchants {
     int offset = Slice.offset(name);
     int length = Slice.length(name);
     long odd = 0x9E3779B97F4A7C15L;
-    long hash = Words.fold(Words.ofName(rows, offset, length, 0), odd);
-    hash = Words.fold(hash + Words.ofName(rows, offset, length, length / 3), odd);
-    return Words.fold(hash + Words.ofName(rows, offset, length, length), odd) * odd;
+    int last = length - Long.BYTES;
+    if (last < 0) {
+      return Words.ofName(rows, offset, length, 0) * odd;
+    }
+    long hash =
+        Long.rotateLeft(Words.get(rows, offset) * odd, 29) + Words.get(rows, offset + last / 2);
+    return Words.fold(Long.rotateLeft(hash * odd, 29) + Words.get(rows, offset + last), odd);
   }
 
   private static boolean areEqual(byte[] rows, int one, int other) {
     int from = Slice.offset(one);
     int otherFrom = Slice.offset(other);
-    return Arrays.equals(
-        rows, from, from + Slice.length(one), rows, otherFrom, otherFrom + Slice.length(other));
+    int length = Slice.length(one);
+    if (length != Slice.length(other) || length < Long.BYTES || length > Words.USUAL_NAME_BYTES) {
+      return Arrays.equals(
+          rows, from, from + length, rows, otherFrom, otherFrom + Slice.length(other));
+    }
+    int last = length - Long.BYTES;
+    return ((Words.get(rows, from) ^ Words.get(rows, otherFrom))
+            | (Words.get(rows, from + last / 2) ^ Words.get(rows, otherFrom + last / 2))
+            | (Words.get(rows, from + last) ^ Words.get(rows, otherFrom + last)))
+        == 0;
   }
 }
