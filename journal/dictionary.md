@@ -72,6 +72,19 @@ A batch shrinks from 27.4 to 16.2 bytes an event, and to 13.7 at 15 M/s.
 
 `Digits` helps only where names are decimal or lower-case hexadecimal after a common prefix, as the generator's are. Other names still go to Zstandard, which took about 11 ns in all before that step.
 
+### What it costs the client
+
+| ns an event, 600 clients taking turns, batches of 2,500; two runs | `record` | Encoding, on the client's own thread |
+|---|--:|--:|
+| 0.3.0 | 56, 77 | 5, 7 |
+| Now | 65, 64 | 50, 50 |
+
+So the senders pay about 44 ns to save the nodes 16 and the network 11 bytes. Summed over all machines that is a loss. Columns stay because the cost is spread over thousands of senders,
+at 22 µs a second for one of the reference load, while the nodes' spare CPU decides how soon a failure is over. Cheaper hashing and comparing did not lower the 50 ns, which is probably cold memory and copies.
+Building columns in `record` would spare the copies, but touch five arrays in the application's thread. That was not tried.
+
+The load generator pays all of that in one process. Its checker now takes a batch whole, with one lookup for each listed name. It took 133 ns an event after that and 177 before, but in unlike runs, so the gain is not established.
+
 ## Wrong guesses
 
 **The dictionary by itself gains next to nothing here.** With a run for each entry the path took 107 ns against 103, and stored 7.6 bytes against 6.8.
@@ -102,3 +115,4 @@ a batch would no longer be readable by itself at a forwarding node or a new owne
 A cheaper digest for new sessions would save about 6 ns (an estimate), at the price of two digests for ever.
 
 On three real nodes at a third of the reference load, with batches and entries of its size, this path was 14% of the samples. Sockets, storage, wake-ups and the JIT were the rest.
+The whole server was not measured against 0.3.0 for this entry.
