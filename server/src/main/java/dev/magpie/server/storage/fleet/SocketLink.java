@@ -76,7 +76,7 @@ final class SocketLink extends BookieLink {
   @Override
   boolean transmit(Call call, ByteBuf body) {
     boolean full =
-        connected && channel != null ? !channel.isWritable() : awaitingBytes > UNSENT.high();
+        (connected && channel != null) ? !channel.isWritable() : awaitingBytes > UNSENT.high();
     if (full && call.request.operation().storesAnEntry()) {
       return false;
     }
