@@ -50,8 +50,8 @@ class PlainRowsTest {
   @ValueSource(
       strings = {
         "#1799000000123,api-1,Zürich,eu,8265\n",
-        "\uFEFFTitle\r\n\r\nnote;region;failed;time_ms;merchant;source;latency_us\r\n"
-            + "#\"x y\";\"eu\";true;17990000001;m;\"a\";0\r\n;us;false;5;n;b;1099511627775\r\n"
+        "\uFEFFTitle\r\n\r\nnote;region;failed;time_ms;merchant;source;latency_us\r\n#"
+            + "\"x y\";\"eu\";true;17990000001;m;\"a\";0\r\n;us;false;5;n;b;1099511627775\r\n"
       })
   void aDamagedFileGivesTheRowsWarningsAndErrorOfTheGeneralParser(String form) throws IOException {
     String head = form.substring(0, form.indexOf('#'));

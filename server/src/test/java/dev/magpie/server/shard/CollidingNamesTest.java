@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
-import dev.magpie.protocol.Layout;
 import dev.magpie.server.shard.WindowCharge.Growth;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -16,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CollidingNamesTest {
-  private static final Layout LAYOUT = Layout.of(10_000, 256, 16);
   private static final int BLOCKS = 16;
 
   /**
