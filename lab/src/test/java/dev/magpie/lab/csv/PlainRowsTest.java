@@ -53,6 +53,7 @@ class PlainRowsTest {
         "\uFEFFTitle\r\n\r\nnote;region;failed;time_ms;merchant;source;latency_us\r\n#"
             + "\"x y\";\"eu\";true;17990000001;m;\"a\";0\r\n;us;false;5;n;b;1099511627775\r\n"
       })
+  @SuppressWarnings("StringConcatToTextBlock") // Its line ends are the point.
   void aDamagedFileGivesTheRowsWarningsAndErrorOfTheGeneralParser(String form) throws IOException {
     String head = form.substring(0, form.indexOf('#'));
     String text = head + form.substring(head.length() + 1).repeat(4);
