@@ -53,6 +53,12 @@ The earlier attempt dropped this change and the own bookie, since each gained to
 - **Checking a bookie's contact twice a second** instead of ten times saved 40 wake-ups a second in five nodes, and made five fault tests several times slower. It was undone.
 - **Probes on the writers' thread** would save another 55. It was not built, since a node would then not notice that this thread hangs.
 
+## A silent member
+
+By reading, no step of a writer or a takeover waits for one silent member of four. It costs each log at most 4 MB in flight and 8 MB that are kept for it.
+With one of five real nodes stopped for 8 s at 200,000 events a second, its four logs were fenced in 150 to 210 ms by cold code on four shared cores, and the saved rate did not dip.
+An earlier run, with those cores overloaded by other tests, took 2.5 to 3.6 s. Neither time nor memory was measured at the reference load.
+
 ## What is left
 
 Storage is at 0.35 to 0.40 cores, which is nearly twice the roofline of its design and six times that of the other. In a profile of the benchmark:
