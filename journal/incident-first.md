@@ -26,5 +26,7 @@ and the merchant with about 50 of 100,000 requests in a window (about 400 times)
 
 ## Wrong guesses
 
+- With six incidents at once, about 20 failing servers took turns in a result's ten places. The page called some of them "ended", and they pushed the surge, which had ended, off that list.
+  A full list now clears nobody, and ended findings are cut by kind too. In the same run one long name made every line of `top` wrap, so names are now its last column.
 - The first text said that a merchant which had never been seen "usually" had 11.8 requests a second. That figure is the bound on unlisted merchants. It now says "at most".
 - Hiding a chart's tooltip on a scroll seemed enough for phones. But a touched chart stays hovered, so its next redraw would show the tooltip again. It now stays hidden until the pointer moves.

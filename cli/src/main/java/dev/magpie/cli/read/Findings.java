@@ -56,7 +56,8 @@ final class Findings {
           .computeIfAbsent(titleOf(seen.suspect()), title -> new ArrayList<>())
           .add(new Line(seen.suspect().name(), evidenceOf(seen, result)));
     }
-    TextTable table = new TextTable("FINDING", "NAME", "EVIDENCE");
+    // The name is last, so that a long one makes only its own line wrap.
+    TextTable table = new TextTable("FINDING", "EVIDENCE", "NAME");
     byTitle.forEach(
         (title, lines) -> {
           for (int i = 0; i < Math.min(most, lines.size()); i++) {
@@ -64,8 +65,8 @@ final class Findings {
             Line line = lines.get(i);
             table.add(
                 title,
-                line.name() + (others > 0 ? " and " + others + " more" : ""),
-                line.evidence());
+                line.evidence(),
+                line.name() + (others > 0 ? " and " + others + " more" : ""));
             table.stress(Terminal.Style.BAD);
           }
         });

@@ -23,6 +23,9 @@ public final class LiveView {
   private static final MathContext DOWN = new MathContext(3, RoundingMode.FLOOR);
   private static final MathContext UP = new MathContext(3, RoundingMode.CEILING);
 
+  /** Of each kind. The other tables are left out before any of these is. */
+  private static final int FEW_FINDINGS = 3;
+
   private final Findings findings = new Findings();
   private final Set<String> regions;
 
@@ -47,14 +50,19 @@ public final class LiveView {
     for (int rows = Math.min(screen.lines(), WindowResult.TOP); rows > 0; rows--) {
       String text =
           ResultView.heading(result)
-              + findings.render(result, rows)
+              + findings.render(result, Math.max(rows, FEW_FINDINGS))
               + (result.events() == 0 ? "" : "\n" + ResultView.merchants(result, rows))
               + (regions.isEmpty() ? "" : "\n" + narrowRegions(result, rows));
       if (screen.holds(text + otherText)) {
         return text;
       }
     }
-    return ResultView.heading(result) + findings.render(result, 1);
+    for (int rows = screen.lines(); ; rows--) {
+      String text = ResultView.heading(result) + findings.render(result, rows);
+      if (rows == 1 || screen.holds(text + otherText)) {
+        return text;
+      }
+    }
   }
 
   private void remember(WindowResult result) {

@@ -42,8 +42,10 @@ class DashboardModulesIT {
               const slow = { source: "api-17", kind: "slow", lower: 59, upper: 60, events_upper: 70, at_least_times: 21 };
               const failing = { kind: "region_failing", name: "eu", since: 990, usual: 0.002, now: 0.2 };
               const calm = { failed_events: 0, suspects: [], changes: [] };
+              const full = { ...calm, suspects: [..."0123456789"].map((source) => ({ ...slow, source })) };
               test.cluster.oddResults = {
                 1000: { failed_events: 400, suspects: [slow], changes: [failing] },
+                500: { ...calm, suspects: [slow] }, 501: full, 502: full, 503: full,
                 1001: calm, 1002: { ...calm, cut_short: true }, 1003: calm, 1004: calm,
               };
               return test.start();
@@ -63,6 +65,8 @@ class DashboardModulesIT {
           page.click("#incidents .ended a");
           page.awaitWindow(1000);
 
+          page.follow("at=503");
+          page.await("#incidents", "11 findings", "api-17");
           page.follow("from=995&to=1004");
           page.await("#incidents", "2 findings");
           for (long unknown : new long[] {1002, 900}) {

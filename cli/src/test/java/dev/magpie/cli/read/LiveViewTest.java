@@ -32,7 +32,7 @@ class LiveViewTest {
     String text = view.next(result(7, suspects, changes), Screen.USUAL, "");
     assertThat(text.lines()).hasSizeBetween(20, 23).allMatch(line -> line.length() <= 80);
     assertThat(text)
-        .containsSubsequence("400 failed", "0.20% -> 20.00%", " more", "api-17", "598+ slow, 53x+")
+        .containsSubsequence("400 failed", "0.20% -> 20.00%", " more", "598+ slow, 53x+", "api-17")
         .containsSubsequence("MERCHANT", "OF 16 REGIONS", "region-15", "180..182", "region-0");
   }
 

@@ -4,6 +4,8 @@ import { isWhole } from "./format.js";
 
 /** A small suspect is not proven in every window, so it has ended only after so many whole ones without it. */
 const QUIET_WINDOWS = 3;
+/** A result lists no more suspects of one kind, so a full list clears nobody. */
+const MOST_LISTED = 10;
 
 /** @type {(suspect: Suspect) => Subject} */
 const subjectOfSuspect = ({ source, merchant }) =>
@@ -44,7 +46,8 @@ export function episodesIn(results) {
     }
     for (const [key, episode] of before) {
       if (open.has(key)) continue;
-      if (isWhole(result)) episode.quiet++;
+      const alike = stated.filter(({ kind, subject }) => kind === episode.kind && subject.type === episode.subject.type);
+      if (isWhole(result) && alike.length < MOST_LISTED) episode.quiet++;
       if (episode.change || episode.quiet >= QUIET_WINDOWS) ended.push(episode);
       else open.set(key, episode);
     }

@@ -7,7 +7,7 @@ import { CLOSED, LIVE, linkTo } from "./link.js";
 
 /** Of each kind. One cause may make ten suspects, which must not push another cause off the screen. */
 const MOST_EXPLAINED = 3;
-const MOST_ENDED = 6;
+const MOST_NAMED = 12;
 
 const TITLES = {
   region_failing: "Region failing",
@@ -101,6 +101,16 @@ function headline({ answer, charts }, found) {
   return isKnown && isWhole(answer) ? "No change or suspect found" : "Changes and suspects are not known";
 }
 
+/** @type {(episodes: Episode[]) => Episode[][]} */
+const byKind = (episodes) =>
+  [...new Set(episodes.map(titleOf))].map((title) => episodes.filter((episode) => titleOf(episode) === title));
+
+/** @type {(episodes: Episode[], most: number, draw: (episode: Episode) => HTMLElement) => HTMLElement[]} */
+const firstOf = (episodes, most, draw) => [
+  ...episodes.slice(0, most).map(draw),
+  episodes.length > most && h("span", `and ${episodes.length - most} more`),
+];
+
 /** @param {Scene} scene */
 export function drawIncidents(scene) {
   const { answer, charts, range } = scene;
@@ -129,19 +139,16 @@ export function drawIncidents(scene) {
     ),
     h(
       "ul.findings",
-      [...new Set(open.map(titleOf))].map((title) => {
-        const alike = open.filter((episode) => titleOf(episode) === title);
-        return [
-          alike.slice(0, MOST_EXPLAINED).map((episode) => explained(episode, scene)),
-          alike.length > MOST_EXPLAINED && h("li.names", "Likewise:", alike.slice(MOST_EXPLAINED).map(nameLink)),
-        ];
-      }),
+      byKind(open).map((alike) => [
+        alike.slice(0, MOST_EXPLAINED).map((episode) => explained(episode, scene)),
+        alike.length > MOST_EXPLAINED &&
+          h("li.names", "Likewise:", firstOf(alike.slice(MOST_EXPLAINED), MOST_NAMED, nameLink)),
+      ]),
       ended.length > 0 &&
         h(
           "li.names.ended",
           "Ended:",
-          ended.slice(-MOST_ENDED).reverse().map(lastSeen),
-          ended.length > MOST_ENDED && `and ${ended.length - MOST_ENDED} more`,
+          byKind(ended.reverse()).map((alike) => firstOf(alike, MOST_EXPLAINED, lastSeen)),
         ),
     ),
   );
