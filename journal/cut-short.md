@@ -82,7 +82,7 @@ All three are now fixed. The cause was one: the mark went by the senders that a 
 | What does a refusal weigh? | Its events; or the sender's usual ones | The larger. One refused export of 512 spans can stop a large exporter for 25 s, and one that was never let in has no usual figure. |
 | Where do exporters' usual events come from? | A figure for each in the checkpoint; or 1,024 counters by the source's hash | The counters. They take 8 KB and no budget, and a collision can only mark more. |
 | A sender that is refused for ever | Mark for ever; never mark for a sender's own limit; or mark for a while | Ten minutes, twice the time for which exporters retry. The tester's exporter was refused for its own limit, so that reason cannot be exempt. Later it marks only windows that lack over half of what it used to save, as its empty ones did. |
-| A log moves while senders back off | Log the absentees; or log the windows to mark | The windows, in the seal's existing ranges. The next owner marks them even if the senders return. |
+| A log moves while senders back off | Log the absentees; or log the windows to mark | The windows, in the seal's existing ranges. The next owner marks them even if the senders return. That marked a whole minute after a move just behind an outage, so nothing is handed on while windows are still long overdue. |
 
 These were decided by reasoning, and nothing was measured. `CutShortScenariosTest` has a scenario for each.
 What remains cannot be known: a sender that never reached any node while the groups served, and one that pauses for longer than a minute, both leave the same trace as a sender that has ended.

@@ -170,7 +170,10 @@ final class Shortfalls {
       long overdueBelow = layout.windowOf(arrivalMs - context.graceMs());
       Interruptions.add(windows, oldestOpen, Math.min(overdueBelow, window));
     }
-    Interruptions.add(windows, oldestOpen, layout.windowOf(absentees.lacksUnknownUntilMs()) + 1);
+    long lackBelow = layout.windowOf(absentees.lacksUnknownUntilMs()) + 1;
+    // While windows stay long overdue, a next owner sees the outage and its senders by itself.
+    boolean overdue = nowMs - rule.dueMs(window) > Interruptions.ORDINARY_MS;
+    Interruptions.add(windows, oldestOpen, overdue ? Math.min(window, lackBelow) : lackBelow);
     windows.addAll(inherited.subRangeSet(Range.atLeast(oldestOpen)));
     return windows;
   }
