@@ -47,6 +47,9 @@ public final class Gathering {
   /** This long after the wait, a request is repeated. Its reply still counts. */
   private static final long REPLY_MS = 500;
 
+  /** For so long after a takeover, parts are late because the heirs replay, and standbys too. */
+  public static final long TAKEOVER_MS = 1500;
+
   private static final long TIMEOUT_MS = 10_000;
   private static final long RETRY_PAUSE_MS = 30;
 
@@ -200,6 +203,9 @@ public final class Gathering {
           }
           long epoch = view.epochOf(Context.groupLog(group));
           if (epoch != search.epoch) {
+            if (search.asks > 0) {
+              leaveToOwners(TAKEOVER_MS);
+            }
             search.unanswered = 0;
           } else if (loop.nowMs() < search.nextAskMs) {
             return;

@@ -164,7 +164,7 @@ public final class Publisher {
     feed.publishFrom(tenure, overflow, nextToGather - 1, expired);
     lastTickMs = loop.nowMs();
     boolean late = context.timeMs() - layout.endOf(nextToGather) > REBUILD_MS;
-    hedgeFromMs = late ? lastTickMs + REBUILD_MS : lastTickMs;
+    hedgeFromMs = lastTickMs + (late ? REBUILD_MS : Gathering.TAKEOVER_MS);
     inReachMs = lastTickMs;
     Arrays.fill(awaitedSinceMs, lastTickMs);
     Arrays.fill(progressMs, lastTickMs);
