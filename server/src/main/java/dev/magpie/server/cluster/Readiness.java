@@ -12,7 +12,7 @@ public enum Readiness {
   EARLY,
   /** All the time, so that every event is summarised twice. */
   // Off by default. It leaves nothing to replay at a takeover, but was no fresher in the runs and
-  // cost 19% more CPU. Try it only with CPU to spare, if replays hold up your takeovers. See
-  // journal/one-detector.md.
+  // cost 19 to 38% more CPU. Try it only with CPU to spare, if replays hold up your takeovers. See
+  // journal/one-detector.md and journal/where-a-takeover-spends-its-time.md.
   FOLLOW
 }

@@ -247,9 +247,6 @@ public final class FailoverController {
     if (overdueMs > SLOW_RESULT_MS) {
       duties.rememberSlowCompute();
     }
-    if (detector.isAwake()) {
-      owned.noteTrouble(detector.trouble());
-    }
   }
 
   private boolean isReady() {

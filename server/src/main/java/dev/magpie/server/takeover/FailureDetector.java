@@ -243,10 +243,6 @@ final class FailureDetector {
     stalls = stalls.settledBy(loop.nowMs() - agoMs);
   }
 
-  Setback trouble() {
-    return trouble;
-  }
-
   /**
    * Not if results have caught up since, for the nodes that stalled with it are then calm again.
    */
@@ -265,7 +261,7 @@ final class FailureDetector {
   }
 
   /** False after a pause of this node that it has yet to note. */
-  boolean isAwake() {
+  private boolean isAwake() {
     return loop.nowMs() - tickedMs <= settings.longestStepMs();
   }
 

@@ -132,11 +132,6 @@ final class OwnedLogs {
         .anyMatch(owned -> isSlowToAppend(owned.tenure) || stuckMs(owned) > settings.openingMs());
   }
 
-  /** See {@link Tenure#trouble}. To be called at each heartbeat. */
-  void noteTrouble(Setback trouble) {
-    logs.values().forEach(owned -> owned.tenure.setTrouble(trouble, settings.longestStepMs()));
-  }
-
   List<LogState> states(boolean stalledLately) {
     long storageMs = logs.isEmpty() ? 0 : context.logs().delayMs();
     return logs.values().stream().map(owned -> stateOf(owned, storageMs, stalledLately)).toList();

@@ -6,7 +6,7 @@ import dev.magpie.server.cluster.FailoverSettings;
  * While one node is at fault, a result is promised within 11 s of its window's end. This counts
  * back from there, in the time after the window's grace.
  */
-public final class ResultDeadline {
+final class ResultDeadline {
   private static final long PROMISED_MS = 11_000;
   private static final long DEFAULT_GRACE_MS = 500;
 
@@ -17,16 +17,6 @@ public final class ResultDeadline {
   private static final long LEAST_HOLD_MS = 3000;
 
   private ResultDeadline() {}
-
-  /** When the result is promised. */
-  public static long shownMs(long graceMs) {
-    return PROMISED_MS - DEFAULT_GRACE_MS - excessMs(graceMs);
-  }
-
-  /** When a new owner must seal the window. */
-  public static long sealedMs(long graceMs) {
-    return shownMs(graceMs) - PUBLISHING_MS;
-  }
 
   /** When a standby must take the log from an owner that has stalled. */
   static long takenOverMs(long graceMs, FailoverSettings settings) {

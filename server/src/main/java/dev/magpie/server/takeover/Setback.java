@@ -4,7 +4,7 @@ package dev.magpie.server.takeover;
  * The last trouble that a node has had, and until when senders may be catching up with it and with
  * all before. Times are those of the node's loops.
  */
-public record Setback(long endedMs, long caughtUpMs) {
+record Setback(long endedMs, long caughtUpMs) {
   static final Setback NONE = new Setback(Long.MIN_VALUE / 2, Long.MIN_VALUE / 2);
 
   /** A window waits for a backlog for at most this multiple of the outage. */

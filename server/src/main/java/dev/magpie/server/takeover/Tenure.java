@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -48,8 +47,6 @@ public final class Tenure {
   private volatile long hinderedSinceMs;
   private volatile long ownedSinceMs;
   private volatile long dueMs = Long.MAX_VALUE;
-  private volatile Setback trouble = Setback.NONE;
-  private volatile long troubleKnownUntilMs = Long.MIN_VALUE;
   private volatile long endedMs;
   private volatile int copies;
   private volatile @Nullable String hindrance;
@@ -166,14 +163,6 @@ public final class Tenure {
   /** Says when the grace ends of the oldest window that the log has yet to deliver. */
   public void setDueIn(long ms) {
     dueMs = Math.max(ownedSinceMs, loop.nowMs() + ms);
-  }
-
-  /**
-   * What this node has met that the fault of one other node does not explain. Empty if that is not
-   * known, as just after a pause.
-   */
-  public Optional<Setback> trouble() {
-    return loop.nowMs() <= troubleKnownUntilMs ? Optional.of(trouble) : Optional.empty();
   }
 
   public long nextIndex() {
@@ -369,12 +358,6 @@ public final class Tenure {
   void succeed(Tenure ended) {
     ownedSinceMs = ended.ownedSinceMs;
     dueMs = ended.dueMs;
-  }
-
-  /** It runs out by itself, since a pause of the process may be over before anyone has noted it. */
-  void setTrouble(Setback trouble, long knownForMs) {
-    this.trouble = trouble;
-    troubleKnownUntilMs = loop.nowMs() + knownForMs;
   }
 
   long appendDelayMs() {
