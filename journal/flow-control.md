@@ -142,7 +142,7 @@ The profiles bound what is left to gain. Sending takes 6 to 8% of a node with cr
 
 - A trace export shows its source only once it has arrived, so it waits in the port's buffer and not in its socket. Beyond 1% of the heap it gets 429.
 - With TLS a held connection keeps a decrypted record of up to 16 KB. Some thousands of those exceed what connections may hold, and the oldest are closed. That was not measured.
-- A held client leaves a silent node after 400 ms only while its earlier receipts were prompt. After slow ones it waits up to 4 s, as in 0.3.0. A timeout that follows the gaps between notices is untried.
+- A held client leaves a silent node after 400 ms only while its earlier receipts were prompt. After slow ones it waited up to 4 s, as in 0.3.0. Its timeout [now follows the gaps between notices](where-a-takeover-spends-its-time.md#the-client).
 - A client leaves a node whose group has been silent for 500 ms and its own timeout, and sends its batches again elsewhere. So during a long outage a batch can still cross the network several times.
 
 ## The tests

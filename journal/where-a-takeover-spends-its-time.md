@@ -45,6 +45,44 @@ An idle AMD EPYC with 32 cores ran five nodes of two cores, 6,000 sources, 25 s 
 | | 2 | 299-349 | 349-392 | 374-468 | 562 | 640 |
 
 - **The heap is the one clear gain,** though the old heap had only one run. There the processors were full *before* the fault, so standbys bore 1.2 s; 15% of a window was redated, and senders dropped a million events. With the new heap at most 0.012% was redated.
-- **Detection is not the trouble,** and neither is the client: its first batches were at the heir within about 60 ms of each claim. The four groups went to four survivors every time.
+- **Detection is not the trouble.** The first batches were at the heir within about 60 ms of each claim. With the new heap, all four survivors took logs every time.
 - **A standby's own replay filled its processors,** which made it bear 1.2 s of silence. Only contention by other processes counts now. The mark for crowding left the traces, but the results did not improve, since an impatient neighbour already ended that wait.
 - **The processors are the limit.** In the first second the survivors used 7.4 to 7.8 of their 8 cores: the JIT compilers 1.2 to 1.8, replays and folds 1.2 to 2.1, the groups 1.4, and sockets 1.3. Replay takes about a second, and the backlog that it leaves one to two and a half.
+
+## The second trace
+
+A trace on smaller nodes showed that the publisher asked standbys for the late parts while the heirs were still replaying, so a log was replayed twice after all. It now asks none within 1.5 s of a takeover.
+That was not measured by itself: these runs also have the dictionary of merchants, the cheaper latency summary, and changes to storage. The method is the same, with one run of each.
+
+| Standby | Cores before the fault | Fault | Claimed | Fenced | Serving | Last seal | Result | The windows after it |
+|---|--:|---|---|---|---|--:|--:|---|
+| `early`, the default | 3.64 | 1 | 319-498 | 519-699 | 1146-1434 | 1721 | 2070 | 2530, 410 |
+| | | 2 | 333-586 | 381-701 | 760-1148 | 1240 | 1480 | 1270 |
+| `follow` | 5.04 | 1 | 317-397 | 534-631 | 641-752 | 2146 | 2930 | 1550, 4080 |
+| | | 2 | 354-411 | 665-733 | 703-805 | 2009 | 2390 | 3680 |
+
+Every answer was right, none was partial, at most 0.011% of a window was redated, and no batch was refused in the 3.2 s after a fault.
+
+**The goal of one second is missed.** `follow` removes the replay, but costs 38% more CPU, and its groups then needed 1.3 s more for their backlog. So `early` stays, and shipped summaries were not built.
+Why that backlog is so slow is not known. Survivors must begin to follow other logs just then, and 1,500 clients move a second time, to the new owners.
+The window *after* a fault, in which the stopped node comes back, was the worst of the default's run. That was not traced.
+
+## The compilers
+
+The JIT takes a quarter of the processors in a first takeover. On three survivors of one core, it threw away 160 optimised methods within two seconds, against three a second before.
+They were spread over sessions, sockets, storage and the detector, so a warm-up without a real failure would reach few of them. None was built.
+
+These runs had five nodes of one core at 2 M events/s, on a busy machine, and one fault each. They are too noisy to choose by, so nothing was changed.
+
+| Variant | Result (s) | Compilers, ms in the first second |
+|---|--:|--:|
+| Default | 2.65 | 1,210 |
+| No speculation (`PerMethodTrapLimit` and `PerBytecodeTrapLimit` of 0) | 1.73 | 1,330 |
+| The optimising compiler's threads at nice 10 | 1.56, 2.58 | 950, 960 |
+
+Two runs of the last at full size ran out of time. The host kept the processors waiting for 857 and 1,218 s in them, so they show nothing either way.
+
+## Not done
+
+The rules of failover were not thinned out: `FailoverRulesTest` shows that each has a scenario which fails without it, so fewer rules need a simpler mechanism, not deletions.
+A standby can still take a log from a live owner that has stalled and then holds a window for 6.9 s.
