@@ -121,6 +121,8 @@ Read these first:
 | [time-floor](time-floor.md) | What keeps a leap through crashes and bad disks? | A floor in the metadata, in place of the voters' files and the rules that read them. |
 | [reserved-windows](reserved-windows.md) | What keeps a window from being published twice if the results log is lost? | The publisher reserves a minute of windows in the metadata. Results no longer go on for ever without voters. |
 | [forgotten-bytes](forgotten-bytes.md) | How does a resumed machine tell an old answer from a new one? | Each frame has a nonce, a chained checksum and an echo, so the connection ends. |
+| [quiet-voters](quiet-voters.md) | What do the voters cost an idle cluster? | Seven changes save a quarter of its wake-ups. The aim of 0.1 cores is missed. |
+| [time-to-join](time-to-join.md) | Where does a start after a crash of all spend its time? | In cold code and the JIT, and not in waits of the voters. |
 | [vmclock](vmclock.md) | Can a machine learn that it was resumed from a snapshot? | Where the hypervisor counts resumes. The node then halts. Not tried on a real hypervisor. |
 | [retention](retention.md) | What does the retention count? | Time served since a window was sealed and published, as stamped in the log. |
 | [upgrading](upgrading.md) † | What can an upgrade promise? | One format number, checked in three places. † Data is [now kept](keeping-data-across-upgrades.md), and the tripwires for 0.1 are gone. |

@@ -32,3 +32,7 @@ While processors are that busy, a paused leader is noticed up to a second later,
 
 A second engineer read the fix. It only lengthens two waits, and a follower's stays within the 1.5 s that the leader already allowed, so it bears on no promise of safety.
 With seven nodes on three cores for 45 s, the four-node cluster among them kept its leader.
+
+## Run again
+
+It still showed in 0.3.0 on three cores. After [elections began to leave out voters with late probes](bug-large-packets-stall.md#the-second-fix-the-others-decide), one run on three cores had one term and no resignation. One run does not show that it is gone.

@@ -33,6 +33,8 @@ final class ServerPicker implements HostProvider {
 
   private static final int HEAD_START_MS = 20;
   private static final int MAX_PAUSE_MS = 250;
+  // After an election the followers begin to serve just after their leader.
+  private static final int WAIT_FOR_OWN_MS = 200;
   private static final long GIVE_UP_MS = 2000;
 
   // The client itself gives up on a connection after four seconds of silence.
@@ -61,6 +63,7 @@ final class ServerPicker implements HostProvider {
   private volatile List<InetSocketAddress> servers;
   private final @Nullable NodeTls tls;
   private volatile CompletableFuture<InetSocketAddress> choice = new CompletableFuture<>();
+  private volatile InetSocketAddress own = NOWHERE;
   private volatile boolean connected;
   private volatile boolean closed;
   private volatile long answeredMs;
@@ -84,6 +87,15 @@ final class ServerPicker implements HostProvider {
     this.tls = tls;
     this.source = source;
     this.servers = source.get();
+  }
+
+  /** The server at this address, if there is one, runs in this process and fails only with it. */
+  void setOwn(InetSocketAddress server) {
+    own = server;
+  }
+
+  boolean usesOwn() {
+    return connected && isSame(own, choice.getNow(NOWHERE));
   }
 
   boolean connected() {
@@ -178,8 +190,12 @@ final class ServerPicker implements HostProvider {
     Stall stall = lastStall;
     return stall != null
         && elapsedMs.getAsLong() - stall.endedMs() < STALL_REMEMBERED_MS
-        && stall.server().getPort() == server.getPort()
-        && stall.server().getHostString().equals(server.getHostString());
+        && isSame(stall.server(), server);
+  }
+
+  /** Whether or not their names have been looked up. */
+  private static boolean isSame(InetSocketAddress one, InetSocketAddress other) {
+    return one.getPort() == other.getPort() && one.getHostString().equals(other.getHostString());
   }
 
   private void offerOnceServing(
@@ -191,7 +207,7 @@ final class ServerPicker implements HostProvider {
       Thread.sleep(firstProbeAfterMs(server));
       for (int pauseMs = HEAD_START_MS; !round.isDone(); pauseMs += pauseMs / 8) {
         if (probe(server, PROBE_MS) == Health.SERVING) {
-          round.complete(resolve(server));
+          round.complete(resolve(!server.equals(own) && ownServesSoon(round) ? own : server));
           return;
         }
         Thread.sleep(inTurns ? (long) turnMs * all.size() : Math.min(pauseMs, MAX_PAUSE_MS));
@@ -199,6 +215,20 @@ final class ServerPicker implements HostProvider {
     } catch (InterruptedException stop) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private boolean ownServesSoon(CompletableFuture<?> round) throws InterruptedException {
+    if (!servers.contains(own) || hasStalledLately(own)) {
+      return false;
+    }
+    long endNanos = System.nanoTime() + MILLISECONDS.toNanos(WAIT_FOR_OWN_MS);
+    while (!round.isDone() && System.nanoTime() - endNanos < 0) {
+      if (probe(own, WAIT_FOR_OWN_MS) == Health.SERVING) {
+        return true;
+      }
+      Thread.sleep(HEAD_START_MS);
+    }
+    return false;
   }
 
   /** Every ZooKeeper allows {@code srvr}, and answers it without its disk or its leader. */

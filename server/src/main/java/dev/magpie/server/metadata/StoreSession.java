@@ -62,6 +62,7 @@ final class StoreSession implements AutoCloseable {
   private record Handle(ZooKeeper zk, ServerPicker picker, SessionGate gate) {}
 
   private final Supplier<List<InetSocketAddress>> servers;
+  private final InetSocketAddress ownServer;
   private final @Nullable NodeTls tls;
   private final CuratorFramework curator;
   private final ScheduledExecutorService watchdog = Threads.scheduler("metadata-watchdog");
@@ -85,6 +86,7 @@ final class StoreSession implements AutoCloseable {
                 ? 1
                 : Crowd.stretchAfterWaiting((System.nanoTime() - beganNanos) / 1_000_000);
     tls = InnerPorts.tls();
+    ownServer = addressOf(config.self());
     servers = () -> addressesOf(voters.get(), config.id());
     curator =
         CuratorFrameworkFactory.builder()
@@ -105,8 +107,12 @@ final class StoreSession implements AutoCloseable {
     Collections.shuffle(shuffled);
     return shuffled.stream()
         .sorted(Comparator.comparing(voter -> !voter.id().equals(self)))
-        .map(voter -> InetSocketAddress.createUnresolved(voter.host(), voter.ports().metadata()))
+        .map(StoreSession::addressOf)
         .toList();
+  }
+
+  private static InetSocketAddress addressOf(Endpoint voter) {
+    return InetSocketAddress.createUnresolved(voter.host(), voter.ports().metadata());
   }
 
   /** Every later session carries no request until this test of its server has passed. */
@@ -215,6 +221,7 @@ final class StoreSession implements AutoCloseable {
 
   private ZooKeeper open(String names, Watcher watcher) throws IOException {
     ServerPicker picker = new ServerPicker(() -> stretch.getAsInt(), servers, tls);
+    picker.setOwn(ownServer);
     ZKClientConfig settings = new ZKClientConfig();
     // Not ZooKeeper's own TLS: InnerPorts gives ours to every channel of Netty.
     settings.setProperty(
@@ -240,7 +247,11 @@ final class StoreSession implements AutoCloseable {
     int lateMs = lateMs();
     boolean eager = lateMs == LATE_MS && (unanswered.get() > 0 || urgent.getAsBoolean());
     boolean due = ++beats % stretch.getAsInt() == 0 || eager;
-    if (!due || !connected() || answersWithin(lateMs) || !now.picker().shouldMove(lateMs)) {
+    if (!due
+        || now.picker().usesOwn()
+        || !connected()
+        || answersWithin(lateMs)
+        || !now.picker().shouldMove(lateMs)) {
       return;
     }
     try {

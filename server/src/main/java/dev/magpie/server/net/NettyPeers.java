@@ -236,7 +236,8 @@ public final class NettyPeers implements Peers, AutoCloseable {
     int colon = lane.address.lastIndexOf(':');
     String host = lane.address.substring(0, colon);
     int port = Integer.parseInt(lane.address.substring(colon + 1));
-    EventLoop loop = loops.group().next();
+    // Small requests go to several nodes at a time, and one thread wakes once for all of them.
+    EventLoop loop = lane.bulky ? loops.group().next() : listener.eventLoop();
     PeerLink link = new PeerLink(lane.address, loop);
     link.broken()
         .thenRun(

@@ -27,7 +27,7 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
   private final LongAdder requests;
   private final Map<String, Service<?, ?>> services;
   private final Supplier<@Nullable String> clusterId;
-  private long lastHeartbeatNanos = System.nanoTime();
+  private volatile long lastSentNanos = System.nanoTime();
   private boolean greeted;
   private boolean warned;
 
@@ -106,7 +106,7 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
     send(channel, PeerFrames.FAILED, id, "it " + reason);
   }
 
-  private static void answer(
+  private void answer(
       Channel channel, long id, @Nullable Object reply, @Nullable Throwable failure) {
     if (failure == null) {
       send(channel, PeerFrames.REPLY, id, reply);
@@ -117,12 +117,13 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private static void send(Channel channel, byte kind, long id, @Nullable Object body) {
+  private void send(Channel channel, byte kind, long id, @Nullable Object body) {
     if (!channel.isWritable()) {
       // The asker is gone, or far behind with its reading. Closing fails its calls at once.
       channel.close();
       return;
     }
+    lastSentNanos = System.nanoTime();
     try {
       channel.writeAndFlush(PeerFrames.answer(kind, id, body));
     } catch (IllegalArgumentException unsendable) {
@@ -135,8 +136,8 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     long now = System.nanoTime();
-    if (now - lastHeartbeatNanos >= HEARTBEAT_NANOS && context.channel().isWritable()) {
-      lastHeartbeatNanos = now;
+    if (now - lastSentNanos >= HEARTBEAT_NANOS && context.channel().isWritable()) {
+      lastSentNanos = now;
       context.writeAndFlush(PeerFrames.heartbeat());
     }
   }

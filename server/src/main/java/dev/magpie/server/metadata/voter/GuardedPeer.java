@@ -47,12 +47,13 @@ final class GuardedPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedPeer.class);
 
   // The leader pings twice a tick. Neither a ping nor its answer waits for a disk.
-  private static final int TICK_MS = 100;
+  private static final int TICK_MS = 200;
   private static final int LEADER_SILENCE_MS = 500;
   private static final int FOLLOWERS_SILENCE_MS = 1500;
   private static final int STALLS_IN_A_SILENCE = 4;
   private static final long PROOF_NANOS = (FOLLOWERS_SILENCE_MS + 500) * 1_000_000L;
   private static final int SLOW_DISK_MS = 10_000;
+  private static final int DIAL_LEADER_MS = 1000;
   private static final int SETTLE_MS = 5000;
   private static final long STAND_ASIDE_MS = 1000;
   // The others must first notice that their leader has gone.
@@ -100,7 +101,7 @@ final class GuardedPeer extends QuorumPeer {
     setTickTime(TICK_MS);
     setInitLimit(SETTLE_MS / TICK_MS);
     setSyncLimit(FOLLOWERS_SILENCE_MS / TICK_MS);
-    setConnectToLearnerMasterLimit(10);
+    setConnectToLearnerMasterLimit(DIAL_LEADER_MS / TICK_MS);
     setMinSessionTimeout(4000);
     setMaxSessionTimeout(60_000);
     setDaemon(true);

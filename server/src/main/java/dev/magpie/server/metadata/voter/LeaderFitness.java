@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * Tells which voters the rest would do better without as their leader, this one included.
@@ -33,6 +34,8 @@ final class LeaderFitness implements AutoCloseable {
   // Fewer, since followers leave a silent leader before its link counts as poor.
   private static final int LATE_TICKS_OF_A_DOUBTFUL_LINK = 2;
   private static final int TICKS_THAT_AN_ECHO_COUNTS = 30;
+  // Between two followers, while all is well. A leader's links are probed at every tick.
+  private static final int TICKS_BETWEEN_RARE_PROBES = 10;
   // A probe waits for a processor here and at the other end.
   private static final int STALLS_OF_A_PROBE = 2;
 
@@ -42,6 +45,7 @@ final class LeaderFitness implements AutoCloseable {
     int lateTicks;
     int ticksUnderWay;
     int ticksSinceEcho;
+    int ticksAtRest;
     boolean fit;
 
     Link(long seat) {
@@ -55,6 +59,11 @@ final class LeaderFitness implements AutoCloseable {
     void tick() {
       boolean done = probe.isDone();
       boolean answered = done && !probe.isCompletedExceptionally();
+      boolean calm = answered && probe.join().fit() && fit && lateTicks == 0;
+      if (calm && bothFollow.test(seat) && ++ticksAtRest < TICKS_BETWEEN_RARE_PROBES) {
+        return;
+      }
+      ticksAtRest = 0;
       ticksUnderWay = done ? 0 : ticksUnderWay + 1;
       boolean late =
           done ? !answered : ticksUnderWay * TICK_MS > STALLS_OF_A_PROBE * stalls.usualMs();
@@ -74,6 +83,7 @@ final class LeaderFitness implements AutoCloseable {
   private final List<Link> links;
   private final int quorum;
   private final BooleanSupplier proven;
+  private final LongPredicate bothFollow;
   private final Runnable whileOutclassed;
   private final ScheduledExecutorService thread = Threads.scheduler("voter-links");
   private final Stalls stalls = new Stalls();
@@ -82,10 +92,16 @@ final class LeaderFitness implements AutoCloseable {
   private volatile boolean outclassed;
   private volatile Set<Long> dispensable = Set.of();
 
+  /** {@code bothFollow} tells whether this voter serves under a leader other than that seat. */
   LeaderFitness(
-      OtherVoters otherVoters, Peers peers, BooleanSupplier proven, Runnable whileOutclassed) {
+      OtherVoters otherVoters,
+      Peers peers,
+      BooleanSupplier proven,
+      LongPredicate bothFollow,
+      Runnable whileOutclassed) {
     this.peers = peers;
     this.proven = proven;
+    this.bothFollow = bothFollow;
     this.whileOutclassed = whileOutclassed;
     this.otherVoters = otherVoters;
     links = otherVoters.bySeat().keySet().stream().map(Link::new).toList();

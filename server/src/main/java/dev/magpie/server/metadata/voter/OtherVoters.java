@@ -47,6 +47,7 @@ final class OtherVoters {
   // The ids of those whose last answer had seats that were added to ours.
   private final Set<String> grown = new ConcurrentSkipListSet<>();
   private volatile @Nullable String clusterId;
+  private int turn;
 
   OtherVoters(
       Seating seating,
@@ -287,8 +288,21 @@ final class OtherVoters {
 
   /** Keeps the {@link Witness} in touch. Call often, on one thread. Never blocks. */
   void poll() {
+    poll(bySeat());
+  }
+
+  /** The same for one voter after another, so that five cost each no more than three. */
+  void pollNext() {
+    List<Map.Entry<Long, Endpoint>> others = List.copyOf(bySeat().entrySet());
+    if (!others.isEmpty()) {
+      turn = (turn + 1) % others.size();
+      poll(Map.ofEntries(others.get(turn)));
+    }
+  }
+
+  private void poll(Map<Long, Endpoint> voters) {
     polls.values().removeIf(CompletableFuture::isDone);
-    askAgain(bySeat(), polls, (voter, standing) -> {});
+    askAgain(voters, polls, (voter, standing) -> {});
   }
 
   private void askAgain(

@@ -176,6 +176,20 @@ public final class SeatKeeper implements AutoCloseable {
     Voter now = voter;
     if (now != null) {
       now.close();
+      saveSeatsOf(now);
+    }
+  }
+
+  /** A voter that has only just served for the first time has not had its seats saved yet. */
+  private void saveSeatsOf(Voter stopped) {
+    List<Seat> seats = seating.seats();
+    if (stopped.history().hasServed() && stopped.isSeated() && left == null) {
+      seating.fixCount(stopped.history().seats());
+      try {
+        seating.save(seats);
+      } catch (IOException e) {
+        LOG.debug("Cannot save the seats", e);
+      }
     }
   }
 

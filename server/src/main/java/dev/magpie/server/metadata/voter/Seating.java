@@ -36,6 +36,9 @@ public final class Seating {
    */
   record Place(long number, int seats, long handover) {}
 
+  /** Every probe needs an address, and making an endpoint checks its names. */
+  private record Holders(List<Seat> seats, List<Endpoint> endpoints) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
   private static final Comparator<Seat> AGE =
       Comparator.comparingLong(Seat::handover)
@@ -52,6 +55,7 @@ public final class Seating {
   private final Retirement note;
   private final boolean unseatedByNote;
   private volatile List<Seat> seats;
+  private volatile Holders holders = new Holders(List.of(), List.of());
   private List<Seat> saved;
   // How many seats this node's voter has served among; 0 if it never has. Only SeatGrowth changes
   // that.
@@ -97,7 +101,13 @@ public final class Seating {
 
   /** In the order of their seats. */
   public List<Endpoint> holders() {
-    return seats.stream().map(Endpoint::of).toList();
+    List<Seat> now = seats;
+    Holders known = holders;
+    if (!known.seats().equals(now)) {
+      known = new Holders(now, now.stream().map(Endpoint::of).toList());
+      holders = known;
+    }
+    return known.endpoints();
   }
 
   public boolean isVoter(String node) {
@@ -249,7 +259,8 @@ public final class Seating {
     }
     Seat ours = now.get((int) number - 1);
     Seat theirs = heard.get((int) number - 1);
-    return theirs.node().equals(ours.node())
+    return !theirs.equals(ours)
+        && theirs.node().equals(ours.node())
         && theirs.handover() == ours.handover()
         && theirs.moves() >= ours.moves()
         && !Endpoint.of(theirs).peerAddress().equals(Endpoint.of(ours).peerAddress());

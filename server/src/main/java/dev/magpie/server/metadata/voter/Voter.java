@@ -120,7 +120,9 @@ public final class Voter implements AutoCloseable {
     otherVoters =
         new OtherVoters(
             seating, place.number(), peers, this::history, roster, new Attendance(dir), elapsedMs);
-    fitness = new LeaderFitness(otherVoters, peers, this::isProven, this::resign);
+    fitness =
+        new LeaderFitness(
+            otherVoters, peers, this::isProven, this::followsAnotherThan, this::resign);
     seating.checkAgainst(this::recordedSeats, this::history);
     noteMembership();
   }
@@ -317,9 +319,17 @@ public final class Voter implements AutoCloseable {
   }
 
   private void poll() {
-    if (peer != null) {
+    GuardedPeer now = peer;
+    if (now != null && now.serving()) {
+      otherVoters.pollNext();
+    } else if (now != null) {
       otherVoters.poll();
     }
+  }
+
+  private boolean followsAnotherThan(long voter) {
+    GuardedPeer now = peer;
+    return now != null && now.serving() && !leads() && now.getCurrentVote().getId() != voter;
   }
 
   private void hangUpOn(long voter) {

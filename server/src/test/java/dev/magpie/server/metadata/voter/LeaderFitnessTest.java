@@ -26,6 +26,8 @@ class LeaderFitnessTest {
   private final Map<Integer, List<Runnable>> answersByTick = new TreeMap<>();
   private IntUnaryOperator ticksOfAProbe = sentAt -> 4;
   private Predicate<String> lost = address -> false;
+  private final List<String> probed = new ArrayList<>();
+  private long fellowFollower;
   private int tick;
   private boolean resigned;
 
@@ -64,6 +66,18 @@ class LeaderFitnessTest {
   @Test
   void nobodyIsLeftOutWhileTheRestAreNoQuorum() throws IOException {
     assertThat(leftOutAfterLosing("127.0.0.")).isEmpty();
+  }
+
+  @Test
+  void aFollowerProbesItsLeaderAtEveryTickAndAnotherFollowerRarely() throws IOException {
+    fellowFollower = 2;
+    ticksOfAProbe = sentAt -> 1;
+    try (LeaderFitness fitness = fitness()) {
+      run(fitness, 100, tick -> 5);
+    }
+
+    assertThat(probed).filteredOn(address -> address.startsWith("127.0.0.3")).hasSize(100);
+    assertThat(probed).filteredOn(address -> address.startsWith("127.0.0.2")).hasSize(11);
   }
 
   private List<Long> leftOutAfterLosing(String hosts) throws IOException {
@@ -113,13 +127,15 @@ class LeaderFitnessTest {
             new Roster(dir, Runnable::run, voter -> {}),
             new Attendance(dir),
             () -> System.nanoTime() / 1_000_000);
-    return new LeaderFitness(others, peers, () -> true, () -> resigned = true);
+    return new LeaderFitness(
+        others, peers, () -> true, seat -> seat == fellowFollower, () -> resigned = true);
   }
 
   private final class SlowPeers implements Peers {
     @Override
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
       CompletableFuture<R> reply = new CompletableFuture<>();
+      probed.add(address);
       if (lost.test(address)) {
         return reply;
       }
