@@ -66,15 +66,17 @@ A voter does now remember that it was outclassed until its links are good. That 
 
 | Fault of the leader | Worst result before, s | After, s |
 |---|---|---|
-| Cut off | 1.3 | not run |
-| Its peer port is cut | 1.5 | not run |
-| It cannot be called | 2.4 | 1.4, 1.2 |
+| Cut off | 1.3 | 1.2 |
+| Its peer port is cut | 1.5 | 1.5 |
+| It cannot be called | 2.4 | 1.4, 1.2, 1.2 |
 | It cannot call | not run | 1.4 |
-| Its large packets are lost | 2.7 | 1.0, 1.5 |
+| Its large packets are lost | 2.7 | 1.0, 1.5, 1.3 |
 | Large packets to it are lost | not run | 0.2 |
-| 30% of its packets are lost, each way | 2.9 | 2.3, 1.0 |
+| 30% of its packets are lost, each way | 2.9 | 2.3, 1.0, 2.2 |
 
 Each figure is one episode. The 8 s that a check of 0.3.0 had seen for four of these faults did not show before the fix, nor did the rare stall of 30 s. So these runs show the second of re-dialling gone, and that the rare stall is gone rests on the mechanism.
-With 30% loss the new leader came only after 1.7 and 2.6 s. Enough pings get through to hold the followers, so the term lasts until the leader has counted seven late probes.
+With 30% loss the new leader came only after 1.7 to 2.6 s, so the aim of 2 s is missed there. Enough pings get through to hold the followers, so the term lasts until the leader has counted seven late probes.
+
+Among five voters, a leader that was killed, lost its large packets, could not be called or was cut off cost 0.9, 1.5, 1.0 and 1.1 s. It owned no group, and the delay was about that of the election, presumably because the readers asked for `latest`.
 
 `LeaderFitnessTest.soItDoesAfterATermThatItCouldNotBegin` now passes, and `aVoterWhoseProbesAreLostIsLeftOutBeforeItsFollowersLeaveIt` is new.

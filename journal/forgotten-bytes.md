@@ -37,7 +37,8 @@ A link between nodes begins with a heartbeat, because a large first frame could 
 ## Cost
 
 - One `read` of the kernel's generator and two passes of CRC32C for each frame. Before, a request had one pass.
-- Sessions always use ZooKeeper's Netty transport, as they did with TLS, since the other has no place for a handler.
+- Sessions always use ZooKeeper's Netty transport, as they did with TLS, since the other has no place for a handler. A connection that never opens a session is then closed after ten minutes, as on the other inner ports, and not after ten seconds.
+  The node now ends if one of that transport's threads dies, which it had not done with TLS.
 - Two small classes live in ZooKeeper's packages, because it lets nobody else extend its client's socket or its follower.
 
 ## Test

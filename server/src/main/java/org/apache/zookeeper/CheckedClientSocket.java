@@ -3,7 +3,9 @@ package org.apache.zookeeper;
 import dev.magpie.server.metadata.Internals;
 import dev.magpie.server.net.CheckedFrames;
 import dev.magpie.server.net.Nonces;
+import dev.magpie.server.runtime.Threads;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import org.apache.jute.BinaryInputArchive;
 import org.apache.zookeeper.client.ZKClientConfig;
@@ -15,6 +17,8 @@ import org.apache.zookeeper.client.ZKClientConfig;
 public final class CheckedClientSocket extends ClientCnxnSocketNetty {
   CheckedClientSocket(ZKClientConfig settings) throws IOException {
     super(settings);
+    Threads.watch(
+        (EventLoopGroup) Internals.get(ClientCnxnSocketNetty.class, "eventLoopGroup", this));
   }
 
   /** Called on the channel's loop, before the first packet is sent. */
