@@ -115,4 +115,9 @@ a batch would no longer be readable by itself at a forwarding node or a new owne
 A cheaper digest for new sessions would save about 6 ns (an estimate), at the price of two digests for ever.
 
 On three real nodes at a third of the reference load, with batches and entries of its size, this path was 14% of the samples. Sockets, storage, wake-ups and the JIT were the rest.
-The whole server was not measured against 0.3.0 for this entry.
+
+## The whole server: no gain shown
+
+Five nodes of two cores each took the reference load, after 30 s of warm-up, for 20 s. In one run each, 0.3.0 used 1.21 CPU seconds for a million events with three copies, and `f585d26d` 1.25 with four.
+The host was starved: the virtual processors waited 166 and 628 s in those runs, and 0.3.0 takes about 0.7 on a quiet one. At 15 M/s neither version finished within the 115 s that were allowed,
+nor did the new one at 30 M/s. So these runs show neither a gain nor a loss, and need repeating on a quiet host.
