@@ -179,7 +179,7 @@ class FollowerTest {
       log.entries.forEach(entry -> earlier.apply(GroupEntry.parse(entry), -1));
       earlier
           .finish()
-          .sealBelow(99, log.start(), true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
+          .sealBelow(99, log.start(), true, Long.MAX_VALUE, shortfallsOf(earlier.state())::below)
           .forEach(e -> log.append(e.toBytes()));
     }
     GroupState state = stateAfterTakeOver();
@@ -189,7 +189,7 @@ class FollowerTest {
     SealedParts parts =
         new SealedParts(context, tenure, new GroupLog(context, 0), state, memory, () -> {});
     state
-        .sealBelow(99, log.start(), true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
+        .sealBelow(99, log.start(), true, Long.MAX_VALUE, shortfallsOf(state)::below)
         .forEach(e -> log.append(e.toBytes()));
     parts.sealBelow(99, log.start());
 
@@ -199,6 +199,14 @@ class FollowerTest {
       assertThat(sources.behindNames())
           .isEqualTo(window < 2 ? List.of("api") : List.of("web", "api"));
     }
+  }
+
+  /** Nothing here calls the roll. */
+  @SuppressWarnings("NullAway")
+  private Shortfalls shortfallsOf(GroupState state) {
+    ClosingRule rule = new ClosingRule(context.settingsInForce());
+    Interruptions interruptions = new Interruptions(context.layout(), context.timeMs());
+    return new Shortfalls(context, state, rule, interruptions, null, () -> false);
   }
 
   private void save(String session) {
