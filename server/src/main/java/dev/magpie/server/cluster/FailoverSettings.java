@@ -34,10 +34,7 @@ public record FailoverSettings(long timeoutMs, Readiness readiness) {
     return 5 * timeoutMs;
   }
 
-  /**
-   * How long an owner that stalls may hold a window past its grace. By default that leaves a new
-   * owner four seconds until the result is promised.
-   */
+  /** How long an owner that stalls may hold a window past its grace. */
   public long longestHoldMs() {
     return Math.max(6400, 16 * timeoutMs);
   }
