@@ -109,7 +109,8 @@ public final class Batch implements BatchHead {
       regionHashes[i] = region.hash();
     }
     regions = List.of(names);
-    size = in.count();
+    // Columns are padded to a byte for each event, but their head counts towards that.
+    size = version == COLUMNS_VERSION ? in.countUpTo(bytes.length) : in.count();
     eventsOffset = in.position();
     if (size > MAX_EVENTS) {
       throw tooLarge();

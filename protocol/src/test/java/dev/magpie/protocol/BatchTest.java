@@ -104,6 +104,16 @@ class BatchTest {
     return builder;
   }
 
+  @Test
+  void columnsMayBeShorterThanTheirHead() {
+    BatchBuilder builder = new BatchBuilder();
+    for (int i = 0; i < 100; i++) {
+      builder.add(new Event(5, "m", "%0100d".formatted(i % 16), 0));
+    }
+    assertThat(Batch.parse(builder.toColumns(ID, 7, 77, 88)).events())
+        .isEqualTo(Batch.parse(builder.toBytes(ID, 7, 77, 88)).events());
+  }
+
   /** The label has the digest, by which a retry in the other form is known. */
   @Test
   void columnsHaveTheSameHeadEventsAndLabelAsRows() {

@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.fleet;
 
+import dev.magpie.server.runtime.ResumeGuard;
 import dev.magpie.server.storage.fleet.BookieFrames.Reply;
 import dev.magpie.server.storage.fleet.BookieFrames.Ticket;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +18,7 @@ final class LocalLink extends BookieLink {
 
   @Override
   boolean transmit(Call call, ByteBuf body) {
+    ResumeGuard.haltIfResumed();
     Ticket ticket = new Ticket(call.id, call.checksum);
     bookie.handle(
         call.request, body.slice(), (outcome, answer) -> pass(new Reply(ticket, outcome), answer));
@@ -28,6 +30,7 @@ final class LocalLink extends BookieLink {
     try {
       loop.execute(
           () -> {
+            ResumeGuard.haltIfResumed();
             replied(reply, body);
             body.release();
           });
