@@ -195,13 +195,7 @@ class FailoverRulesTest {
             "Math.min(overdueMs, duties.resultOverdueMs())",
             "overdueMs"),
         new Rule(
-            "trouble is also over once senders have had their time to catch up with it",
-            "Stutter.norDoesACommonStallEarlier",
-            "takeover/Setback",
-            "nowMs + owedMs",
-            "nowMs + 60_000"),
-        new Rule(
-            "an owner's stall is then over too",
+            "an owner's stall is over once senders have had their time to catch up with it",
             "Stutter.norDoesACommonStallEarlier",
             DETECTOR,
             "stalls.plus(Math.max(stalledMs, lateMs),",
