@@ -110,7 +110,11 @@ public final class Batch implements BatchHead {
     }
     regions = List.of(names);
     // Columns are padded to a byte for each event, but their head counts towards that.
-    size = version == COLUMNS_VERSION ? in.countUpTo(bytes.length) : in.count();
+    long stated = version == COLUMNS_VERSION ? in.unsigned() : in.count();
+    if (stated < 0 || stated > bytes.length) {
+      throw ByteSource.malformed("there are more events than bytes");
+    }
+    size = (int) stated;
     eventsOffset = in.position();
     if (size > MAX_EVENTS) {
       throw tooLarge();

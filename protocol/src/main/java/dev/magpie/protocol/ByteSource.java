@@ -62,12 +62,8 @@ public final class ByteSource {
 
   /** A count of things that take at least a byte each, so it cannot ask for a huge allocation. */
   public int count() {
-    return countUpTo(bytes.length - position);
-  }
-
-  int countUpTo(int most) {
     long count = unsigned();
-    if (count < 0 || count > most) {
+    if (count < 0 || count > bytes.length - position) {
       throw malformed("a length points past the end");
     }
     return (int) count;
