@@ -125,6 +125,72 @@ class ClosingRuleTest {
         .isBetween(lastMs + 1, lastMs + 3000);
   }
 
+  @Test
+  void gapsDoNotEndTheTimeForCatchingUpWithAnOutage() {
+    outage(-1000, 4000);
+    assertThat(closeWithGapsFrom(9000)).isEqualTo(4000 + 4 * 5000);
+  }
+
+  @Test
+  void gapsDoNotBringThatTimeBackOnceTheGroupHasCaughtUp() {
+    outage(-55_000, -25_000);
+    long closedMs = LAYOUT.endOf(WINDOW - 1) + 500;
+    rule.noteGap(closedMs - 1100, closedMs - 1000);
+    rule.noteClosed(WINDOW - 1, closedMs);
+    assertThat(closeWithGapsFrom(-2000)).isEqualTo(500 + 3000);
+  }
+
+  @Test
+  void aPromptCloseOfAWindowThatTheOutageReachedIntoEndsNoCatchingUp() {
+    outage(-30_000, -15_000);
+    rule.noteClosed(WINDOW - 1, LAYOUT.endOf(WINDOW - 1) + 500);
+    assertThat(closeWithGapsFrom(-2000)).isEqualTo(4 * 15_000 - 15_000);
+  }
+
+  /** Batches pile up during a pause, and a group that wakes may first see that it refused some. */
+  @Test
+  void backpressureThatIsNoticedFirstDoesNotHideAnOutage() {
+    rule.noteBackpressure(END_MS + 4000);
+    outage(-1000, 4000);
+    assertThat(rule.judge(WINDOW, ALWAYS_LATE, true, END_MS + 4000).closesMs())
+        .isGreaterThanOrEqualTo(END_MS + 4000 + 2500);
+    assertThat(closeWithGapsFrom(4100)).isEqualTo(4000 + 4 * 5000);
+  }
+
+  @Test
+  void anOutageThatBeginsWhileTheWindowWaitsCountsInFull() {
+    outage(0, 700);
+    outage(2000, 7000);
+    assertThat(closeWithGapsFrom(7100)).isEqualTo(500 + 5 * 5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {250, 1000})
+  void laterPausesDoNotUseUpTheTimeForCatchingUpWhenNoBacklogComes(long lengthMs) {
+    outage(-1000, 4000);
+    long ms = 4000;
+    while (rule.judge(WINDOW, ALWAYS_LATE, true, END_MS + ms).state() != State.CLOSED) {
+      ms += 1500;
+      outage(ms - lengthMs, ms);
+    }
+    assertThat(ms).isBetween(4000 + 2500L, 4000 + 4500L);
+  }
+
+  @Test
+  void anOutageThatIsToldAgainAndAgainCountsOnce() {
+    for (long ms = 500; ms <= 5000; ms += 100) {
+      outage(0, ms);
+      outage(0, ms);
+    }
+    assertThat(closeWithGapsFrom(5100)).isEqualTo(5 * 5000);
+  }
+
+  /** Short gaps and a backlog keep coming from this time on. */
+  private long closeWithGapsFrom(long fromMs) {
+    LongConsumer gap = nowMs -> rule.noteGap(nowMs - 100, nowMs);
+    return closeAt(ALWAYS_LATE, fromMs, gap.andThen(this::arrive));
+  }
+
   private void outage(long fromMs, long toMs) {
     rule.noteOutage(END_MS + fromMs, END_MS + fromMs, END_MS + toMs);
   }

@@ -166,6 +166,10 @@ class HeldUpSendersScenariosTest {
         .isNotEmpty()
         .allMatch(
             one -> one.lateMs() >= 8000 && !one.result().complete() && one.result().cutShort());
+    assertThat(resultsWithin(world, 16_000))
+        .filteredOn(one -> one.lateMs() > Scenario.PROMPT_MS)
+        .isNotEmpty()
+        .allMatch(one -> one.result().cutShort());
   }
 
   @Test

@@ -194,7 +194,8 @@ class StutterScenariosTest {
     steady.sources.forEach(sender -> sender.strandAt(owner, 15_000));
     steady.scheduler.after(1400, () -> owner.groupsHang.lastFor(4300));
     steady.scheduler.after(6700, owner::crash);
-    assertTheResultComesSoonAfterTheTakeoverFrom(owner, steady);
+    // The logs move within 7 s. The stranded senders are then awaited for 4.5 s, but do not come.
+    assertCompleteFor(steady, 16_000, 7000 + 4500 + 1000);
   }
 
   /** Senders that the failed owner has held up are awaited, but do not come. */
