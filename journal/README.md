@@ -141,6 +141,7 @@ Read these first:
 | [bugs](bugs.md) | What was broken in version 0.3, and what still is? | A file for each bug, with its cause, its fix, its cost and its test. |
 | [suspicions](suspicions.md) | What might be broken too? | A list of what reviewers noted by reading, and nobody has shown. |
 | [review-of-the-quorum-tests](review-of-the-quorum-tests.md) | Are the changed tests as strict as those of 0.3.0? | Six checks were mended, and so was a bug of the time. One workload was made easier, which has been undone. |
+| [review-of-the-closing-rule-tests](review-of-the-closing-rule-tests.md) | Are the tests that changed with the closing rule as strict as before? | Most are, or a ruling covers them. Seven lost cases are back. The test of a longer grace is weaker, and hid that a deleted rule was needed. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did those fixes cost together? | Nothing that shows on the servers, and about 9% of the senders' CPU. |
 | [attacks-on-the-metadata](attacks-on-the-metadata.md) | Can data still be lost through the metadata? | An hour's attack found that it could, mostly with a copy of the cluster. |
 | [bugs-found](bugs-found.md) | What was broken before that? | Each bug, with its cause, its fix and its test. |
