@@ -85,6 +85,5 @@ Two runs of the last at full size ran out of time. The host kept the processors 
 ## Not done
 
 With the new closing rule, the scenarios of two rules passed without them, so they are gone: a held-up takeover as a sign of trouble, and `ResultDeadline`'s allowance for a longer grace.
-A third entry left the list although its code stays: no scenario now needs a *standby's* trouble to run out, but an owner's stall runs out by the same line of `Setback`.
-That leaves 65, and the aim was under 35. Each has a scenario which fails without it, so fewer rules need a simpler mechanism, not deletions.
+That leaves 66, and the aim was under 35. Each has a scenario which fails without it, so fewer rules need a simpler mechanism, not deletions.
 A standby can still take a log from a live owner that has stalled and then holds a window for 6.9 s.

@@ -195,7 +195,13 @@ class FailoverRulesTest {
             "Math.min(overdueMs, duties.resultOverdueMs())",
             "overdueMs"),
         new Rule(
-            "an owner's stall is over once senders have had their time to catch up with it",
+            "trouble is also over once senders have had their time to catch up with it",
+            "Stutter.norDoesACommonStallEarlier",
+            "takeover/Setback",
+            "nowMs + owedMs",
+            "nowMs + 60_000"),
+        new Rule(
+            "an owner's stall is then over too",
             "Stutter.norDoesACommonStallEarlier",
             DETECTOR,
             "stalls.plus(Math.max(stalledMs, lateMs),",
