@@ -34,7 +34,10 @@ public record FailoverSettings(long timeoutMs, Readiness readiness) {
     return 5 * timeoutMs;
   }
 
-  /** How long an owner that stalls may hold a window past its grace. */
+  /**
+   * How long an owner that stalls may hold a window past its grace. By default that leaves a new
+   * owner four seconds until the result is promised.
+   */
   public long longestHoldMs() {
     return Math.max(6400, 16 * timeoutMs);
   }

@@ -51,6 +51,8 @@ final class Standby {
   private long urgedMs = Long.MIN_VALUE / 2;
   // The turns of those ahead begin no earlier.
   private long turnsFromMs = Long.MIN_VALUE / 2;
+  // When the owner was last within its deadline.
+  private long borneMs;
 
   Standby(
       Context context,
@@ -71,6 +73,7 @@ final class Standby {
     this.epoch = epoch;
     this.owner = owner;
     this.sinceMs = loop.nowMs();
+    this.borneMs = sinceMs;
     this.rank = rank;
   }
 
@@ -141,7 +144,9 @@ final class Standby {
     // Work that is slow on every node would otherwise go round for ever.
     return overdueMs <= 0 || duties.hasComputeBeenSlow() || isLateAnyway()
         ? 0
-        : overdueMs - settings.longestHoldMs() + detector.patienceMs(owner);
+        : overdueMs
+            - ResultDeadline.takenOverMs(context.graceMs(), settings)
+            + detector.patienceMs(owner);
   }
 
   /** A move would then save no promise, and would throw away the work on a long backlog. */
@@ -157,6 +162,12 @@ final class Standby {
     long lagMs = lagMs();
     if (lagMs >= settings.timeoutMs() / 2 && !isAble()) {
       unableMs = loop.nowMs();
+    }
+    if (lagMs < deadlineMs) {
+      borneMs = loop.nowMs();
+    } else if (loop.nowMs() - borneMs > settings.replyTimeoutMs()) {
+      // With only the owner at fault, the log would have moved by now.
+      detector.noteTrouble();
     }
     // It goes last, but does go: no other standby may be able either. What has just ceased to
     // hinder it may have hindered the owner too.

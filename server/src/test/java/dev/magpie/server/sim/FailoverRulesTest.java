@@ -177,6 +177,12 @@ class FailoverRulesTest {
             "detector.isCalm() ?",
             "true ?"),
         new Rule(
+            "a takeover that is held up shows a second fault",
+            "Stutter.afterTwoFaults",
+            STANDBY,
+            "detector.noteTrouble();",
+            ""),
+        new Rule(
             "trouble is over once results have caught up",
             "Stutter.norDoesLongTrouble",
             CONTROLLER,
@@ -196,7 +202,7 @@ class FailoverRulesTest {
             "overdueMs"),
         new Rule(
             "trouble is also over once senders have had their time to catch up with it",
-            "Stutter.norDoesACommonStallEarlier",
+            "Stutter.anHeirThatStalledEarlier",
             "takeover/Setback",
             "nowMs + owedMs",
             "nowMs + 60_000"),
@@ -206,6 +212,12 @@ class FailoverRulesTest {
             DETECTOR,
             "stalls.plus(Math.max(stalledMs, lateMs),",
             "stalls.plus(60_000,"),
+        new Rule(
+            "the deadline counts from the window's end, whatever the grace",
+            "Stutter.aLongerGrace",
+            "takeover/ResultDeadline",
+            "leavesRoom ?",
+            "false ?"),
         new Rule(
             "a node that is not calm declines offers while results are late",
             "Stutter.aNodeThatRestarts",
