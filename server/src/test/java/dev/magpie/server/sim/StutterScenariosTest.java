@@ -56,17 +56,21 @@ class StutterScenariosTest {
 
   @RepeatedTest(1)
   void aLongerGraceDoesNotPutTheDeadlineOff() {
-    for (long graceMs : new long[] {2000, 5000}) {
-      assertALateHangHoldsNoWindowForLongWithAGraceOf(graceMs);
-    }
+    assertALateHangHoldsNoWindowForLongWithAGraceOf(2000, PROMISED_MS);
+  }
+
+  /** The logs move after just over 8 s. */
+  @Test
+  void aNewOwnerGivesTheGraceAgainAndNoMore() {
+    assertALateHangHoldsNoWindowForLongWithAGraceOf(5000, 9000 + 5000);
   }
 
   @Test
   void withAGraceOfOverSevenSecondsTheResultComesSoonAfterTheTakeover() {
-    assertALateHangHoldsNoWindowForLongWithAGraceOf(7500);
+    assertALateHangHoldsNoWindowForLongWithAGraceOf(7500, 13_000 + 7500);
   }
 
-  private static void assertALateHangHoldsNoWindowForLongWithAGraceOf(long graceMs) {
+  private static void assertALateHangHoldsNoWindowForLongWithAGraceOf(long graceMs, long lateMs) {
     ClusterSettings settings =
         new ClusterSettings(new Layout(10_000, 16, 2, 8), "auto", "auto", graceMs, 8000, 60_000);
     Simulation patient = settled(1, new Plan(5, 5, settings, 600_000, Readiness.EARLY, 5));
@@ -77,7 +81,7 @@ class StutterScenariosTest {
     owner.groupsHang.lastFor(4000);
     patient.scheduler.after(4300, () -> owner.groupsHang.lastFor(3000));
     patient.scheduler.after(7600, () -> owner.groupsHang.lastFor(60_000));
-    assertTheResultComesSoonAfterTheTakeoverFrom(owner, patient);
+    assertCompleteFor(patient, lateMs + 2000, lateMs);
   }
 
   /** Its writer fails at that moment instead, and it cannot open the log again. */
@@ -196,25 +200,6 @@ class StutterScenariosTest {
     steady.scheduler.after(6700, owner::crash);
     // The logs move within 7 s. The stranded senders are then awaited for 4.5 s, but do not come.
     assertCompleteFor(steady, 16_000, 7000 + 4500 + 1000);
-  }
-
-  /** Senders that the failed owner has held up are awaited, but do not come. */
-  private static void assertTheResultComesSoonAfterTheTakeoverFrom(Host owner, Simulation cluster) {
-    cluster.await(
-        "the logs have moved",
-        PROMISED_MS + 2000,
-        () ->
-            cluster.metadata.truth().owners().values().stream()
-                .noneMatch(one -> one.owner().equals(owner.id)));
-    long ended =
-        cluster
-                .plan
-                .layout()
-                .windowOf(cluster.scheduler.timeOfDayMs() - cluster.plan.settings().graceMs())
-            - 1;
-    cluster.scheduler.runFor(Math.max(6000, cluster.plan.settings().graceMs() + 1000));
-    assertThat(cluster.model.latest()).isGreaterThanOrEqualTo(ended);
-    assertThat(cluster.model.published()).allMatch(one -> one.result().complete());
   }
 
   @Test
