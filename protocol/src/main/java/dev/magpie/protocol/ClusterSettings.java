@@ -28,6 +28,9 @@ public record ClusterSettings(
     long maxWaitMs,
     long retentionMs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> slowMs) {
+  /** Each overdue window takes memory. These are six minutes of the default length. */
+  public static final int MAX_OVERDUE_WINDOWS = 36;
+
   /** In {@code slowMs}, every region that has no key of its own. */
   public static final String OTHER_REGIONS = "*";
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -338,12 +339,15 @@ public final class Metadata implements AutoCloseable {
   /** A window opens one ahead of its time, and after an outage may wait long past its end. */
   private long windowLifeMs() {
     ClusterSettings own = config.settings();
-    long waitMs =
-        SharedSettings.longest(
+    long windowMs = own.layout().windowMs();
+    long overdueMs = ClusterSettings.MAX_OVERDUE_WINDOWS * windowMs;
+    LongBinaryOperator waitMs =
+        (graceMs, maxWaitMs) -> Math.max(graceMs, Math.min(maxWaitMs, graceMs + overdueMs));
+    return 2 * windowMs
+        + SharedSettings.longest(
             directory.view(),
-            its -> Math.max(its.graceMs(), its.maxWaitMs()),
-            Math.max(own.graceMs(), own.maxWaitMs()));
-    return 2 * own.layout().windowMs() + waitMs;
+            its -> waitMs.applyAsLong(its.graceMs(), its.maxWaitMs()),
+            waitMs.applyAsLong(own.graceMs(), own.maxWaitMs()));
   }
 
   private int regionLimit() {

@@ -63,9 +63,6 @@ final class ClosingRule {
   /** A backlog that waits for credit arrives without such a gap. */
   static final long BACKLOG_GAP_MS = 500;
 
-  /** Each overdue window takes memory. These are six minutes of the default length. */
-  private static final int MAX_OVERDUE = 36;
-
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private record Outage(long beganMs, long endedMs) {
@@ -190,7 +187,8 @@ final class ClosingRule {
   /** The windows below this one close whatever is owed. */
   long oldestAllowed(long nowMs) {
     return Math.max(
-        layout.windowOf(nowMs - maxWaitMs), layout.windowOf(nowMs - graceMs) - MAX_OVERDUE);
+        layout.windowOf(nowMs - maxWaitMs),
+        layout.windowOf(nowMs - graceMs) - ClusterSettings.MAX_OVERDUE_WINDOWS);
   }
 
   /**
@@ -260,7 +258,9 @@ final class ClosingRule {
       untilMs =
           Math.max(untilMs, Math.min(outage.endedMs + triesMs, outage.caughtUpMs(dueMs(window))));
     }
-    return Math.max(untilMs, arrivalMs + Math.max(BACKLOG_GAP_MS, gapMs));
+    // Where watermarks show that the punctual senders are through, no pause need be guessed.
+    boolean mayPause = awaited.unmarked() || !awaited.established();
+    return Math.max(untilMs, arrivalMs + Math.max(BACKLOG_GAP_MS, mayPause ? gapMs : 0));
   }
 
   /** A batch may need a group that nobody serves, for which the result waits anyway. */

@@ -62,8 +62,8 @@ class PlantedBugsTest {
             List.of(COUNTED_ONCE),
             new Edit(
                 SERVER + "shard/WindowRecorder.java",
-                "this.counts =",
-                "shards[0] = new ShardRecorder(foldSettings, firstShard); this.counts =")),
+                "if (mayCount(head, open)) {",
+                "if (firstShard > 0 && mayCount(head, open)) {")),
         new Bug(
             "skipping a group whose part must be made again",
             List.of(COUNTED_ONCE),
