@@ -201,8 +201,11 @@ public final class Bench {
       tally.leaveOpen(result.window(), result.missingShards());
     }
     Optional<ExactTally> truth = tally.take(result.window(), result.complete() ? PATIENCE_MS : 0);
-    if (result.complete() && truth.isPresent() && result.suspects().isEmpty()) {
-      return ResultChecker.check(layout, result, truth.get());
+    if (result.complete() && truth.isPresent()) {
+      Verdict byReceipts = ResultChecker.checkAllButSuspects(layout, result, truth.get());
+      if (!byReceipts.violations().isEmpty() || result.suspects().isEmpty()) {
+        return byReceipts;
+      }
     }
     progress.accept("checking window " + result.window() + " against a replay");
     try (ReplayVerifier verifier = new ReplayVerifier(new ClusterApi(target.readerUrls()))) {

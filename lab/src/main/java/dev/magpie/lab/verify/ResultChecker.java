@@ -29,10 +29,14 @@ public final class ResultChecker {
 
   /** {@code truth} must hold the window's events from just the shards that the result includes. */
   public static Verdict check(Layout layout, WindowResult result, ExactTally truth) {
+    return checkAllButSuspects(layout, result, truth).with(truth.wrongSuspectsIn(result));
+  }
+
+  /** For a tally that was made without the result's limits for slow events. */
+  public static Verdict checkAllButSuspects(Layout layout, WindowResult result, ExactTally truth) {
     return checkClaims(layout, result.window(), result.window(), result.complete(), result, truth)
         .with(checkShards(layout, result))
-        .with(checkSources(result, truth))
-        .with(truth.wrongSuspectsIn(result));
+        .with(checkSources(result, truth));
   }
 
   /** Who was behind leaves no trace in the events. A result of version 0.2 counts no sources. */
