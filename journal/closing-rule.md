@@ -34,3 +34,9 @@ Senders that died with a node are awaited for 4.5 s after even a late takeover, 
 Backpressure without any fault still holds a window for only 3 s, since one sender with four sources can cause it.
 Exporters of OpenTelemetry are never punctual, since no progress is kept for them. They get the pause after an outage, and their window is `cut_short`.
 The rule was not measured at the reference load.
+
+## What the full tests found
+
+- **Seed 1533 of the simulation:** results stayed 2.6 s late for 8 s after the last fault. A punctual sender's events came just after the grace, and each time the rule waited out a pause as long as those of the outage, though watermarks showed that no punctual sender was behind.
+  Our first fix ended such waits soon after the trouble, and cut a paced backlog short in `ClosingRuleTest`. Now a pause is guessed only for senders without watermarks.
+- **The longer `max_wait` also lengthened the time for which retired regions count,** and two tortures could not retire theirs. No window is open for more than 36 windows past its grace, so that now bounds it too. With default windows it is 380 s, where it was 80.

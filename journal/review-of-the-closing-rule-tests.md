@@ -73,3 +73,7 @@ Each of these passes.
 - `FollowerTest` for a while sealed with nobody behind, which its authors have mended.
 - The checkers of `verify` and `torture` also check failed events, and `verify` checks suspects. The audit's script reads the new column and ignores it.
   Its list of promises says that the checkers still allow 11 s, so none holds a result to the 6 s of the first ruling. It also lists the second grace, the 0.1% by usual traffic and the end at `partial_after` as limits, which no ruling grants.
+
+## What was done about it
+
+`ResultDeadline` and its rule are back, and the test of a longer grace has limits of 11 s and 14 s again. The other findings are open.

@@ -71,3 +71,7 @@ The other 9,995 seeds, which are 250,000 windows, named nobody. Excusing every f
 
 Three nodes took 30,000 events a second from 120 Java clients, with six incidents in turn. A server with 285 requests a window was named in its first window, at 61 times its share, and then at about 90.
 So was a merchant with 150. Nobody else was listed in 41 windows, and `verify` agreed with the 38 that it was given. [The changes](baseline.md#on-a-cluster) found the other four.
+
+## A check that had become blind
+
+At first `bench` checked a window with suspects against a replay alone. A replay has whatever was saved, so events that were extra or missing no longer showed. `LoadIT` caught that. Such a window is now held against its receipts first.

@@ -22,3 +22,7 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 - `magpie secrets` may never make its other tokens if it is killed after the first.
 - A dashboard whose cut-off node catches up before it has moved may [mark windows that were on time](bug-dashboard-forgets-delay-it-saw.md).
 - `replay` fails if the first node that is named is cut off from its peers, even with a good one named second. A tester saw that in passing.
+
+## The closing rule
+
+A reviewer found that a sender which trickles late events 52 s after an outage of 30 s can hold a window for 68 s, where the earlier rule allowed 8 s ([the review](review-of-the-closing-rule-tests.md)). That is within the stated five times an outage, but has no test.

@@ -51,8 +51,6 @@ final class Standby {
   private long urgedMs = Long.MIN_VALUE / 2;
   // The turns of those ahead begin no earlier.
   private long turnsFromMs = Long.MIN_VALUE / 2;
-  // When the owner was last within its deadline.
-  private long borneMs;
 
   Standby(
       Context context,
@@ -73,7 +71,6 @@ final class Standby {
     this.epoch = epoch;
     this.owner = owner;
     this.sinceMs = loop.nowMs();
-    this.borneMs = sinceMs;
     this.rank = rank;
   }
 
@@ -162,12 +159,6 @@ final class Standby {
     long lagMs = lagMs();
     if (lagMs >= settings.timeoutMs() / 2 && !isAble()) {
       unableMs = loop.nowMs();
-    }
-    if (lagMs < deadlineMs) {
-      borneMs = loop.nowMs();
-    } else if (loop.nowMs() - borneMs > settings.replyTimeoutMs()) {
-      // With only the owner at fault, the log would have moved by now.
-      detector.noteTrouble();
     }
     // It goes last, but does go: no other standby may be able either. What has just ceased to
     // hinder it may have hindered the owner too.

@@ -177,12 +177,6 @@ class FailoverRulesTest {
             "detector.isCalm() ?",
             "true ?"),
         new Rule(
-            "a takeover that is held up shows a second fault",
-            "Stutter.afterTwoFaults",
-            STANDBY,
-            "detector.noteTrouble();",
-            ""),
-        new Rule(
             "trouble is over once results have caught up",
             "Stutter.norDoesLongTrouble",
             CONTROLLER,
@@ -201,13 +195,7 @@ class FailoverRulesTest {
             "Math.min(overdueMs, duties.resultOverdueMs())",
             "overdueMs"),
         new Rule(
-            "trouble is also over once senders have had their time to catch up with it",
-            "Stutter.anHeirThatStalledEarlier",
-            "takeover/Setback",
-            "nowMs + owedMs",
-            "nowMs + 60_000"),
-        new Rule(
-            "an owner's stall is then over too",
+            "an owner's stall is over once senders have had their time to catch up with it",
             "Stutter.norDoesACommonStallEarlier",
             DETECTOR,
             "stalls.plus(Math.max(stalledMs, lateMs),",
