@@ -39,4 +39,5 @@ The rule was not measured at the reference load.
 
 - **Seed 1533 of the simulation:** results stayed 2.6 s late for 8 s after the last fault. A punctual sender's events came just after the grace, and each time the rule waited out a pause as long as those of the outage, though watermarks showed that no punctual sender was behind.
   Our first fix ended such waits soon after the trouble, and cut a paced backlog short in `ClosingRuleTest`. Now a pause is guessed only for senders without watermarks.
+  The seed still failed, with results 1.7 s late: any window that began within 4.5 s after the trouble passed its wait on to later ones, though the backlog was not shrinking. Now it must shrink.
 - **The longer `max_wait` also lengthened the time for which retired regions count,** and two tortures could not retire theirs. No window is open for more than 36 windows past its grace, so that now bounds it too. With default windows it is 380 s, where it was 80.

@@ -154,7 +154,8 @@ final class ClosingRule {
     lastBacklogMs = lastArrivalMs(window);
     long lateMs = lastBacklogMs - dueMs(window);
     boolean shrinks = window >= backlogWindow && lateMs < backlogMs * 9 / 10;
-    if (lateMs > 0 && (followsTrouble(window) || shrinks)) {
+    // A window that began after the trouble passes its wait on only if the backlog shrinks.
+    if (lateMs > 0 && (lastTroubleMs() >= layout.startOf(window) || shrinks)) {
       backlogWindow = layout.windowOf(nowMs);
       backlogMs = lateMs;
     }

@@ -1,0 +1,36 @@
+# What the cheaper parts add up to
+
+[The dictionary](dictionary.md), [the cells](gk-from-cells.md), [storage](storage-cpu.md) and [the quieter voters](quiet-voters.md) each gained by themselves. [Suspects](suspects.md), the fourth copy and five voters cost something.
+These runs have all of it, in turn with 0.3.0 (3c945623). Five nodes had two cores each on one host with one disk, and default settings but for a retention of two minutes. Each run measured only two windows, in JVMs that were under a minute old.
+
+## At the reference load (e40d1f34)
+
+| | 0.3.0 | Now |
+|---|---|---|
+| CPU seconds for a million events | 0.853, 0.752, 0.774 | 0.815, 0.701, 0.820 |
+| The later of the two results, s | 0.23, 0.21, 0.22 | 0.30, 0.25, 0.39 |
+| Receipts at p99, ms | 79, 75, 73 | 85, 80, 115 |
+
+The host took processor time away from the last run. **There is no gain that we can tell, where the goal is a half, and results are later.** The cores by thread, in the second pair:
+
+| Threads | 0.3.0 | Now |
+|---|--:|--:|
+| The port and the peers' sockets | 0.60 | 0.62 |
+| The JIT compilers | 0.42 | 0.43 |
+| Groups | 0.56 | 0.41 |
+| Storage, with three copies and now four | 0.41 | 0.35 |
+| The control loop | 0.09 | 0.09 |
+
+We worked mostly on groups and storage, which were only two fifths of it. The port is next: it takes about 50 µs for each batch.
+
+## At 15 million events a second (d8f15af2)
+
+| | 0.3.0 | Now |
+|---|---|---|
+| First pair, on a starved host | timed out | timed out |
+| Second pair; the host was short of time for 0.3.0 | 4.15 s, 42% redated, 0.558 CPU-s; senders dropped 38 M events | 4.16 s, 15% redated, 0.267 CPU-s |
+| Third pair | 1.41 s, 0.2% redated, 0.336 CPU-s | 3.78 and then 0.39 s, 0.14% redated, 0.307 CPU-s |
+
+**On a quiet host this code had a backlog in both runs, and 0.3.0 had none in its one.** The median receipt took 4.4 and 1.3 s against 55 ms, with over half of the cores idle. That is not traced.
+One suspect is the single disk, which by arithmetic takes about 820 MB/s where it took 510. Another is the limit that credit puts on bytes in flight, and a third the cold start.
+The one window without a backlog closed in 0.39 s, against 1.4.
