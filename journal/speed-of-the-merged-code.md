@@ -1,7 +1,7 @@
 # What the cheaper parts add up to
 
 [The dictionary](dictionary.md), [the cells](gk-from-cells.md), [storage](storage-cpu.md) and [the quieter voters](quiet-voters.md) each gained by themselves. [Suspects](suspects.md), the fourth copy and five voters cost something.
-These runs have all of it, in turn with 0.3.0 (3c945623). Five nodes had two cores each on one host with one disk, and default settings but for a retention of two minutes. Each run measured only two windows, in JVMs that were under a minute old.
+These runs have all of it, in turn with 0.3.0 (3c945623). Five nodes had two cores each on one host with one disk, and default settings but for a retention of two minutes. Each steady run measured only two windows, in JVMs that were under a minute old.
 
 ## At the reference load (e40d1f34)
 
@@ -34,3 +34,16 @@ We worked mostly on groups and storage, which were only two fifths of it. The po
 **On a quiet host this code had a backlog in both runs, and 0.3.0 had none in its one.** The median receipt took 4.4 and 1.3 s against 55 ms, with over half of the cores idle. That is not traced.
 One suspect is the single disk, which by arithmetic takes about 820 MB/s where it took 510. Another is the limit that credit puts on bytes in flight, and a third the cold start.
 The one window without a backlog closed in 0.39 s, against 1.4.
+
+## One machine fails at 12 million events a second (3d170982)
+
+These runs measured five windows. A node was paused at the end of the first, and another lost power at the end of the fourth. Every answer was right and complete.
+
+| | 0.3.0: each result, s | Worst share redated | Now: each result, s | Worst share redated |
+|---|---|--:|---|--:|
+| First pair | **10.25**, 3.96, 3.79, 5.64, 1.35 | 5.1% | **2.73**, 0.62, 0.54, 1.82, 0.55 | 0.020% |
+| Second pair | 7.13, 5.48, 1.48, **8.13**, 1.42 | 3.3% | **2.23**, 0.58, 0.55, 1.63, 0.47 | 0.015% |
+| Third pair | **10.36**, 5.35, 1.29, 6.51, 0.79 | 1.2% | 2.75, **4.50**, 0.54, 1.41, 0.48 | 0.011% |
+
+The goal of 1 s is missed. The first takeover is still the slower one, and [the traces](where-a-takeover-spends-its-time.md) show where its time goes.
+The 4.5 s came in the window in which the paused node returned, and are not traced. A window without a fault takes 0.5 s at this rate, so the close still grows with the rate, although the seal of the latencies does not.

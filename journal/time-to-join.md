@@ -1,6 +1,6 @@
 # From a crash of all until the nodes have joined
 
-Three voters with 8,000 events a second were killed and started at once, on three cores of a busy machine, with a profiler attached. So each had one core, and not the two of the yardstick. One run each, in seconds after the kill:
+Three voters with 8,000 events a second were killed and started at once, on three cores of a busy machine, with a profiler attached. So each had one core, and not the two of the benchmarks. One run each, in seconds after the kill:
 
 | | Without the archive of classes | With it |
 |---|--:|--:|
