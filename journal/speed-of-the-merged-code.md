@@ -47,3 +47,12 @@ These runs measured five windows. A node was paused at the end of the first, and
 
 The goal of 1 s is missed. The first takeover is still the slower one, and [the traces](where-a-takeover-spends-its-time.md) show where its time goes.
 The 4.5 s came in the window in which the paused node returned, and are not traced. A window without a fault takes 0.5 s at this rate, so the close still grows with the rate, although the seal of the latencies does not.
+
+## The same at the reference load (cd8efa10)
+
+| The result of each run, s | 0.3.0 | Now |
+|---|---|---|
+| The publisher is paused, which is the first takeover | 1.70, 1.18, 0.91 | 1.07, 1.05, 1.22 |
+| Another node loses power | 0.82, 0.73, 0.89 | 0.67, 0.74, 0.63 |
+
+The goal of 0.7 s is missed, and the first takeover has not become quicker. Its paths are still not warmed up.
