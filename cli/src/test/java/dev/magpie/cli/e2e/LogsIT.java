@@ -65,7 +65,9 @@ class LogsIT {
         }
         assertThat(rig.cluster.stop()).isEmpty();
       }
-      assertThat(linesOf(rig)).noneMatch(line -> line.path("level").asText().equals("ERROR"));
+      assertThat(linesOf(rig))
+          .filteredOn(line -> line.path("level").asText().equals("ERROR"))
+          .isEmpty();
     }
   }
 
