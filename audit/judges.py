@@ -399,7 +399,7 @@ def percentiles(record):
 
 @judge
 def narrow(record):
-    """Intervals are as narrow as docs/error-bounds.md and its latency page say."""
+    """Intervals are as narrow as docs/design/error-bounds.md and its latency page say."""
     for result, truth in published(record):
         share = 14 if any(len(name.encode()) > 48 for name in truth.counts) else 10
         for m in result["top_merchants"]:

@@ -6,7 +6,7 @@ Found by a tester of the clients.
 
 ## How it showed
 
-While a bridge was down, its topic got another partition with 100 records, and Kafka deleted the first 60. The next bridge saved 40 and said nothing, where [the guide](../docs/kafka.md) promises that it stops and says which are gone (P81).
+While a bridge was down, its topic got another partition with 100 records, and Kafka deleted the first 60. The next bridge saved 40 and said nothing, where [the guide](../docs/guide/kafka.md) promises that it stops and says which are gone (P81).
 
 ## Cause
 

@@ -14,7 +14,7 @@ A partition without an offset began at the group's time, and Kafka looks a time 
 
 The group's beginning also holds how many partitions the topic had. A partition with a higher number has no history, and begins at its start.
 
-Two other ways to lose an offset were thought through, but not run. If one partition's offset is gone, it begins where it first did, so its records count again and none is skipped. If all are gone, as after a week without a bridge or with a topic that was made anew, nothing tells the group from a new one. `docs/kafka.md` says both.
+Two other ways to lose an offset were thought through, but not run. If one partition's offset is gone, it begins where it first did, so its records count again and none is skipped. If all are gone, as after a week without a bridge or with a topic that was made anew, nothing tells the group from a new one. `docs/guide/kafka.md` says both.
 
 ## Cost
 

@@ -6,7 +6,7 @@ Found by a tester of [the fix for shorter new topics](bug-bridge-misses-smaller-
 
 ## How it showed
 
-On a real broker, the topics of running bridges were deleted, made anew after a pause, and given 30 records each. [The guide](../docs/kafka.md) says that a bridge then joins afresh.
+On a real broker, the topics of running bridges were deleted, made anew after a pause, and given 30 records each. [The guide](../docs/guide/kafka.md) says that a bridge then joins afresh.
 After pauses of 15 and 16 s, all three bridges had exited with status 2 and the message `Kafka has no topic named`. After 6 s, one of two had. Without a pause, or with one of 3 s, the bridges ran on and saved all 30.
 No record was lost or doubled: a restart saved all 30 each time.
 

@@ -6,7 +6,7 @@ Found by a tester of [the fix for topics that are made anew](bug-bridge-skips-re
 
 ## How it showed
 
-A topic on a real broker was made anew while its bridge was paused at offset 100. [The guide](../docs/kafka.md) says that the bridge then joins afresh.
+A topic on a real broker was made anew while its bridge was paused at offset 100. [The guide](../docs/guide/kafka.md) says that the bridge then joins afresh.
 With 30 new records it exited instead, saying that Kafka no longer had offset 100. With exactly 100 it saved none until another record came. Each happened in both runs, and no record was lost.
 
 ## Cause

@@ -7,7 +7,7 @@ Found by a tester of [the fix for added partitions](bug-bridge-added-partition-d
 ## How it showed
 
 On a real broker, a bridge was stopped and its group's one offset was reset. The topic then got another partition with 100 records, and Kafka deleted the first 60.
-A bridge without `--since` saved 40 and said nothing, in both runs, where [the guide](../docs/kafka.md) promises that it stops and says which are gone (P81).
+A bridge without `--since` saved 40 and said nothing, in both runs, where [the guide](../docs/guide/kafka.md) promises that it stops and says which are gone (P81).
 
 ## Cause
 

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the clients. A valid event with the extra field `"x":{"y":1,"y":2}` was set aside as not valid JSON. The API saves the same event, and [the guide](../docs/kafka.md) says that other fields are ignored.
+Found by a tester of the clients. A valid event with the extra field `"x":{"y":1,"y":2}` was set aside as not valid JSON. The API saves the same event, and [the guide](../docs/guide/kafka.md) says that other fields are ignored.
 
 ## Cause
 

@@ -38,4 +38,4 @@ The test lost only its mark as expected to fail, so it is stricter than before. 
 
 **One case still loses records**, and the fix did not cause it. A bridge is stopped, all of its group's offsets are set from outside, a partition is added and gets ten records, and the bridge is started again.
 In both runs those ten were neither saved nor counted. Without the reset, or with a bridge run between the reset and the new partition, all were saved.
-"Fix" calls such a group new, but [the guide](../docs/kafka.md) says that only of a group without any offsets, and promises that an added partition is read from its start.
+"Fix" calls such a group new, but [the guide](../docs/guide/kafka.md) says that only of a group without any offsets, and promises that an added partition is read from its start.

@@ -10,7 +10,7 @@ Found by one who repeated the newest tests on crowded cores.
 
 ## Cause
 
-The test was wrong. A log that its owner cannot open [moves on](../docs/failover.md), here after about 14 seconds, and the three commands had taken longer than that.
+The test was wrong. A log that its owner cannot open [moves on](../docs/design/failover.md), here after about 14 seconds, and the three commands had taken longer than that.
 Owners offer misplaced logs only just after a result, as documented. This cluster publishes no partial results, so after the loss no result comes. The shares were even only if the commands were quick enough that no log had moved.
 
 ## Fix

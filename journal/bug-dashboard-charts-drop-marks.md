@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 
 Found by a tester of the clients. The traffic chart marked 3 redated and 9 delayed windows. The chart of a merchant outside the top 100 marked none, and the traffic chart marked no delay once it was drawn in steps.
-[The guide](../docs/dashboard.md) promises a mark in every chart.
+[The guide](../docs/guide/dashboard.md) promises a mark in every chart.
 
 ## Cause
 

@@ -9,7 +9,7 @@ Found by a tester who was reviewing [another change to the same test](bug-dashbo
 ## Cause
 
 The test was wrong. It shows that a live page needs no requests beside its stream, and so it allowed only the status while three windows passed.
-But once a result is a second later than the grace, the page asks another node for it and may move its stream there, as docs/dashboard.md promises.
+But once a result is a second later than the grace, the page asks another node for it and may move its stream there, as docs/guide/dashboard.md promises.
 
 ## Fix
 

@@ -6,7 +6,7 @@ Found by the checks from outside of commit d1b29dd.
 
 ## How it showed
 
-`docs/security.md` said that a token cannot be limited to a rate, and that open connections with large headers can fill the heap. `docs/monitoring.md` said that `magpie_published_windows_total`
+`docs/guide/security.md` said that a token cannot be limited to a rate, and that open connections with large headers can fill the heap. `docs/guide/monitoring.md` said that `magpie_published_windows_total`
 is the same on each node, but two nodes gave 9 and 1.
 
 ## Cause

@@ -14,7 +14,7 @@ Neither question introduces the asker, so the real voter answers both.
 
 ## Fix
 
-If `give-up` would refuse a voter that the configuration does not list, the node now introduces itself to that voter. If the voter [takes it for part of a copy](../docs/metadata.md#a-copy-of-the-cluster), the command goes on, within two limits.
+If `give-up` would refuse a voter that the configuration does not list, the node now introduces itself to that voter. If the voter [takes it for part of a copy](../docs/design/metadata.md#a-copy-of-the-cluster), the command goes on, within two limits.
 Those are needed because a real node that has moved, and lists only former voters, is rebuffed in the same way, and the name may then be a slip.
 
 - Only the voters in the node's configuration are told to trust their disks. The rebuff says that none of today's voters is among those.

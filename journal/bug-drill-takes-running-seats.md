@@ -23,7 +23,7 @@ We also tried to let a voter ignore claims on its own seat while a third still s
 
 A drill's voter still got the seat of its original if that was down, or if it started empty and alone. We first argued that this looks just like a voter that an operator has moved.
 It does not, since the moved voter's configuration lists the real voters, and the copy's lists only copies. A node now introduces itself to a voter that its configuration does not list, with its address and that list.
-The voter [refuses it](../docs/metadata.md#a-copy-of-the-cluster) if it knows none of those addresses. A node also uses such a voter's metadata only after an answer, or a copy without a vote would have joined the real cluster.
+The voter [refuses it](../docs/design/metadata.md#a-copy-of-the-cluster) if it knows none of those addresses. A node also uses such a voter's metadata only after an answer, or a copy without a vote would have joined the real cluster.
 And voters whose database was made at another address do not ask its members for heirs.
 
 At first, a voter also knew the addresses in its own configuration. Another engineer broke that with a drill on the machine of a retired founder, which the real configurations still listed.

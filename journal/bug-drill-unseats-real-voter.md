@@ -34,7 +34,7 @@ Such a seat now moves to ports of the copy's own host at which nobody answers. T
 
 We first thought of recording where a copy began, and of comparing each member's last start with that. The two edits need no new record, and no code that reads the metadata had to change.
 
-A copy whose configurations list a real voter still [looks like nodes that have moved](../docs/metadata.md#a-copy-of-the-cluster).
+A copy whose configurations list a real voter still [looks like nodes that have moved](../docs/design/metadata.md#a-copy-of-the-cluster).
 
 ## Cost
 

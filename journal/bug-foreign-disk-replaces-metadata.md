@@ -14,7 +14,7 @@ A voter read its cluster's id once, at its start. A founder had none then, and a
 
 ## Fix
 
-A voter now takes up the id when its node has joined. It does not depend on that, though: the first epoch in [the voter's history](../docs/metadata.md#histories-that-conflict) has a random mark, which tells clusters apart from their first election on.
+A voter now takes up the id when its node has joined. It does not depend on that, though: the first epoch in [the voter's history](../docs/design/metadata.md#histories-that-conflict) has a random mark, which tells clusters apart from their first election on.
 
 ## Cost
 

@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 
 Found by a tester of the operator's tasks, on real nodes. A fourth node joined after the voters had been backed up. Then all crashed, the voters went back to the backup, and the fourth node never returned.
-After [the restore from the disks](../docs/operations.md), a group waited for that node. `magpie give-up`, which the documents prescribe, answered "there is no node n4". The group was still unserved 100 s later, in two runs of two (P59, P66). No event was lost.
+After [the restore from the disks](../docs/guide/operations.md), a group waited for that node. `magpie give-up`, which the documents prescribe, answered "there is no node n4". The group was still unserved 100 s later, in two runs of two (P59, P66). No event was lost.
 
 ## Cause
 

@@ -11,7 +11,7 @@ In 160 new runs of an owner that stalled and often failed then, with graces of 0
 
 ## Cause
 
-Both rules of [the deadline](../docs/failover.md#the-deadline-of-a-result) counted from the end of the grace, and added up to 11 s only with the default of 0.5 s. The promise counts from the window's end.
+Both rules of [the deadline](../docs/design/failover.md#the-deadline-of-a-result) counted from the end of the grace, and added up to 11 s only with the default of 0.5 s. The promise counts from the window's end.
 
 ## Fix
 

@@ -23,7 +23,7 @@ The first fix had no reserve, and its least share was 1/4096. The heavy sources 
 ## What is left
 
 After ten heavy sources in turn, a source that wants a quarter of an equal share is still refused, until their spans expire. By calculation, it now takes over 128 names to use up the whole room. A hundred were tested.
-Senders that share one token leave [a fifth to the other tokens](../docs/security.md#limits-for-each-token), as before.
+Senders that share one token leave [a fifth to the other tokens](../docs/guide/security.md#limits-for-each-token), as before.
 
 The fix for regrouped spans caused this bug, since the table used to hold whole exports. That fix stays, because the old bug was a wrong answer and this one is a refusal that the sender sees.
 
@@ -58,7 +58,7 @@ and 529,800 for 561,000 with a token. The rates in the documents were scaled by 
 Someone else only read the first fix, and found nothing beyond what is left above. Only new spans are held against a share, so the retry of a saved span is never refused for it.
 
 A third engineer checked the argument, and built nothing. It passes over one choice: a group could forget the heaviest source's spans early, and answer 429 to every span of that source that is no newer, be it a retry or not.
-That counts nothing twice and refuses the heaviest first. But a retry would no longer be "recognised, and answered with success" for six minutes, as [the documents](../docs/opentelemetry.md#retries) promise, and a late span of that source would never be saved (P25).
+That counts nothing twice and refuses the heaviest first. But a retry would no longer be "recognised, and answered with success" for six minutes, as [the documents](../docs/guide/opentelemetry.md#retries) promise, and a late span of that source would never be saved (P25).
 A token could also shut out another's source by flooding under its name (P68). So that only moves the break, and the conclusion stands. It also stands if a lighter source is owed no more than an equal share.
 
 A tester who did not write the reserve filled one group of real nodes, on heaps of 200 MB, from 60 sources in turn. Ten light sources then had their spans saved, five of them after a crash of all nodes, where the build before refused all ten. Every retry was recognised, and each span counted once.

@@ -11,7 +11,7 @@ The first node took one of its logs. In all of 20 seeds the result took 11.4 to 
 
 ## Cause
 
-An heir puts [its deadline](../docs/failover.md#the-deadline-of-a-result) off while senders may be catching up with its own earlier trouble, which is for four times that trouble's length. It does not know whether they really are.
+An heir puts [its deadline](../docs/design/failover.md#the-deadline-of-a-result) off while senders may be catching up with its own earlier trouble, which is for four times that trouble's length. It does not know whether they really are.
 By reading, a longer stall makes the result later still.
 
 ## Fix

@@ -10,7 +10,7 @@ Of 100,000 new seeds at commit 15be9cd1, seed 71053013 failed because a result c
 
 ## Cause
 
-The test was wrong. A log had moved 3.8 s before the limit, and a sender was still behind. [Every group waits for such a sender](../docs/architecture.md#when-a-window-closes) for up to 4.5 s after any log changes hands,
+The test was wrong. A log had moved 3.8 s before the limit, and a sender was still behind. [Every group waits for such a sender](../docs/design/architecture.md#when-a-window-closes) for up to 4.5 s after any log changes hands,
 but the judge excused only the group that had moved.
 
 ## Fix

@@ -15,7 +15,7 @@ If the blocks of 64 windows were that large, a day took 1,080 reads, where 1,024
 
 ## Fix
 
-A block may now fill a whole entry, which is 4 MiB. Eight larger ones are refused with 400, as a range with too many regions, which is [a documented limit](../docs/architecture.md).
+A block may now fill a whole entry, which is 4 MiB. Eight larger ones are refused with 400, as a range with too many regions, which is [a documented limit](../docs/design/architecture.md).
 A node still answers 503 if its heap is too small for the fold, or if it needs over ten seconds.
 
 ## Cost

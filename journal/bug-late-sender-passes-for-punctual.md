@@ -23,11 +23,11 @@ so nothing was redated, and by then the long outage had begun. After it, each of
 
 ## Is the wait wrong, or the check?
 
-The wait is. [The rules](../docs/architecture.md#when-a-window-closes) let a window wait for four times an outage, but only for senders that were punctual before, and this one had never met a grace.
+The wait is. [The rules](../docs/design/architecture.md#when-a-window-closes) let a window wait for four times an outage, but only for senders that were punctual before, and this one had never met a grace.
 We replayed the seed unchanged up to the end of its faults, and from there denied that one sender its punctuality. The results then took under 90 ms once they had caught up, and the seed passed. So the check stays as it is.
 
 The case breaks that rule, but none of [the listed promises](../audit/promises.md). No window waited for 3 s beyond its grace once the backlog had come (P37), the wait ended within four times the outage (P36),
-and results were on time within 90 s (P59). The [deadlines of a failover](../docs/failover.md#the-deadline-of-a-result) lie at 6.9 and 10 s, and so played no part.
+and results were on time within 90 s (P59). The [deadlines of a failover](../docs/design/failover.md#the-deadline-of-a-result) lie at 6.9 and 10 s, and so played no part.
 The mistake gives a sender only what any punctual one gets. By reading, a clock that is further behind delays the results by that much more, until `max_wait` after the outage at the latest.
 
 ## Fix

@@ -9,7 +9,7 @@ Found by a tester of the promises, on four real nodes with windows of 2 s. One n
 ## Cause
 
 The node was silent while it started, so windows waited up to 8 s for a punctual sender that was behind. Just after one such result the node was offered its logs, although the next window was already 7 s overdue.
-A new owner takes that time for an outage, and waits for the senders afresh. [The deadline of a result](../docs/failover.md#the-deadline-of-a-result) would end that wait, but a node that has just started does not apply it.
+A new owner takes that time for an outage, and waits for the senders afresh. [The deadline of a result](../docs/design/failover.md#the-deadline-of-a-result) would end that wait, but a node that has just started does not apply it.
 
 ## Fix
 

@@ -10,7 +10,7 @@ All five nodes lost power, and one that was no voter stayed away. The logs of wh
 
 ## Cause
 
-[A bookie that has restarted does not trust its disk](../docs/storage.md#a-bookie-does-not-trust-its-disk), so it cannot say that it never had an entry. A takeover then needs the answers of all three members.
+[A bookie that has restarted does not trust its disk](../docs/design/storage.md#a-bookie-does-not-trust-its-disk), so it cannot say that it never had an entry. A takeover then needs the answers of all three members.
 
 ## Why no fix is possible
 

@@ -11,7 +11,7 @@ In all of 20 seeds the result took 17 s. P60 promises 11 s, and names no limit o
 
 ## Cause
 
-Any owner may hold a window for 3 s beyond its grace, and a result needs up to a second more. With a grace of over 7 s that leaves no time for a takeover, so `ResultDeadline` counts [its two times](../docs/failover.md#the-deadline-of-a-result) from the end of the grace.
+Any owner may hold a window for 3 s beyond its grace, and a result needs up to a second more. With a grace of over 7 s that leaves no time for a takeover, so `ResultDeadline` counts [its two times](../docs/design/failover.md#the-deadline-of-a-result) from the end of the grace.
 
 ## Fix
 

@@ -14,7 +14,7 @@ A write-off mattered only to the search for a log's end. Every new owner's repla
 
 ## Fix
 
-Once the members are given up, repair stores [a tombstone](../docs/storage.md#entries-that-are-given-up) for the entry, and a read of it fails with `LostEntries`. A replay steps over it.
+Once the members are given up, repair stores [a tombstone](../docs/design/storage.md#entries-that-are-given-up) for the entry, and a read of it fails with `LostEntries`. A replay steps over it.
 The next intact entry bounds the windows and the times that the lost one may have held. The owner seals those windows and gives no part of them, so they are published with its shards missing. It answers 409 to unknown batches from before
 that time. A publisher whose last result is lost goes on from the one before, and rollups treat a lost summary as one that was not stored.
 

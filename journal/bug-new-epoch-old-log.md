@@ -14,7 +14,7 @@ Elections compare the epoch first, and nothing tied the epoch's file to the data
 
 ## Fix
 
-A voter writes [the voter's history](../docs/metadata.md#histories-that-conflict) before the epoch's file. At a start, the epoch must be the last of that history, and the log must reach both the write
+A voter writes [the voter's history](../docs/design/metadata.md#histories-that-conflict) before the epoch's file. At a start, the epoch must be the last of that history, and the log must reach both the write
 with which that epoch began and the last that the voter saw committed. Otherwise the files count as damaged. That also catches a flipped bit in the epoch's file.
 Before a leader cuts a log back, the voter lowers the record to match, and it refuses to be cut back behind a committed write.
 

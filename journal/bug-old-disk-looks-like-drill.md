@@ -39,7 +39,7 @@ Magpie waits, since a fault may cost time but never a right answer.
 
 ## Cost
 
-Until the operator has decided, the metadata has no quorum. [The table of conflicts](../docs/metadata.md#histories-that-conflict) says what to do.
+Until the operator has decided, the metadata has no quorum. [The table of conflicts](../docs/design/metadata.md#histories-that-conflict) says what to do.
 
 ## Test
 

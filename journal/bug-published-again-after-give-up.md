@@ -14,7 +14,7 @@ Recovery gave the indexes of those entries to the next writer.
 
 ## Fix
 
-Recovery now keeps the index of each entry that a member can name as damaged, and it becomes [a tombstone](../docs/storage.md#entries-that-are-given-up). If the disks cannot say how many entries are gone, the manifest records a gap before the next segment.
+Recovery now keeps the index of each entry that a member can name as damaged, and it becomes [a tombstone](../docs/design/storage.md#entries-that-are-given-up). If the disks cannot say how many entries are gone, the manifest records a gap before the next segment.
 For a group one index is enough, since it spoils every window up to the takeover. In the results log the gap covers every window that has ended. The logs of summaries and of large results skip more indexes than a segment can hold.
 
 At first a single tombstone stood for such entries in every log. That failed in three ways:

@@ -6,7 +6,7 @@ Found by one of those who fixed, reviewed or checked the code after commit d1b29
 
 ## How it showed
 
-Ten entries were acknowledged in a new segment, of which no storage node had read yet. The metadata was put back and [restored from the disks](../docs/operations.md#when-the-metadata-does-not-fit-a-disk). The log went on ten entries early, and nothing reported a loss.
+Ten entries were acknowledged in a new segment, of which no storage node had read yet. The metadata was put back and [restored from the disks](../docs/guide/operations.md#when-the-metadata-does-not-fit-a-disk). The log went on ten entries early, and nothing reported a loss.
 
 ## Cause
 
@@ -15,7 +15,7 @@ A storage node reads the manifests once a second and copies them once a second. 
 ## Fix
 
 A first attempt copied the manifests once more when a node stopped, which did not cover a crash. Now no entry counts in a segment until two members have synced
-[the manifest's tail](../docs/storage.md#segments-that-the-metadata-has-lost), and the restore adds the segments of those tails to the copied manifests.
+[the manifest's tail](../docs/design/storage.md#segments-that-the-metadata-has-lost), and the restore adds the segments of those tails to the copied manifests.
 
 ## Cost
 

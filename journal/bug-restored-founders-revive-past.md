@@ -15,7 +15,7 @@ All that a founder knew of its retirement lay in its data folder, and went back 
 
 ## Fix
 
-There are now [two witnesses outside the backups](../docs/metadata.md#former-voters):
+There are now [two witnesses outside the backups](../docs/design/metadata.md#former-voters):
 
 - A node whose seat passes on writes a note beside its data folder. With that note it does not take the seat again, and one of three founders is enough to stop the others.
 - Voters that all start ask the other members in their databases before they elect. An heir answers with the seats, even if the founders were removed.

@@ -35,7 +35,7 @@ ZooKeeper elects and syncs by position, and `History` compared only positions to
 
 ## Fix
 
-Voters exchange checksums of their latest writes with every question. [The manual](../docs/metadata.md#two-versions-of-the-log) has the rules, and [models/voters.pml](../models/README.md#the-voters) was written for them.
+Voters exchange checksums of their latest writes with every question. [The manual](../docs/design/metadata.md#two-versions-of-the-log) has the rules, and [models/voters.pml](../models/README.md#the-voters) was written for them.
 
 | Option | Verdict |
 |---|---|

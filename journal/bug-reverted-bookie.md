@@ -14,10 +14,10 @@ The bookie's guard assumes that a disk goes back only while its process is down.
 
 ## Fix
 
-The bookie [leaves a mark](../docs/storage.md#storage-does-not-trust-the-metadata) in the metadata every second. A takeover does not believe a bookie whose mark is behind the recorded one,
+The bookie [leaves a mark](../docs/design/storage.md#storage-does-not-trust-the-metadata) in the metadata every second. A takeover does not believe a bookie whose mark is behind the recorded one,
 and a bookie that finds such a mark begins a new run.
 
-A takeover also compares the end that it finds with [what the members have recorded](../docs/storage.md#disks-that-have-gone-back), and with what its node has heard as a standby. If entries are missing, it asks again,
+A takeover also compares the end that it finds with [what the members have recorded](../docs/design/storage.md#disks-that-have-gone-back), and with what its node has heard as a standby. If entries are missing, it asks again,
 believes nobody who says "never had it", and waits for the member that has them.
 
 A machine that is put back by under two marks is still not noticed if neither of those sources knows of the entries. That is two seconds only while the node reaches the voters, and longer above 32 nodes.

@@ -15,10 +15,10 @@ A voter was proven for good once it had caught up, on the assumption that a disk
 
 ## Fix
 
-The first attempt looked only at B. It ended a proof when the clock stepped forward, and made C keep its writes and [report the conflict](../docs/metadata.md#histories-that-conflict). Both are still in place, but
+The first attempt looked only at B. It ended a proof when the clock stepped forward, and made C keep its writes and [report the conflict](../docs/design/metadata.md#histories-that-conflict). Both are still in place, but
 they were not enough: with real nodes and CRIU, which moves both clocks, 784 of 2,184 events with a receipt were still lost.
 
-B cannot know that it has gone back, but A can know that B may have. So voters now [witness each other](../docs/metadata.md#a-machine-may-be-resumed-from-a-snapshot), and a proof lasts only while its holder keeps watch:
+B cannot know that it has gone back, but A can know that B may have. So voters now [witness each other](../docs/design/metadata.md#a-machine-may-be-resumed-from-a-snapshot), and a proof lasts only while its holder keeps watch:
 
 - If the snapshot is older than A's last contact with B, then B repeats a serial number, and A's proof ends.
 - If it is younger, then A has been out of touch from the snapshot until B was resumed. After five seconds of that, A's proof ends.
@@ -41,7 +41,7 @@ each second less makes it likelier that one crash on busy machines stops the met
 Five voters remove both cases as long as one machine at most is away. With two away the same argument returns: A and A' lag unknowingly, B is resumed, and C and D, which hold the writes, are silent. The three see just what they would if C and D had crashed, and must go on, since the loss of a zone takes two voters.
 Any rule that lets three of five both commit and elect has quorums that share only B. Electing only with four would close it, and would stop at every double failure.
 
-What removes it for any number of voters is a hypervisor that reports the resume, so that [the node halts](../docs/deploying.md#snapshots-of-machines), or booting from the snapshot's disk.
+What removes it for any number of voters is a hypervisor that reports the resume, so that [the node halts](../docs/guide/deploying.md#snapshots-of-machines), or booting from the snapshot's disk.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The database checks the files against the inventory before each such reading. If
 So the new check sets no files aside by itself, and a false alarm would cost one restart of the voter.
 
 A related suspicion was that a stray copy such as `log.100.bak` makes a voter count as damaged. It does, and rightly, since ZooKeeper ignores the suffix and loads the copy.
-Nothing is lost. `status` names the file, and the database is whole again once that is moved away. [The metadata page](../docs/metadata.md#damaged-and-full-disks) now says so.
+Nothing is lost. `status` names the file, and the database is whole again once that is moved away. [The metadata page](../docs/design/metadata.md#damaged-and-full-disks) now says so.
 
 ## Cost
 

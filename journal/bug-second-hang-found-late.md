@@ -20,7 +20,7 @@ A slow task raises the limit only as far as the compute threads really worked me
 A fixed limit would send a log round for ever if its lawful work takes longer. One that doubles with each slow task would find the third hang as late as this one.
 
 That left a thread that spins, or hangs while others work hard, and a hang after work that really was slow. No node can tell those from slow work by itself, but another node can try the same work.
-So a task that is over four seconds old, whatever the limit, now puts its node under [the deadline of a result](../docs/failover.md#the-deadline-of-a-result): 6.9 s after a window's end, a standby takes the logs.
+So a task that is over four seconds old, whatever the limit, now puts its node under [the deadline of a result](../docs/design/failover.md#the-deadline-of-a-result): 6.9 s after a window's end, a standby takes the logs.
 A standby whose own compute threads have been as slow in the last two minutes does not, so lawful work does not go round.
 
 ## Cost

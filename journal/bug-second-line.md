@@ -15,15 +15,15 @@ A storage node kept nothing with which to judge the metadata. At its start it ev
 
 ## Fix
 
-Each storage node keeps [a history of marks](../docs/storage.md#storage-does-not-trust-the-metadata) both in the metadata and on its disk, and objects if the metadata lacks
+Each storage node keeps [a history of marks](../docs/design/storage.md#storage-does-not-trust-the-metadata) both in the metadata and on its disk, and objects if the metadata lacks
 the disk's last mark. Takeovers check each member's mark themselves, and stop while two machines object. The node also keeps a copy of the manifests, from which an operator
-can have them [restored](../docs/operations.md#when-the-metadata-does-not-fit-a-disk).
+can have them [restored](../docs/guide/operations.md#when-the-metadata-does-not-fit-a-disk).
 
 Comparing the counter with the newest ledger would not do, because other nodes raise the counter. A plain count for each node would not tell a copy's disk from a later
 state of the true one, so each run has a random token. That is what lets the cluster go on without a node that was given a drill's disk: the metadata shows that the node has run here with another disk.
 
 At first that was all, and a step back that undid no mark still lost a segment of the last second. The fault was to learn of segments by a timer. Now the writer has two members sync
-[the manifest's tail](../docs/storage.md#segments-that-the-metadata-has-lost) before an entry counts in a new segment, and a takeover asks for those tails and lists the lost segments again.
+[the manifest's tail](../docs/design/storage.md#segments-that-the-metadata-has-lost) before an entry counts in a new segment, and a takeover asks for those tails and lists the lost segments again.
 The members could have waited for a mark instead, but appends would then wait for the voters, and a member that is cut off from them could take nothing.
 
 That still lost a segment if its members were down when the log was next taken over, as when some nodes start late after a crash of all. We had argued that to wait for them would stop the cluster at each single failure.

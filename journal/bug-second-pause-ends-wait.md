@@ -16,7 +16,7 @@ so that limit also applied where all had.
 
 ## Fix
 
-That limit is gone, and each long outage earns its own wait. An owner that stalls alone is bounded by its standbys, which can tell, and which take its log at [the deadline of the result](../docs/failover.md#the-deadline-of-a-result).
+That limit is gone, and each long outage earns its own wait. An owner that stalls alone is bounded by its standbys, which can tell, and which take its log at [the deadline of the result](../docs/design/failover.md#the-deadline-of-a-result).
 
 ## Cost
 

@@ -14,7 +14,7 @@ In the second run, receipts had recovered 20 s before the limit of P59.
 
 ## Cause
 
-On busy processors, some group's thread stands still for 200 ms every few seconds, or some batch waits for 300 ms. For 4.5 s after each such fault, [every group waits](../docs/architecture.md#when-a-window-closes)
+On busy processors, some group's thread stands still for 200 ms every few seconds, or some batch waits for 300 ms. For 4.5 s after each such fault, [every group waits](../docs/design/architecture.md#when-a-window-closes)
 for a sender that had been punctual and whose watermark is behind, until 3 s after the grace. Two kinds of sender look like that for as long as the pauses go on, although nothing holds them up:
 
 1. **One that has left without a last watermark.** Sessions age only at a seal that leaves no overdue window open, since a burst of seals must not pass for time. With windows of 3 s or less, a seal that has waited for those 3 s is never such a seal.
@@ -38,7 +38,7 @@ None. We tried one change for each kind. Each made its test below pass, and neit
 
 So each would put events into the wrong window to gain three seconds, and we could not show on the day of a release that this is rare. A sound fix for the second kind would remember whether a session's watermark was on time at the last prompt seal, which changes the checkpoint.
 
-A sender avoids both by sending timely watermarks, and [one far in the future](../docs/api.md#watermarks) when it leaves.
+A sender avoids both by sending timely watermarks, and [one far in the future](../docs/guide/api.md#watermarks) when it leaves.
 
 ## Cost
 

@@ -20,7 +20,7 @@ None yet. Only [the repetition](bug-slow-folds-go-round-again.md) is fixed. We w
 - **Bear a task for longer while it uses a processor.** The first slow fold looks just like a task that spins for ever on one node. That node must lose its logs early enough for its heirs to keep P60, and they need up to 2 s after the takeover.
   So this could cover folds of up to about 8 s at best, with no margin, and a slower one must cost a takeover. Its result then takes the wait and a whole second fold.
 - **Let nodes tell each other how long their folds take.** One node's slow task would then raise every node's limit, and a real hang elsewhere would be found too late for P60. It would have to count only once two nodes have been slow.
-- **Give the second publisher more time,** as [a second try to open a log](../docs/failover.md#the-failure-detector) gets, and pass that on with each offer. This seems the best. It would end the fight after one takeover, but the first result would still be late, which the test does not allow.
+- **Give the second publisher more time,** as [a second try to open a log](../docs/design/failover.md#the-failure-detector) gets, and pass that on with each offer. This seems the best. It would end the fight after one takeover, but the first result would still be late, which the test does not allow.
 
 ## Cost
 

@@ -16,7 +16,7 @@ but it was made from the last write that this voter had logged itself, which is 
 
 ## Fix
 
-Those files are gone. In [the voter's history](../docs/metadata.md#histories-that-conflict), each epoch names the last write that its leader had, and the log must have exactly that write before the epoch's first.
+Those files are gone. In [the voter's history](../docs/design/metadata.md#histories-that-conflict), each epoch names the last write that its leader had, and the log must have exactly that write before the epoch's first.
 The record comes from the leader and has a checksum, so it does not depend on how the voter got its data. We did not use ZooKeeper's digests: one false mismatch would strike all voters at once.
 
 ## Cost

@@ -24,7 +24,7 @@ The first fix waited 4.5 s after any takeover, and at most 3 s beyond the grace.
 
 Now a group asks before it gives up on a punctual sender whose watermark is behind. `RollCall` asks every node whether it holds batches that it cannot get saved, and whether one of its logs stands still.
 A node that does not answer counts as a fault too. One rule then covers every fault, wherever it was: it holds the window for that sender until 4.5 s after its end.
-Only the limit depends on [the kind of fault](../docs/architecture.md#when-a-window-closes). That also closes the cases of a bad link, and of a node without logs.
+Only the limit depends on [the kind of fault](../docs/design/architecture.md#when-a-window-closes). That also closes the cases of a bad link, and of a node without logs.
 
 The Java client now leaves a silent node after 4 s at most. After a move, a new batch carries no watermark while it overtakes old ones, or the window would stop waiting for those.
 A first attempt held the new batches back instead. While one group was down, that would have kept their events from all the others.

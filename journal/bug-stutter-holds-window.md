@@ -29,7 +29,7 @@ now ends 4.5 s after the grace, or when the longest outage alone would have ende
 
 Both parts were estimates, and left a case: an owner that failed for good at the end of such a wait. It was borne for 4.4 s more, and its heir took the overdue window for one long outage and waited for another 4.5 s. We saw 12.3 and 15.9 s.
 
-The third part is [a deadline](../docs/failover.md#the-deadline-of-a-result) that is counted back from the promise, and holds whatever `SealPolicy` estimates. An owner cannot tell whether it alone has stalled, but its standbys can.
+The third part is [a deadline](../docs/design/failover.md#the-deadline-of-a-result) that is counted back from the promise, and holds whatever `SealPolicy` estimates. An owner cannot tell whether it alone has stalled, but its standbys can.
 So an owner that has lately stalled says in its heartbeats for how long it has held a window. A standby that has seen no trouble of its own takes the log 6.9 s after the window's end, and seals 10 s after it at the latest.
 Where a second node or the storage is in trouble too, the standby is not calm, and the window waits for its backlog as before (P36).
 

@@ -24,7 +24,7 @@ Deleting the file no longer keeps a running process from using its token. Revoki
 
 `CredentialsTest.aTokensFileThatIsBeingRewrittenCountsAsItWasLastRead` failed before the fix.
 In the tester's case, `top` now goes on. The bridge outlasts the empty file, but exited in that case all the same: it showed the new token before the nodes had read it, and it stops when its token is refused.
-So keep [the documented order](../docs/security.md#rotating), in which the nodes get a token before the senders do.
+So keep [the documented order](../docs/guide/security.md#rotating), in which the nodes get a token before the senders do.
 That exit breaks no promise. A node must refuse a token that it does not know yet (P82), and the rotation without a restart is described only for that order.
 The bridge cannot tell such a token from a revoked one, so it ends with the reason, as it does for a token without the scope. Its records stay in Kafka for its next start.
 

@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 
 Found by a tester of the clients. `top` was started while its node waited for the other two. It showed results once the cluster was up, but none in the 25 s after that node was killed.
-A `top` with the same URL that was started later showed 25. [The guide](../docs/commands.md) says that it outlives any one node.
+A `top` with the same URL that was started later showed 25. [The guide](../docs/guide/commands.md) says that it outlives any one node.
 
 ## Cause
 
@@ -17,7 +17,7 @@ A `ResultFeed` on a discovered cluster now repeats the search until it knows fiv
 Searching only when a result is overdue would be too late, since the only known node may be dead by then. `verify --follow` uses the same feed.
 As before, only nodes that are listed as up are taken, so a copy of the cluster does not lead a reader to the real nodes.
 
-The Kafka bridge still looks for other nodes only when it starts. [Its guide](../docs/kafka.md) asks for several URLs, since a token that may only send cannot look at all.
+The Kafka bridge still looks for other nodes only when it starts. [Its guide](../docs/guide/kafka.md) asks for several URLs, since a token that may only send cannot look at all.
 
 ## Cost
 

@@ -9,7 +9,7 @@ The first node took one of its logs, and the result took over 11 s (P60), althou
 
 ## Cause
 
-Only a calm heir [sealed by 10 s](../docs/failover.md#the-deadline-of-a-result). A node was not calm for 14 s after any trouble of its own, however short, unless a window had ended and been published since. It then waited for the backlog, as it must after two faults that overlap (P36).
+Only a calm heir [sealed by 10 s](../docs/design/failover.md#the-deadline-of-a-result). A node was not calm for 14 s after any trouble of its own, however short, unless a window had ended and been published since. It then waited for the backlog, as it must after two faults that overlap (P36).
 
 ## Fix
 

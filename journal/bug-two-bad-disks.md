@@ -14,7 +14,7 @@ A receipt follows two syncs, so two disks are all that knows of an entry.
 
 ## Fix
 
-The entries cannot be saved, but their loss can be reported. Each storage node [records in the metadata](../docs/storage.md#disks-that-have-gone-back) how far it has synced each open ledger, with every mark and when it stops.
+The entries cannot be saved, but their loss can be reported. Each storage node [records in the metadata](../docs/design/storage.md#disks-that-have-gone-back) how far it has synced each open ledger, with every mark and when it stops.
 A takeover never ends a log below what two members have recorded, or what its node has heard as a standby. The missing entries keep their places, and `status` says that every copy of them is lost.
 
 After a crash the records lack the last second. So a node also notes at its start whether its disk has lost what it recorded. If two members have, nothing says where the log ended, even if the third has all that was recorded.

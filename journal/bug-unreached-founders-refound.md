@@ -15,7 +15,7 @@ Three empty data folders and a list of three voters are exactly what a first sta
 
 ## Fix
 
-A node whose seat passes on writes [a note beside its data folder](../docs/metadata.md#former-voters), which erasing that folder leaves alone. It then takes no seat, says why in `magpie status`, and joins the real cluster as soon as it reaches it.
+A node whose seat passes on writes [a note beside its data folder](../docs/design/metadata.md#former-voters), which erasing that folder leaves alone. It then takes no seat, says why in `magpie status`, and joins the real cluster as soon as it reaches it.
 
 ## Why no fix is possible
 

@@ -35,7 +35,7 @@ This one stayed a documented limit for longer, because ZooKeeper's quorum protoc
 
 - **History:** voter a is replaced while its old process lives. The leader and old a commit a write.
   New a and the third voter, both proven, elect one of themselves without it.
-- **Fix:** the guard's own questions carry each voter's latest run ([metadata.md](../docs/metadata.md#a-replaced-process-may-still-be-alive)).
+- **Fix:** the guard's own questions carry each voter's latest run ([metadata.md](../docs/design/metadata.md#a-replaced-process-may-still-be-alive)).
 - **Not chosen:** a handshake on ZooKeeper's connections. Its hooks are not public, and would block the
   thread that accepts followers. Having each follower ask its leader, once connected, needs no handshake.
   A roster in memory alone is forgotten if the two others restart and hear only the old process.
@@ -162,7 +162,7 @@ shifts the dice. None lost or doubled an event, or broke a bound.
 - **Cause:** a retry whose region was retired meanwhile is refused only if no owner has it. An owner
   that had been replaced without noticing said that it had not.
 - **Fix:** an owner confirms that it still is one before it says no. A try that is still on its way
-  when the region is retired can yet be saved after another try's 400; [api.md](../docs/api.md) says so.
+  when the region is retired can yet be saved after another try's 400; [api.md](../docs/guide/api.md) says so.
 - **Test:** `anOwnerThatWasReplacedDoesNotDenyThatABatchIsSaved`, all 20 seeds.
 
 ## Two runs under one id took turns for ever

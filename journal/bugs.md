@@ -2,7 +2,7 @@
 
 Most were found by checks from outside of commit d1b29dd. Each file tells how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it.
 Its section "Review", if it has one, tells what someone who did not write the fix did to break it. [Earlier bugs](bugs-found.md) share one file.
-What is still broken is listed in [the README](../README.md#known-issues) if it can lose data or give a wrong answer, and otherwise in [the known issues](../docs/known-issues.md).
+What is still broken is listed in [the README](../README.md#known-issues) if it can lose data or give a wrong answer, and otherwise in [the known issues](../docs/guide/known-issues.md).
 
 ## Open
 

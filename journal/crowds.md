@@ -24,7 +24,7 @@ standbys taken from a ring it had 247 and 231. `CrowdScenariosTest` keeps it so.
 - **Gossip** for membership and results. It bounds everything, but is a second source of truth beside
   the store, and news takes several rounds. Not built.
 - **ZooKeeper's observers.** They spread the sessions, but leave the watches as they are, and the
-  guard against old disks would have to learn about them. Not built; it is [the next step](../docs/scaling.md#what-would-break-first).
+  guard against old disks would have to learn about them. Not built; it is [the next step](../docs/benchmarks/scaling.md#what-would-break-first).
 - **Trees worked out from the view, and pauses that grow with the cluster.** No new state and no new
   agreement. Up to 32 members nothing changes, so the fault runs of small clusters still count. Chosen.
 
@@ -57,7 +57,7 @@ The fold asks 16 nodes, which ask 16 each. But a relay answers after its wait wi
 root asks for the rest one by one. On overloaded machines the root so came to hold dozens of parts for each of
 several windows, and relays held decoded parts for every repeated request. At least nine nodes with 120 MB of
 heap ran out of it, the publishers among them, and results fell 114 s behind
-([the run](../docs/scaling/dense.json)). No promise was broken.
+([the run](../docs/benchmarks/scaling/dense.json)). No promise was broken.
 
 Now the root folds its 16 smallest parts whenever it has more than 16 and still waits. That bounds its
 memory, and takes the chain off the critical path: what is left for the last arrival is about 16 merges.

@@ -25,7 +25,7 @@ other. The voters must be named: a default of "the first three" would change the
 - `systemd-analyze verify` has no complaint, and `systemd-analyze security` rates the unit's exposure
   at 1.7 of 10. `MemoryDenyWriteExecute` is left off, as the JVM compiles code.
 - A node with every role ran under `strace`, through a doubling and a halving, and made no system call outside
-  the unit's filter. Only [later](../docs/deploying.md#installing) did a real systemd start the unit.
+  the unit's filter. Only [later](../docs/guide/deploying.md#installing) did a real systemd start the unit.
 
 ## Small nodes
 

@@ -42,7 +42,7 @@ there too, so they survive crashes exactly.
 
 ### If one partition's offset is lost
 
-It was suspected that this breaks the promise of exactly once, since the partition then begins where it first did and its records count again. They do, but the promise has always held only while [Kafka keeps the group's offsets](../docs/kafka.md#why-it-is-exactly-once).
+It was suspected that this breaks the promise of exactly once, since the partition then begins where it first did and its records count again. They do, but the promise has always held only while [Kafka keeps the group's offsets](../docs/guide/kafka.md#why-it-is-exactly-once).
 The bridge sends nothing from a partition before Kafka has confirmed an offset for it, so no kill or pause of a bridge leads there. It takes an operator who deletes the offset, or a broker that loses what it confirmed. This is reasoned, not run.
 
 ## Saved or set aside

@@ -32,7 +32,7 @@ This was the same load, with seed 9601, while other programs took a third of the
 | 98 to 122 s | 0.5 s, falling to 0.2 s | 4.8 s, falling to 3.6 s | It looks like [the bug](bug-short-pauses-keep-results-late.md). That run did not log whom it waited for. |
 | from 126 s | 0.1 to 0.2 s | 0.7 to 0.9 s | |
 
-One node lost four logs at 36 s, because it had held a window for 7 to 9 s. That is [the rule for a result's deadline](../docs/failover.md#the-deadline-of-a-result), which cannot tell a node that waits for a real backlog after its own stalls from one that is failing.
+One node lost four logs at 36 s, because it had held a window for 7 to 9 s. That is [the rule for a result's deadline](../docs/design/failover.md#the-deadline-of-a-result), which cannot tell a node that waits for a real backlog after its own stalls from one that is failing.
 Each log moved once, which P61 allows.
 
 ## The torture that fell behind at 3 million events a second

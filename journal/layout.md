@@ -1,7 +1,7 @@
 # The server's folders
 
 Many hands wrote the server quickly. Before 0.2 I read all of it, following one event from the socket and one window
-through a takeover. [The map](../docs/architecture.md#the-servers-folders) shows the result.
+through a takeover. [The map](../docs/design/architecture.md#the-servers-folders) shows the result.
 
 ## What I found
 

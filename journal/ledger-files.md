@@ -64,7 +64,7 @@ a parser of the journal's private format.
 
 BookKeeper keeps what it is good at and we could not cheaply match: the journal's group commit, the server and the client.
 `GuardedBookie` implements its `Bookie` interface, and `FailStopJournal` extends its `Journal` at three hooks. There is no
-reflection any more. `FailingWritesTest` notices if an upgrade stops calling those hooks. [docs/storage.md](../docs/storage.md#on-disk) describes the rest.
+reflection any more. `FailingWritesTest` notices if an upgrade stops calling those hooks. [docs/design/storage.md](../docs/design/storage.md#on-disk) describes the rest.
 
 **The price is that about 1,000 lines of storage engine are now ours and not a library's**, against about 400 lines of workarounds that
 went. They have had hours of tests, where BookKeeper's have had years of use. What makes it tolerable is that the job is small:

@@ -21,7 +21,7 @@ The first three were tried in early measurements.
 
 The chosen rule never asks whether a disk is old, which cannot be known. One number, taken from the
 ledger counter at each start, divides the ledgers that a run has witnessed from the rest. We keep that
-counter ourselves, by compare-and-set, so that it certainly rises. [docs/storage.md](../docs/storage.md)
+counter ourselves, by compare-and-set, so that it certainly rises. [docs/design/storage.md](../docs/design/storage.md)
 has the argument.
 
 It had two welcome effects. Fences no longer need the disk, so they cost no fsync and work when it is

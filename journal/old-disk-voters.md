@@ -40,7 +40,7 @@ beat the good copy in the next election, without ever having served.
 
 The guard sits inside discovery, ZooKeeper's own round of promises. The leader withholds its own
 acknowledgement until a quorum of proven voters, or a quorum plus one, has promised. That is one rule,
-and safety follows from ZooKeeper's usual argument. [docs/metadata.md](../docs/metadata.md) gives it.
+and safety follows from ZooKeeper's usual argument. [docs/design/metadata.md](../docs/design/metadata.md) gives it.
 It adds two round trips to an election. Its price is that a cold start needs 3 of 3, or 4 of 5.
 
 It needs some help to make progress. A voter does not start electing until enough others are up. A

@@ -19,7 +19,7 @@ machine is full, when several owners struggle, when the standby's own link is po
 - **Judge the owner against the standby.** Chosen. A takeover helps only if the taker would do better, so that is the one question to ask.
 
 The detector compares two pairs of like things: the owner's silence with the delay after which the standby hears from anybody, and the owner's stall
-with the standby's own. [The page on failover](../docs/failover.md) describes it. A paused standby, a cut-off one, an overloaded cluster and
+with the standby's own. [The page on failover](../docs/design/failover.md) describes it. A paused standby, a cut-off one, an overloaded cluster and
 storage that is down for all are then one case, in which the standby is no better off.
 
 ## What went, and what became of the failure that had led to it
@@ -105,7 +105,7 @@ It keeps up to three tries open, and stops looking as soon as its own node answe
 
 ## On real machines
 
-[The benchmarks](../docs/benchmarks.md) have the runs. On five 4-core VMs with room to spare, nine pauses delayed a result by at most 1.2 s and eight power cuts by up to 3.2 s,
+[The benchmarks](../docs/benchmarks/benchmarks.md) have the runs. On five 4-core VMs with room to spare, nine pauses delayed a result by at most 1.2 s and eight power cuts by up to 3.2 s,
 where 0.2 took 1.4 to 3.3 s. A rolling restart cost 0.5 s.
 
 **On full machines the new detector is worse than the old rules.** It took logs from live nodes in every cold start on 2-core VMs, where 0.2.0 took at most one, and 16 times after

@@ -6,7 +6,7 @@ The project began with a rule of thumb: counter tables want a shallow balanced t
 chain. Early measurements agreed in part. They left open *why*, what to do when a cluster forces several stages on
 any tree, and how a merge can know how much error to spend. So the trees became data, and `magpie shapes` folds one
 window through all of them. The figures here are from seed 1 at 30 million events; the commands are in
-[error-bounds.md](../docs/error-bounds.md).
+[error-bounds.md](../docs/design/error-bounds.md).
 
 ## Counts
 

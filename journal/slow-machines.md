@@ -3,7 +3,7 @@
 ## The problem
 
 Five machines held 12 to 16 million events a second, so I expected 40 to hold 100 million. They did not
-hold 24: results came after 3 s ([the run](../docs/scaling/rate-40-even.json)). I looked for something that
+hold 24: results came after 3 s ([the run](../docs/benchmarks/scaling/rate-40-even.json)). I looked for something that
 grew with the cluster, and found nothing. Every machine had three groups and 1,500 sources, and for that same work its node
 needed between 0.6 and 1.8 cores. The machines as a whole were three quarters busy, and four were full.
 
@@ -27,7 +27,7 @@ Those two numbers are guesses that were tried on these machines only, where full
 
 ## The result
 
-The same 40 machines, [with handicaps](../docs/scaling/rate-40.json). This run also had longer to warm up, so
+The same 40 machines, [with handicaps](../docs/benchmarks/scaling/rate-40.json). This run also had longer to warm up, so
 not all of the gain is theirs.
 
 | | Even shares | Handicaps |
@@ -44,7 +44,7 @@ takeovers that follow spread the overload instead of ending it. That was [mended
 
 ## Measured again
 
-With those rules and five groups a machine, 40 new VMs [held 74 M/s](../docs/scaling.md#the-highest-rate). I had blamed part of the gap on comparing different
+With those rules and five groups a machine, 40 new VMs [held 74 M/s](../docs/benchmarks/scaling.md#the-highest-rate). I had blamed part of the gap on comparing different
 machines, so this time the fives were the same 40, all running at once. That guess was wrong, or at least not enough: all eight held 3 M/s a machine,
 where my steps ended, against 1.86 among 40. I had taken the top step from the earlier runs, so the fives' limit is not known, and 62% is only a ceiling.
 

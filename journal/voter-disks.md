@@ -41,7 +41,7 @@ An empty database counted, so three voters could empty themselves one after anot
 leader at some time, and a failure to write never counts as damage.
 
 **Whether a voter stays proven** across such a restart. It could, since the process remembers how far its log reached. That would let
-two voters resume while the third is down. We left it out, because it changes the argument in [the metadata store](../docs/metadata.md).
+two voters resume while the third is down. We left it out, because it changes the argument in [the metadata store](../docs/design/metadata.md).
 
 ## Wrong guesses
 

@@ -1,4 +1,4 @@
-# A start for Prometheus. docs/monitoring.md explains it.
+# A start for Prometheus. docs/guide/monitoring.md explains it.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

@@ -6,7 +6,7 @@ import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a bridge is told. docs/kafka.md describes each value.
+ * What a bridge is told. docs/guide/kafka.md describes each value.
  *
  * @param sinceMs where a partition begins that the group has never read; null for its start
  * @param sinceNow whether that time is the start of this bridge

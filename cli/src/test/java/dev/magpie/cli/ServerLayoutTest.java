@@ -9,7 +9,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Holds the server's folders to the map in docs/architecture.md. */
+/** Holds the server's folders to the map in docs/design/architecture.md. */
 class ServerLayoutTest {
   static final JavaClasses SERVER =
       new ClassFileImporter()

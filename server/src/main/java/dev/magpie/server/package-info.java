@@ -1,5 +1,5 @@
 /**
- * A Magpie node. docs/architecture.md draws it.
+ * A Magpie node. docs/design/architecture.md draws it.
  *
  * <ul>
  *   <li>An event's way: {@code api}, {@code ingest}, {@code shard}, {@code fold}, {@code baseline},

@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = {
       "Runs the reference load on a local cluster of its own, and checks every answer.",
-      "The last line is a JSON summary, which docs/benchmark.md explains."
+      "The last line is a JSON summary, which docs/benchmarks/benchmark.md explains."
     },
     footer = {
       "  magpie bench --rate 200k --sources 400",

@@ -80,7 +80,8 @@ public final class ShapesCommand implements Callable<Integer> {
       names = "--summaries",
       split = ",",
       paramLabel = "NAME",
-      description = "Any of these (all): ${DEFAULT-VALUE}. docs/error-bounds.md explains them.")
+      description =
+          "Any of these (all): ${DEFAULT-VALUE}. docs/design/error-bounds.md explains them.")
   private List<String> summaries = ShapeStudy.SUMMARIES;
 
   @Option(

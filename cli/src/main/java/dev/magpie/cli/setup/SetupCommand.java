@@ -49,7 +49,7 @@ public final class SetupCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
-      description = "The hosts and their roles; see docs/deploying.md.")
+      description = "The hosts and their roles; see docs/guide/deploying.md.")
   private Path list;
 
   @Option(

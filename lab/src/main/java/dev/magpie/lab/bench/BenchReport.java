@@ -6,7 +6,10 @@ import java.math.MathContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The last line of a benchmark. docs/benchmark.md explains each figure; names never change. */
+/**
+ * The last line of a benchmark. docs/benchmarks/benchmark.md explains each figure; names never
+ * change.
+ */
 public record BenchReport(
     boolean ok,
     List<String> problems,

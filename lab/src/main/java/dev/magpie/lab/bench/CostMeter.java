@@ -36,7 +36,7 @@ final class CostMeter implements Callable<CostMeter.Cost> {
     }
   }
 
-  /** See docs/benchmark.md. */
+  /** See docs/benchmarks/benchmark.md. */
   record Cost(
       long savedPerSecond,
       BenchReport.Cpu cpuSecondsPerMillion,

@@ -3,7 +3,9 @@ package dev.magpie.server.cluster;
 import java.util.Collection;
 import java.util.List;
 
-/** On how many machines a new segment of a log is stored. docs/storage.md has the reasons. */
+/**
+ * On how many machines a new segment of a log is stored. docs/design/storage.md has the reasons.
+ */
 public final class Copies {
   /** The value of {@code storage.copies} that leaves it to the cluster's machines. */
   public static final int AUTO = 0;

@@ -3,7 +3,7 @@ package dev.magpie.server.config;
 import java.nio.file.Path;
 
 /**
- * The files of a secured node. docs/security.md describes each.
+ * The files of a secured node. docs/guide/security.md describes each.
  *
  * @param ca whoever holds a certificate from it is a node of this cluster
  * @param apiCertificate shown to clients and readers; by default the node's own

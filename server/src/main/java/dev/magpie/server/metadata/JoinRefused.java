@@ -13,7 +13,7 @@ public final class JoinRefused extends Exception {
     Release ours = Version.RELEASE;
     if (!ours.knows(format) && !UpgradeFromFormat8.appliesTo(format)) {
       throw new JoinRefused(
-          "%s has format %d, of %s, but Magpie %s needs %s. See Upgrading in docs/operations.md"
+          "%s has format %d, of %s, but Magpie %s needs %s. See Upgrading in docs/guide/operations.md"
               .formatted(
                   holder,
                   format,

@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs as lists of BookKeeper ledgers. docs/storage.md has the protocol and why it is safe. */
+/**
+ * Logs as lists of BookKeeper ledgers. docs/design/storage.md has the protocol and why it is safe.
+ */
 public final class LedgerLogStore implements LogStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerLogStore.class);
   private static final long SLOW_MS = 500;

@@ -1,6 +1,6 @@
 /**
- * Keeps a working owner for every log: through failures, rebalancing and shutdown. docs/failover.md
- * tells the whole story.
+ * Keeps a working owner for every log: through failures, rebalancing and shutdown.
+ * docs/design/failover.md tells the whole story.
  *
  * <p>Begin with {@link FailoverController}. The {@link FailureDetector} finds that an owner lags,
  * the log's {@link Standby} prepares and gives the owner up, the controller claims the log, and

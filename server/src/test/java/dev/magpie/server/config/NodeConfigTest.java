@@ -39,7 +39,7 @@ class NodeConfigTest {
   void theDocumentedExamplesAreReadAndWrittenBack() throws IOException {
     List<NodeConfig> examples =
         Pattern.compile("(?s)```toml(.*?)```")
-            .matcher(Files.readString(Path.of("../docs/configuration.md")))
+            .matcher(Files.readString(Path.of("../docs/guide/configuration.md")))
             .results()
             .map(example -> NodeConfig.parse(example.group(1), FOLDER))
             .toList();
@@ -50,7 +50,7 @@ class NodeConfigTest {
 
   @Test
   void everyNumberOfCopiesThatThePageOnStorageDescribesIsAccepted() throws IOException {
-    String page = Files.readString(Path.of("../docs/storage.md"));
+    String page = Files.readString(Path.of("../docs/design/storage.md"));
 
     assertThat(Pattern.compile("`(copies = \\d+)`").matcher(page).results())
         .isNotEmpty()

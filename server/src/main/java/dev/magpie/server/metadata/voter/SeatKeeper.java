@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's {@link Seating} up to date, and runs a {@link Voter} while the node has a seat.
- * Every node has one, since any may be given a seat. docs/metadata.md has the argument.
+ * Every node has one, since any may be given a seat. docs/design/metadata.md has the argument.
  */
 public final class SeatKeeper implements AutoCloseable {
   /** Asks a node to take the seat of another. */
@@ -148,7 +148,7 @@ public final class SeatKeeper implements AutoCloseable {
     Voter now = voter;
     if (now == null && metadata == null && seating.wasUnseatedByNote()) {
       return List.of(
-          "%s has passed its seat on, as %s says, so it looks for today's voters, or waits for an operator; see \"Former voters\" in docs/metadata.md"
+          "%s has passed its seat on, as %s says, so it looks for today's voters, or waits for an operator; see \"Former voters\" in docs/design/metadata.md"
               .formatted(config.id(), Retirement.fileOf(config)));
     }
     List<String> reasons = now == null ? List.of() : now.waitingFor();

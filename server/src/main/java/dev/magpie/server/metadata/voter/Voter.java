@@ -49,7 +49,7 @@ public final class Voter implements AutoCloseable {
   // Long enough for the membership to stop one of two processes with the same id.
   private static final long REPLACED_MS = 10_000;
 
-  private static final String ADDING_VOTERS = "\"Adding voters\" in docs/deploying.md";
+  private static final String ADDING_VOTERS = "\"Adding voters\" in docs/guide/deploying.md";
 
   // ZooKeeper takes these only as properties of the whole process.
   private static final Map<String, String> TUNING =
@@ -653,7 +653,7 @@ public final class Voter implements AutoCloseable {
         return;
       }
       waitBecause(
-          "waits because only %s says that a seat has passed on; see \"Histories that conflict\" in docs/metadata.md"
+          "waits because only %s says that a seat has passed on; see \"Histories that conflict\" in docs/design/metadata.md"
               .formatted(String.join(", ", doubted)));
       Thread.sleep(ROUND_MS);
     }
@@ -671,7 +671,7 @@ public final class Voter implements AutoCloseable {
       obstacle =
           rivals.isEmpty()
               ? "is electing a leader"
-              : "has other writes than %s at the same positions, and waits for more voters to settle that; see \"Two versions of the log\" in docs/metadata.md"
+              : "has other writes than %s at the same positions, and waits for more voters to settle that; see \"Two versions of the log\" in docs/design/metadata.md"
                   .formatted(String.join(", ", rivals));
       return true;
     }
@@ -694,7 +694,7 @@ public final class Voter implements AutoCloseable {
                   : "waits because more than one voter has a bad disk ("
                       + String.join(", ", behind)
                       + " went back in time or stayed away after give-up), or else another has a disk from a copy of the cluster;")
-              + " see \"Histories that conflict\" in docs/metadata.md");
+              + " see \"Histories that conflict\" in docs/design/metadata.md");
       return false;
     }
     String others = (needed - heard.size()) + " more of the voters " + missing;
@@ -717,7 +717,7 @@ public final class Voter implements AutoCloseable {
       waitBecause(
           "keeps its data and waits, because its history conflicts with that of "
               + String.join(", ", voters)
-              + "; see \"Histories that conflict\" in docs/metadata.md");
+              + "; see \"Histories that conflict\" in docs/design/metadata.md");
     }
     return !voters.isEmpty();
   }

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a storage node from serving or deleting by metadata that is older than its disk, or from
- * another branch of the cluster. docs/storage.md has the argument.
+ * another branch of the cluster. docs/design/storage.md has the argument.
  *
  * <p>Its calls block. Those that write are made one at a time, and the others from any thread.
  */
@@ -265,7 +265,7 @@ final class MetadataGuard {
     throw new IOException(
         finding
             + ", so it serves and deletes nothing;"
-            + " see \"When the metadata does not fit a disk\" in docs/operations.md");
+            + " see \"When the metadata does not fit a disk\" in docs/guide/operations.md");
   }
 
   private boolean fits(Versioned read, History own) {

@@ -24,9 +24,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fences an open segment and finds its end, believing only those who can know. docs/storage.md has
- * the argument. It goes on as soon as the answers so far decide, so a silent member costs nothing
- * while the others can vouch.
+ * Fences an open segment and finds its end, believing only those who can know.
+ * docs/design/storage.md has the argument. It goes on as soon as the answers so far decide, so a
+ * silent member costs nothing while the others can vouch.
  */
 final class Recovery {
   /** Says how much a member's word is worth, with the entry or without it. */
