@@ -28,5 +28,5 @@ replaces a test of the old behaviour.
 
 ## Review
 
-A second reader compared the new test with `docs/guide/api.md`, by which a session with a missing batch is not done. The old test demanded the opposite, so it was wrong,
+A second reader compared the new test with `docs/reference/api.md`, by which a session with a missing batch is not done. The old test demanded the opposite, so it was wrong,
 and the new one is as strict.

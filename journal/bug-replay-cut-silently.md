@@ -34,4 +34,4 @@ A CSV replay needs HTTP/1.1 up to the node. Over HTTP/1.0 a range is read twice,
 ## Review
 
 Someone else killed and stopped a node during CSV replays, directly and through nginx 1.22 with and without buffering and gzip. With HTTP/1.1 all the way, every cut was an error. A bare `proxy_pass` got 400, and whole ranges came through it.
-A client that itself spoke HTTP/1.0 to an nginx with `proxy_http_version 1.1` still took a cut for the end. The node cannot see that hop, so `docs/guide/api.md` now says that every hop counts.
+A client that itself spoke HTTP/1.0 to an nginx with `proxy_http_version 1.1` still took a cut for the end. The node cannot see that hop, so `docs/reference/api.md` now says that every hop counts.

@@ -26,7 +26,7 @@ Someone who had written none of those changes judged each.
 | `StandbyTest` and `OwnLinkTest` were deleted. | The first was a loss, and is back as `theMarkOfADeposedOwnerIsNotFollowed`. The second has a successor among the failover scenarios. |
 | The fault tools were pinned to a batch interval of 100 ms. | It left the default untested. `TortureIT` and the audit now each have a run with the default. |
 | `LiveSenders` set a late sender against all that its group had ever saved. | Wrong, and laxer with each window. It now adds up what the late senders owe, and sets that against the usual events of one window. |
-| The audit owes the grace only to sessions that were lately heard. | Fair, since `docs/guide/api.md` says so. |
+| The audit owes the grace only to sessions that were lately heard. | Fair, since `docs/reference/api.md` says so. |
 | The audit's gauge of sessions may be 48 above those that got a receipt. | Fair. Each of the 48 threads can have a try that one group admits and another refuses, and the quota still bounds every gauge. |
 | `Model.allowLead` excuses early seals. | Fair. It applies only where the cluster had to trust wrong clocks, as `docs/guide/guarantees.md` says, and excuses no early expiry. |
 | Recovery is judged only once no claim is on its way and no node is stopping. | Fair. Both are faults that have not ended. |

@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 
 Found by a tester of the clients. `top` was started while its node waited for the other two. It showed results once the cluster was up, but none in the 25 s after that node was killed.
-A `top` with the same URL that was started later showed 25. [The guide](../docs/guide/commands.md) says that it outlives any one node.
+A `top` with the same URL that was started later showed 25. [The guide](../docs/reference/commands.md) says that it outlives any one node.
 
 ## Cause
 

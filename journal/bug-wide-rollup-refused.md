@@ -9,7 +9,7 @@ With narrower latencies, 639 windows were answered, for 1,024 regions and for 4,
 
 ## Cause
 
-`Archive.make` folds the eight parts of a block at once, and `RangeMerger` refuses parts that weigh over 64 MiB together. That depends on the size of the regions' histograms, where [the documented limit](../docs/guide/api.md) counts only regions.
+`Archive.make` folds the eight parts of a block at once, and `RangeMerger` refuses parts that weigh over 64 MiB together. That depends on the size of the regions' histograms, where [the documented limit](../docs/reference/api.md) counts only regions.
 
 ## Fix
 

@@ -162,7 +162,7 @@ shifts the dice. None lost or doubled an event, or broke a bound.
 - **Cause:** a retry whose region was retired meanwhile is refused only if no owner has it. An owner
   that had been replaced without noticing said that it had not.
 - **Fix:** an owner confirms that it still is one before it says no. A try that is still on its way
-  when the region is retired can yet be saved after another try's 400; [api.md](../docs/guide/api.md) says so.
+  when the region is retired can yet be saved after another try's 400; [api.md](../docs/reference/api.md) says so.
 - **Test:** `anOwnerThatWasReplacedDoesNotDenyThatABatchIsSaved`, all 20 seeds.
 
 ## Two runs under one id took turns for ever

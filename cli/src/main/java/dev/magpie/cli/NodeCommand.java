@@ -27,7 +27,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--config",
       required = true,
       paramLabel = "FILE",
-      description = "See docs/guide/configuration.md.")
+      description = "See docs/reference/configuration.md.")
   private Path config = Path.of("");
 
   @Override

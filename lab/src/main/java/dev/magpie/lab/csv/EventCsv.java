@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads events from CSV as people and spreadsheets save it, and writes them by RFC 4180.
- * docs/guide/commands.md lists the forms.
+ * docs/reference/commands.md lists the forms.
  */
 public final class EventCsv {
   public static final List<String> COLUMNS =

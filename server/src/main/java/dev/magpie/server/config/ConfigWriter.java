@@ -16,7 +16,7 @@ final class ConfigWriter {
 
   static String write(NodeConfig config) {
     ConfigWriter out = new ConfigWriter();
-    out.line("# A Magpie node. docs/guide/configuration.md explains each key.");
+    out.line("# A Magpie node. docs/reference/configuration.md explains each key.");
     out.endpoint(config.self());
     out.text("machine", config.machine());
     out.text("zone", config.zone());

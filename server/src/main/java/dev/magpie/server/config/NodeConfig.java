@@ -20,7 +20,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a node is told. docs/guide/configuration.md describes each value.
+ * All that a node is told. docs/reference/configuration.md describes each value.
  *
  * @param small the launcher, which reads the file too, fits the JVM into 256 MB
  * @param voters sorted by id

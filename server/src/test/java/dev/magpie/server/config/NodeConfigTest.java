@@ -39,7 +39,7 @@ class NodeConfigTest {
   void theDocumentedExamplesAreReadAndWrittenBack() throws IOException {
     List<NodeConfig> examples =
         Pattern.compile("(?s)```toml(.*?)```")
-            .matcher(Files.readString(Path.of("../docs/guide/configuration.md")))
+            .matcher(Files.readString(Path.of("../docs/reference/configuration.md")))
             .results()
             .map(example -> NodeConfig.parse(example.group(1), FOLDER))
             .toList();
