@@ -6,7 +6,7 @@ Found by a tester of the promises, on real nodes.
 
 ## How it showed
 
-A sender kept its session live with an empty batch at each window's end, as [the API](../docs/reference/api.md#watermarks) advises. Then it sent 200 events 250 ms after a window's end, which is within the grace.
+A sender kept its session live with an empty batch at each window's end, as [the API](../docs/guide/sending.md#watermarks) advises. Then it sent 200 events 250 ms after a window's end, which is within the grace.
 Its group had only 10 other events. All 200 were redated, in three tries of three, which breaks P34. With one event in place of each empty batch, none was.
 
 ## Cause

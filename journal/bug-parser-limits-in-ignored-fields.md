@@ -5,7 +5,7 @@ Status: open.
 ## How it showed
 
 Found by a tester of the clients. `POST /v1/events` gave 400 for a valid event with an extra field of 70 nested arrays, and for one with a key of 1,100 characters in an extra field.
-[The API](../docs/reference/api.md#sending-events) says that other fields are ignored. The sender is told, so nothing is lost silently.
+[The API](../docs/guide/sending.md#over-http) says that other fields are ignored. The sender is told, so nothing is lost silently.
 
 ## Cause
 

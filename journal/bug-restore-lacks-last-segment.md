@@ -6,7 +6,7 @@ Found by one of those who fixed, reviewed or checked the code after commit d1b29
 
 ## How it showed
 
-Ten entries were acknowledged in a new segment, of which no storage node had read yet. The metadata was put back and [restored from the disks](../docs/guide/operations.md#when-the-metadata-does-not-fit-a-disk). The log went on ten entries early, and nothing reported a loss.
+Ten entries were acknowledged in a new segment, of which no storage node had read yet. The metadata was put back and [restored from the disks](../docs/reference/recovery.md#when-the-metadata-does-not-fit-a-disk). The log went on ten entries early, and nothing reported a loss.
 
 ## Cause
 

@@ -6,7 +6,7 @@ Found by one of those who fixed, reviewed or checked the code after commit d1b29
 
 ## How it showed
 
-A review followed [the restore](../docs/guide/operations.md#when-the-metadata-does-not-fit-a-disk) after a cluster had been mixed up with its drill, and lost acknowledged entries in three ways.
+A review followed [the restore](../docs/reference/recovery.md#when-the-metadata-does-not-fit-a-disk) after a cluster had been mixed up with its drill, and lost acknowledged entries in three ways.
 
 1. Two nodes were away while the others replaced a drill's metadata and went on. When they returned, their restore put their stale manifests over the current ones.
 2. A node that had not run in the drill restored first. It left the drill's manifests standing, and kept the others from replacing them.

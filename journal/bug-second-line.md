@@ -17,7 +17,7 @@ A storage node kept nothing with which to judge the metadata. At its start it ev
 
 Each storage node keeps [a history of marks](../docs/design/storage.md#storage-does-not-trust-the-metadata) both in the metadata and on its disk, and objects if the metadata lacks
 the disk's last mark. Takeovers check each member's mark themselves, and stop while two machines object. The node also keeps a copy of the manifests, from which an operator
-can have them [restored](../docs/guide/operations.md#when-the-metadata-does-not-fit-a-disk).
+can have them [restored](../docs/reference/recovery.md#when-the-metadata-does-not-fit-a-disk).
 
 Comparing the counter with the newest ledger would not do, because other nodes raise the counter. A plain count for each node would not tell a copy's disk from a later
 state of the true one, so each run has a random token. That is what lets the cluster go on without a node that was given a drill's disk: the metadata shows that the node has run here with another disk.

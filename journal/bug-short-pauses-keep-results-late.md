@@ -38,7 +38,7 @@ None. We tried one change for each kind. Each made its test below pass, and neit
 
 So each would put events into the wrong window to gain three seconds, and we could not show on the day of a release that this is rare. A sound fix for the second kind would remember whether a session's watermark was on time at the last prompt seal, which changes the checkpoint.
 
-A sender avoids both by sending timely watermarks, and [one far in the future](../docs/reference/api.md#watermarks) when it leaves.
+A sender avoids both by sending timely watermarks, and [one far in the future](../docs/guide/sending.md#watermarks) when it leaves.
 
 ## Cost
 

@@ -19,7 +19,7 @@ The `Pacer` limited only the number of waiting requests, to thousands, and on a 
 All waiting requests together get half of the buffer. The `Pacer` knows their sources, and shares that half out by token and source. A request that would have to wait and finds no room gets 429 at once.
 Both protocols now use one `Pacer`, so that they cannot take a half each.
 
-While a request is still arriving, its address goes on standing for its source, [as it always has](../docs/design/architecture.md#sharing-under-overload).
+While a request is still arriving, its address goes on standing for its source, [as it always has](../docs/design/overload.md#sharing-under-overload).
 
 ## Cost
 

@@ -9,7 +9,7 @@ Nothing preferred the window whose result was overdue.
 
 ## The design
 
-[The architecture](../docs/design/architecture.md#flow-control) states it in ten sentences. `Credits` replaces `Pacer`, `InFlight`, the reservation for exports, the check before parsing, and the adaptive limit of the `Inbox`.
+[The architecture](../docs/design/overload.md#flow-control) states it in ten sentences. `Credits` replaces `Pacer`, `InFlight`, the reservation for exports, the check before parsing, and the adaptive limit of the `Inbox`.
 The `Inbox` keeps a fixed bound, because each node gives out credit by itself and their sum can exceed the owner's memory. `Backlog`, `FairShare` and `FairBudget` remain for room that cannot be waited for.
 
 | Question | Chosen | Rejected, by reasoning unless it says otherwise |

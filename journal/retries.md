@@ -27,7 +27,7 @@ So the proof uses no clock: a forgotten batch carries a time that the group itse
 needlessly. To keep that number low, a session expires only when its newest time is 15 minutes behind the oldest open window, and a stamp over a day ahead is refused.
 
 The tombstones are there for senders without stamps. With the time alone, any backlog older than the last expired session would get 409. With them, that
-begins only after 4,096 sessions of a group have expired. A Bloom filter would hold more sessions, but it fills up for good. [The API](../docs/reference/api.md#retries) says what remains.
+begins only after 4,096 sessions of a group have expired. A Bloom filter would hold more sessions, but it fills up for good. [The API](../docs/reference/retries.md) says what remains.
 
 The Kafka bridge already used timed sessions. OpenTelemetry exports keep their limit of six minutes. Refusing older spans would close that gap, but it would
 drop every Collector's backlog, and a Collector that batches spans anew defeats any name that we can give them.

@@ -71,3 +71,12 @@ points needs 0.58 s of CPU at reference size.
 - No real day of reference load has been rolled up. The times at reference size repeat eight real windows.
 - A merchant that is too small for every window's summary has a lower count of 0, however steady it is.
 - `verify --rollup` holds four bytes an event, which at the reference load is 120 MB a window.
+
+## Sizes and a timing
+
+On two cores,
+`curl` got 360 windows of 20,000 events in 0.08 to 0.35 s (`644caa0`, `cluster start --window 1s` and `load --rate 20k --sources 20`).
+
+At the reference load a summary has 226 KB, so with their blocks they take 2.3 GB a day on each of the three or four copies. That grows with the number of
+windows and regions, and hardly with the rate. A summary that is slow to be written is stored with its result
+instead, and stays as long as that does.

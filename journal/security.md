@@ -125,3 +125,25 @@ with the wrong name, which never saw the client's token; tokens in logs; `listen
 Two holes stay open, and both need a token. A connection with the largest head and a small body begun
 takes 45 KB, where the limit reckons with 32, so about 20,000 would fill 1 GB. And a sender can fill a
 log's sessions, which are kept as long as the events. The cure for both is a quota for each token.
+
+## What it cost on two cores
+
+Medians of three runs in turn, with their ranges, at `644caa0`. Three nodes and the load shared two cores, so fixed
+costs weigh heavily. [The journal](security.md) has early runs at 3 million events a second, where TLS
+took a larger share, and with kills.
+
+    ./magpie bench [--secure] --rate 100k --sources 200 --window 5s --warmup 30s --duration 20s
+
+| | Plain | Secured |
+|---|---|---|
+| Nodes' CPU seconds for a million events | 13.1 (12.8 to 14.1) | 14.3 (13.0 to 15.5) |
+| Clients' sending threads, the same | 0.63 (0.59 to 0.78) | 0.72 (0.67 to 0.80) |
+| From a window's end to its result | 943 ms (941 to 953) | 961 ms (865 to 1,007) |
+
+## The tests at every port
+
+`SecurityIT` asks the kernel for every port on which a secured cluster listens. Each must turn away
+`curl` or `openssl s_client` with no credentials, and with those of another cluster. Then, under load,
+every port gets noise, also from the holder of a node's key, and a crowd of slow senders, while a node
+is killed. Every receipt is then checked. `SecuredApiTest` covers scopes, revocation, compression bombs
+and readers that never read.

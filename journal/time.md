@@ -39,4 +39,4 @@ Clocks that are more than ten seconds away draw no slew. Otherwise two clocks th
 - Voters that all restart take the time from any other node that has it. If that node was suspended just then, they start behind, though never before the
   time that they remember, and leap after five minutes. The simulation found this in one of 2,000 seeds.
 - After all machines were suspended, as a laptop is, the time is behind for five minutes, unless an operator runs `magpie leap`.
-- While the time is wrongly ahead, every event is redated, and if it is over 15 minutes ahead, a new [timed session](../docs/reference/api.md#sending-events) is refused as too old.
+- While the time is wrongly ahead, every event is redated, and if it is over 15 minutes ahead, a new [timed session](../docs/guide/sending.md#over-http) is refused as too old.

@@ -1,7 +1,7 @@
 # When does a window close?
 
 A window closes when its senders are done with it, and late if Magpie held their events up.
-[The architecture](../docs/design/architecture.md#when-a-window-closes) has the rules, and [the API](../docs/reference/api.md#watermarks) what a sender sees.
+[The architecture](../docs/design/architecture.md#when-a-window-closes) has the rules, and [the API](../docs/guide/sending.md#watermarks) what a sender sees.
 
 ## The problem
 

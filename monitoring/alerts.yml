@@ -1,4 +1,4 @@
-# Alerts for Prometheus. A runbook is a section of docs/guide/operations.md.
+# Alerts for Prometheus. A runbook is a section of docs/reference/alerts.md.
 # They expect the job "magpie", and tell clusters apart by the label "cluster", if there is one.
 groups:
   - name: magpie
@@ -9,7 +9,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No Magpie node can be scraped."
-          runbook: docs/guide/operations.md#magpieunreachable
+          runbook: docs/reference/alerts.md#magpieunreachable
 
       - alert: MagpieResultsStalled
         expr: min by (cluster) (magpie_publish_lag_seconds - magpie_grace_seconds) > 15
@@ -17,7 +17,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No results are being published."
-          runbook: docs/guide/operations.md#magpieresultsstalled
+          runbook: docs/reference/alerts.md#magpieresultsstalled
 
       - alert: MagpieNoQuorum
         expr: sum by (cluster) (magpie_voter_serving or 0 * magpie_voter_seats) < max by (cluster) (magpie_voter_seats) / 2
@@ -25,7 +25,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Too few voters serve, so no failure can be mended."
-          runbook: docs/guide/operations.md#magpienoquorum
+          runbook: docs/reference/alerts.md#magpienoquorum
 
       - alert: MagpieStorageFull
         expr: magpie_storage_room_bytes == 0
@@ -33,7 +33,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no room for new events."
-          runbook: docs/guide/operations.md#magpiestoragefull
+          runbook: docs/reference/alerts.md#magpiestoragefull
 
       # Soon, because after five minutes the cluster leaps, and that cannot be undone.
       - alert: MagpieTimeDisputed
@@ -42,14 +42,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Most voters' clocks are {{ $value | humanizeDuration }} from the time of cluster {{ $labels.cluster }}."
-          runbook: docs/guide/operations.md#magpietimedisputed
+          runbook: docs/reference/alerts.md#magpietimedisputed
 
       - alert: MagpiePartialResults
         expr: max by (cluster) (increase(magpie_published_windows_total{status="partial"}[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Results were published without some shards."
-          runbook: docs/guide/operations.md#magpiepartialresults
+          runbook: docs/reference/alerts.md#magpiepartialresults
 
       # By the time, since after an outage the counters begin anew and would show no increase.
       - alert: MagpieWindowsCutShort
@@ -57,7 +57,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Windows closed before their events had come, so their counts are too low."
-          runbook: docs/guide/operations.md#magpiewindowscutshort
+          runbook: docs/reference/alerts.md#magpiewindowscutshort
 
       - alert: MagpieEventsStopped
         expr: |
@@ -67,7 +67,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Results have become empty."
-          runbook: docs/guide/operations.md#magpieeventsstopped
+          runbook: docs/reference/alerts.md#magpieeventsstopped
 
       - alert: MagpieManyRedated
         expr: max by (cluster) (rate(magpie_published_redated_events_total[5m]) / rate(magpie_published_events_total[5m])) > 0.01
@@ -75,7 +75,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over 1% of events count in another window than their own."
-          runbook: docs/guide/operations.md#magpiemanyredated
+          runbook: docs/reference/alerts.md#magpiemanyredated
 
       - alert: MagpieNodeDown
         expr: up{job="magpie"} == 0
@@ -83,7 +83,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped."
-          runbook: docs/guide/operations.md#magpienodedown
+          runbook: docs/reference/alerts.md#magpienodedown
 
       - alert: MagpieNodeNotReady
         expr: magpie_node_ready == 0
@@ -91,7 +91,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is up, but cannot work."
-          runbook: docs/guide/operations.md#magpienodenotready
+          runbook: docs/reference/alerts.md#magpienodenotready
 
       - alert: MagpieNodeBehind
         expr: |
@@ -101,7 +101,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not hear of new results."
-          runbook: docs/guide/operations.md#magpienodebehind
+          runbook: docs/reference/alerts.md#magpienodebehind
 
       - alert: MagpieVoterMissing
         expr: sum by (cluster) (magpie_voter_serving or 0 * magpie_voter_seats) < max by (cluster) (magpie_voter_seats)
@@ -109,7 +109,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A voter does not serve."
-          runbook: docs/guide/operations.md#magpievotermissing
+          runbook: docs/reference/alerts.md#magpievotermissing
 
       - alert: MagpieLogInTrouble
         expr: min by (cluster, instance) (magpie_log_serving) == 0
@@ -117,7 +117,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} owns a log that it cannot serve well."
-          runbook: docs/guide/operations.md#magpielogintrouble
+          runbook: docs/reference/alerts.md#magpielogintrouble
 
       - alert: MagpieTooFewCopies
         expr: min by (cluster) (magpie_log_copies) < max by (cluster) (magpie_copies_wanted)
@@ -125,7 +125,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "New events get fewer copies than they should."
-          runbook: docs/guide/operations.md#magpietoofewcopies
+          runbook: docs/reference/alerts.md#magpietoofewcopies
 
       - alert: MagpieRepairStuck
         expr: |
@@ -135,7 +135,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks copies, and is not catching up."
-          runbook: docs/guide/operations.md#magpierepairstuck
+          runbook: docs/reference/alerts.md#magpierepairstuck
 
       - alert: MagpieStorageFilling
         expr: magpie_storage_room_bytes / (magpie_storage_room_bytes + magpie_storage_stored_bytes) < 0.15
@@ -143,14 +143,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has used over 85% of its room."
-          runbook: docs/guide/operations.md#magpiestoragefilling
+          runbook: docs/reference/alerts.md#magpiestoragefilling
 
       - alert: MagpieRepeatedTakeovers
         expr: count_over_time((sum by (cluster) (increase(magpie_takeovers_total{cause="failure"}[2m])) > 0)[30m:2m]) >= 4
         labels: {severity: warning}
         annotations:
           summary: "Owners of logs fail again and again."
-          runbook: docs/guide/operations.md#magpierepeatedtakeovers
+          runbook: docs/reference/alerts.md#magpierepeatedtakeovers
 
       - alert: MagpieSlowAcks
         expr: histogram_quantile(0.99, sum by (cluster, le) (rate(magpie_ack_duration_seconds_bucket[5m]))) > 0.25
@@ -158,7 +158,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "One receipt in a hundred takes over 250 ms."
-          runbook: docs/guide/operations.md#magpieslowacks
+          runbook: docs/reference/alerts.md#magpieslowacks
 
       - alert: MagpieOverloaded
         expr: >
@@ -168,21 +168,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps callers waiting, or tells them to try again."
-          runbook: docs/guide/operations.md#magpieoverloaded
+          runbook: docs/reference/alerts.md#magpieoverloaded
 
       - alert: MagpieSourceWastesSessions
         expr: max by (cluster, source) (magpie_largest_source_sessions) > 3000
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.source }} keeps starting new sessions, and will be refused."
-          runbook: docs/guide/operations.md#magpiesourcewastessessions
+          runbook: docs/reference/alerts.md#magpiesourcewastessessions
 
       - alert: MagpieSessionsFilling
         expr: max by (cluster) (magpie_sessions_fullness) > 0.7
         labels: {severity: warning}
         annotations:
           summary: "A group, or one sender in it, has used 70% of its memory for sessions and spans. New ones are refused when it is full."
-          runbook: docs/guide/operations.md#magpiesessionsfilling
+          runbook: docs/reference/alerts.md#magpiesessionsfilling
 
       - alert: MagpieSendersLockedOut
         expr: >
@@ -192,14 +192,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Senders keep being refused for {{ $labels.reason }}."
-          runbook: docs/guide/operations.md#magpiesenderslockedout
+          runbook: docs/reference/alerts.md#magpiesenderslockedout
 
       - alert: MagpieSequencesReused
         expr: sum by (cluster, token) (increase(magpie_refusal_reasons_total{reason="sequence_reused"}[10m])) > 5
         labels: {severity: warning}
         annotations:
           summary: "A sender numbers different batches alike, so their events are not saved."
-          runbook: docs/guide/operations.md#magpiesequencesreused
+          runbook: docs/reference/alerts.md#magpiesequencesreused
 
       - alert: MagpieCallersRefused
         expr: sum by (cluster, status) (rate(magpie_refusals_total{status=~"400|401|403|413"}[5m])) > 0.1
@@ -207,14 +207,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Callers keep being refused with {{ $labels.status }}."
-          runbook: docs/guide/operations.md#magpiecallersrefused
+          runbook: docs/reference/alerts.md#magpiecallersrefused
 
       - alert: MagpieSpansRejected
         expr: sum by (cluster, reason) (increase(magpie_rejected_spans_total[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Requests are not counted, since their spans are rejected for {{ $labels.reason }}."
-          runbook: docs/guide/operations.md#magpiespansrejected
+          runbook: docs/reference/alerts.md#magpiespansrejected
 
       # Spans of other kinds come with most requests, so they matter only when no span counts.
       - alert: MagpieSpansIgnored
@@ -225,14 +225,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Spans are not taken for requests, for {{ $labels.reason }}."
-          runbook: docs/guide/operations.md#magpiespansignored
+          runbook: docs/reference/alerts.md#magpiespansignored
 
       - alert: MagpieSampledSpans
         expr: max by (cluster) (increase(magpie_published_sampled_events_total[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Results hold sampled spans, so their counts are too low."
-          runbook: docs/guide/operations.md#magpiesampledspans
+          runbook: docs/reference/alerts.md#magpiesampledspans
 
       - alert: MagpieManyConnections
         expr: magpie_connections / magpie_connections_limit > 0.8
@@ -240,7 +240,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has used over 80% of its connections."
-          runbook: docs/guide/operations.md#magpiemanyconnections
+          runbook: docs/reference/alerts.md#magpiemanyconnections
 
       - alert: MagpieShortOfHeap
         expr: sum by (cluster, instance) (rate(jvm_gc_collection_seconds_sum{job="magpie"}[5m])) > 0.1
@@ -248,7 +248,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} spends over a tenth of its time on garbage."
-          runbook: docs/guide/operations.md#magpieshortofheap
+          runbook: docs/reference/alerts.md#magpieshortofheap
 
       - alert: MagpieClockOff
         expr: abs(magpie_clock_offset_seconds) > 1
@@ -256,14 +256,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is over a second from the cluster's."
-          runbook: docs/guide/operations.md#magpieclockoff
+          runbook: docs/reference/alerts.md#magpieclockoff
 
       - alert: MagpieCertificateExpiring
         expr: magpie_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days."
-          runbook: docs/guide/operations.md#magpiecertificateexpiring
+          runbook: docs/reference/alerts.md#magpiecertificateexpiring
 
   # The traffic that Magpie watches. A result lists only what its bounds prove: see docs/guide/suspects.md.
   - name: magpie-traffic
@@ -273,42 +273,42 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Requests fail in region {{ $labels.name }}."
-          runbook: docs/guide/operations.md#magpieregionfailing
+          runbook: docs/reference/alerts.md#magpieregionfailing
 
       - alert: MagpieRegionSilent
         expr: max by (cluster, name) (magpie_change_age_seconds{kind="region_silent"}) >= 20
         labels: {severity: critical}
         annotations:
           summary: "Region {{ $labels.name }} has no requests."
-          runbook: docs/guide/operations.md#magpieregionsilent
+          runbook: docs/reference/alerts.md#magpieregionsilent
 
       - alert: MagpieRegionSlow
         expr: max by (cluster, name) (magpie_change_age_seconds{kind="region_slow"}) >= 20
         labels: {severity: warning}
         annotations:
           summary: "The p99 of region {{ $labels.name }} has doubled."
-          runbook: docs/guide/operations.md#magpieregionslow
+          runbook: docs/reference/alerts.md#magpieregionslow
 
       - alert: MagpieSourcesSilent
         expr: max by (cluster, name) (magpie_change_age_seconds{kind="sources_silent"}) >= 20
         labels: {severity: warning}
         annotations:
           summary: "Fewer sources report than usual."
-          runbook: docs/guide/operations.md#magpiesourcessilent
+          runbook: docs/reference/alerts.md#magpiesourcessilent
 
       - alert: MagpieMerchantVanished
         expr: max by (cluster, name) (magpie_change_age_seconds{kind="merchant_vanished"}) >= 20
         labels: {severity: warning}
         annotations:
           summary: "The large merchant {{ $labels.name }} has all but stopped."
-          runbook: docs/guide/operations.md#magpiemerchantvanished
+          runbook: docs/reference/alerts.md#magpiemerchantvanished
 
       - alert: MagpieMerchantSurged
         expr: max by (cluster, name) (magpie_change_age_seconds{kind="merchant_surged"}) >= 20
         labels: {severity: warning}
         annotations:
           summary: "The merchant {{ $labels.name }} has tripled its requests."
-          runbook: docs/guide/operations.md#magpiemerchantsurged
+          runbook: docs/reference/alerts.md#magpiemerchantsurged
 
       - alert: MagpieSourceSuspect
         expr: max by (cluster, kind, source) (magpie_suspect_times_lower{source!=""})
@@ -316,7 +316,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The source {{ $labels.source }} has far more than its share of {{ $labels.kind }} requests."
-          runbook: docs/guide/operations.md#magpiesourcesuspect
+          runbook: docs/reference/alerts.md#magpiesourcesuspect
 
       - alert: MagpieMerchantSuspect
         expr: max by (cluster, kind, merchant) (magpie_suspect_times_lower{merchant!=""})
@@ -324,4 +324,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The merchant {{ $labels.merchant }} has far more than its share of {{ $labels.kind }} requests."
-          runbook: docs/guide/operations.md#magpiemerchantsuspect
+          runbook: docs/reference/alerts.md#magpiemerchantsuspect

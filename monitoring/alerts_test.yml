@@ -11,7 +11,7 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No Magpie node can be scraped.", runbook: "docs/guide/operations.md#magpieunreachable"}
+            exp_annotations: {summary: "No Magpie node can be scraped.", runbook: "docs/reference/alerts.md#magpieunreachable"}
 
   - interval: 1m
     input_series:
@@ -25,7 +25,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {cluster: main, severity: critical}
-            exp_annotations: {summary: "No results are being published.", runbook: "docs/guide/operations.md#magpieresultsstalled"}
+            exp_annotations: {summary: "No results are being published.", runbook: "docs/reference/alerts.md#magpieresultsstalled"}
 
   - interval: 1m
     input_series:
@@ -38,7 +38,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {cluster: main, severity: critical}
-            exp_annotations: {summary: "Too few voters serve, so no failure can be mended.", runbook: "docs/guide/operations.md#magpienoquorum"}
+            exp_annotations: {summary: "Too few voters serve, so no failure can be mended.", runbook: "docs/reference/alerts.md#magpienoquorum"}
 
   - interval: 1m
     input_series:
@@ -49,7 +49,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: critical}
-            exp_annotations: {summary: "n1 has no room for new events.", runbook: "docs/guide/operations.md#magpiestoragefull"}
+            exp_annotations: {summary: "n1 has no room for new events.", runbook: "docs/reference/alerts.md#magpiestoragefull"}
 
   - interval: 1m
     input_series:
@@ -61,7 +61,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "Results were published without some shards.", runbook: "docs/guide/operations.md#magpiepartialresults"}
+            exp_annotations: {summary: "Results were published without some shards.", runbook: "docs/reference/alerts.md#magpiepartialresults"}
 
   - interval: 1m
     input_series:
@@ -72,7 +72,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "Windows closed before their events had come, so their counts are too low.", runbook: "docs/guide/operations.md#magpiewindowscutshort"}
+            exp_annotations: {summary: "Windows closed before their events had come, so their counts are too low.", runbook: "docs/reference/alerts.md#magpiewindowscutshort"}
       - {alertname: MagpieWindowsCutShort, eval_time: 16m}
 
   - interval: 1m
@@ -85,7 +85,7 @@ tests:
         eval_time: 21m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "Results have become empty.", runbook: "docs/guide/operations.md#magpieeventsstopped"}
+            exp_annotations: {summary: "Results have become empty.", runbook: "docs/reference/alerts.md#magpieeventsstopped"}
 
   - interval: 1m
     input_series:
@@ -97,7 +97,7 @@ tests:
         eval_time: 35m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "Over 1% of events count in another window than their own.", runbook: "docs/guide/operations.md#magpiemanyredated"}
+            exp_annotations: {summary: "Over 1% of events count in another window than their own.", runbook: "docs/reference/alerts.md#magpiemanyredated"}
 
   - interval: 1m
     input_series:
@@ -109,7 +109,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, job: magpie, severity: warning}
-            exp_annotations: {summary: "n1 cannot be scraped.", runbook: "docs/guide/operations.md#magpienodedown"}
+            exp_annotations: {summary: "n1 cannot be scraped.", runbook: "docs/reference/alerts.md#magpienodedown"}
 
   - interval: 1m
     input_series:
@@ -120,7 +120,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "n1 is up, but cannot work.", runbook: "docs/guide/operations.md#magpienodenotready"}
+            exp_annotations: {summary: "n1 is up, but cannot work.", runbook: "docs/reference/alerts.md#magpienodenotready"}
 
   - interval: 1m
     input_series:
@@ -134,7 +134,7 @@ tests:
         eval_time: 8m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "n1 does not hear of new results.", runbook: "docs/guide/operations.md#magpienodebehind"}
+            exp_annotations: {summary: "n1 does not hear of new results.", runbook: "docs/reference/alerts.md#magpienodebehind"}
 
   - interval: 1m
     input_series:
@@ -148,7 +148,7 @@ tests:
         eval_time: 11m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "A voter does not serve.", runbook: "docs/guide/operations.md#magpievotermissing"}
+            exp_annotations: {summary: "A voter does not serve.", runbook: "docs/reference/alerts.md#magpievotermissing"}
 
   - interval: 1m
     input_series:
@@ -160,7 +160,7 @@ tests:
         eval_time: 8m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "n1 owns a log that it cannot serve well.", runbook: "docs/guide/operations.md#magpielogintrouble"}
+            exp_annotations: {summary: "n1 owns a log that it cannot serve well.", runbook: "docs/reference/alerts.md#magpielogintrouble"}
 
   - interval: 1m
     input_series:
@@ -173,7 +173,7 @@ tests:
         eval_time: 26m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "New events get fewer copies than they should.", runbook: "docs/guide/operations.md#magpietoofewcopies"}
+            exp_annotations: {summary: "New events get fewer copies than they should.", runbook: "docs/reference/alerts.md#magpietoofewcopies"}
 
   - interval: 1m
     input_series:
@@ -184,7 +184,7 @@ tests:
         eval_time: 50m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "n1 lacks copies, and is not catching up.", runbook: "docs/guide/operations.md#magpierepairstuck"}
+            exp_annotations: {summary: "n1 lacks copies, and is not catching up.", runbook: "docs/reference/alerts.md#magpierepairstuck"}
 
   - interval: 1m
     input_series:
@@ -196,7 +196,7 @@ tests:
         eval_time: 15m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "n1 has used over 85% of its room.", runbook: "docs/guide/operations.md#magpiestoragefilling"}
+            exp_annotations: {summary: "n1 has used over 85% of its room.", runbook: "docs/reference/alerts.md#magpiestoragefilling"}
 
   - interval: 1m
     input_series:
@@ -208,7 +208,7 @@ tests:
         eval_time: 30m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "Owners of logs fail again and again.", runbook: "docs/guide/operations.md#magpierepeatedtakeovers"}
+            exp_annotations: {summary: "Owners of logs fail again and again.", runbook: "docs/reference/alerts.md#magpierepeatedtakeovers"}
 
   - interval: 1m
     input_series:
@@ -221,7 +221,7 @@ tests:
         eval_time: 35m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "One receipt in a hundred takes over 250 ms.", runbook: "docs/guide/operations.md#magpieslowacks"}
+            exp_annotations: {summary: "One receipt in a hundred takes over 250 ms.", runbook: "docs/reference/alerts.md#magpieslowacks"}
 
   - interval: 1m
     input_series:
@@ -233,7 +233,7 @@ tests:
         eval_time: 17m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "n1 keeps callers waiting, or tells them to try again.", runbook: "docs/guide/operations.md#magpieoverloaded"}
+            exp_annotations: {summary: "n1 keeps callers waiting, or tells them to try again.", runbook: "docs/reference/alerts.md#magpieoverloaded"}
 
   - interval: 1m
     input_series:
@@ -244,7 +244,7 @@ tests:
         eval_time: 17m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "n1 keeps callers waiting, or tells them to try again.", runbook: "docs/guide/operations.md#magpieoverloaded"}
+            exp_annotations: {summary: "n1 keeps callers waiting, or tells them to try again.", runbook: "docs/reference/alerts.md#magpieoverloaded"}
 
   - interval: 1m
     input_series:
@@ -256,13 +256,13 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: {cluster: main, source: api-17, severity: warning}
-            exp_annotations: {summary: "api-17 keeps starting new sessions, and will be refused.", runbook: "docs/guide/operations.md#magpiesourcewastessessions"}
+            exp_annotations: {summary: "api-17 keeps starting new sessions, and will be refused.", runbook: "docs/reference/alerts.md#magpiesourcewastessessions"}
       - {alertname: MagpieSessionsFilling, eval_time: 5m}
       - alertname: MagpieSessionsFilling
         eval_time: 9m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "A group, or one sender in it, has used 70% of its memory for sessions and spans. New ones are refused when it is full.", runbook: "docs/guide/operations.md#magpiesessionsfilling"}
+            exp_annotations: {summary: "A group, or one sender in it, has used 70% of its memory for sessions and spans. New ones are refused when it is full.", runbook: "docs/reference/alerts.md#magpiesessionsfilling"}
 
   - interval: 1m
     input_series:
@@ -276,13 +276,13 @@ tests:
         eval_time: 18m
         exp_alerts:
           - exp_labels: {cluster: main, reason: token_limit, token: shop, severity: warning}
-            exp_annotations: {summary: "Senders keep being refused for token_limit.", runbook: "docs/guide/operations.md#magpiesenderslockedout"}
+            exp_annotations: {summary: "Senders keep being refused for token_limit.", runbook: "docs/reference/alerts.md#magpiesenderslockedout"}
       - {alertname: MagpieSequencesReused, eval_time: 9m}
       - alertname: MagpieSequencesReused
         eval_time: 18m
         exp_alerts:
           - exp_labels: {cluster: main, token: shop, severity: warning}
-            exp_annotations: {summary: "A sender numbers different batches alike, so their events are not saved.", runbook: "docs/guide/operations.md#magpiesequencesreused"}
+            exp_annotations: {summary: "A sender numbers different batches alike, so their events are not saved.", runbook: "docs/reference/alerts.md#magpiesequencesreused"}
 
   - interval: 1m
     input_series:
@@ -294,7 +294,7 @@ tests:
         eval_time: 28m
         exp_alerts:
           - exp_labels: {cluster: main, status: "401", severity: warning}
-            exp_annotations: {summary: "Callers keep being refused with 401.", runbook: "docs/guide/operations.md#magpiecallersrefused"}
+            exp_annotations: {summary: "Callers keep being refused with 401.", runbook: "docs/reference/alerts.md#magpiecallersrefused"}
 
   - interval: 1m
     input_series:
@@ -306,7 +306,7 @@ tests:
         eval_time: 15m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "n1 has used over 80% of its connections.", runbook: "docs/guide/operations.md#magpiemanyconnections"}
+            exp_annotations: {summary: "n1 has used over 80% of its connections.", runbook: "docs/reference/alerts.md#magpiemanyconnections"}
 
   - interval: 1m
     input_series:
@@ -317,7 +317,7 @@ tests:
         eval_time: 28m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "n1 spends over a tenth of its time on garbage.", runbook: "docs/guide/operations.md#magpieshortofheap"}
+            exp_annotations: {summary: "n1 spends over a tenth of its time on garbage.", runbook: "docs/reference/alerts.md#magpieshortofheap"}
 
   # One wrong sample is not worth a page. Clocks that stay behind are.
   - interval: 1m
@@ -331,7 +331,7 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {cluster: main, severity: critical}
-            exp_annotations: {summary: "Most voters' clocks are 1h 0m 0s from the time of cluster main.", runbook: "docs/guide/operations.md#magpietimedisputed"}
+            exp_annotations: {summary: "Most voters' clocks are 1h 0m 0s from the time of cluster main.", runbook: "docs/reference/alerts.md#magpietimedisputed"}
 
   - interval: 1m
     input_series:
@@ -342,7 +342,7 @@ tests:
         eval_time: 26m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, severity: warning}
-            exp_annotations: {summary: "The clock of n1 is over a second from the cluster's.", runbook: "docs/guide/operations.md#magpieclockoff"}
+            exp_annotations: {summary: "The clock of n1 is over a second from the cluster's.", runbook: "docs/reference/alerts.md#magpieclockoff"}
 
   - interval: 1m
     input_series:
@@ -353,7 +353,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {cluster: main, instance: n1, certificate: node, severity: warning}
-            exp_annotations: {summary: "The node certificate of n1 expires within 30 days.", runbook: "docs/guide/operations.md#magpiecertificateexpiring"}
+            exp_annotations: {summary: "The node certificate of n1 expires within 30 days.", runbook: "docs/reference/alerts.md#magpiecertificateexpiring"}
 
   - interval: 1m
     input_series:
@@ -368,24 +368,24 @@ tests:
         eval_time: 7m
         exp_alerts:
           - exp_labels: {cluster: main, severity: warning}
-            exp_annotations: {summary: "Results hold sampled spans, so their counts are too low.", runbook: "docs/guide/operations.md#magpiesampledspans"}
+            exp_annotations: {summary: "Results hold sampled spans, so their counts are too low.", runbook: "docs/reference/alerts.md#magpiesampledspans"}
       - {alertname: MagpieSpansRejected, eval_time: 5m}
       - alertname: MagpieSpansRejected
         eval_time: 7m
         exp_alerts:
           - exp_labels: {cluster: main, reason: no_region, severity: warning}
-            exp_annotations: {summary: "Requests are not counted, since their spans are rejected for no_region.", runbook: "docs/guide/operations.md#magpiespansrejected"}
+            exp_annotations: {summary: "Requests are not counted, since their spans are rejected for no_region.", runbook: "docs/reference/alerts.md#magpiespansrejected"}
       - {alertname: MagpieSpansIgnored, eval_time: 5m}
       - alertname: MagpieSpansIgnored
         eval_time: 7m
         exp_alerts:
           - exp_labels: {cluster: main, reason: nested, severity: warning}
-            exp_annotations: {summary: "Spans are not taken for requests, for nested.", runbook: "docs/guide/operations.md#magpiespansignored"}
+            exp_annotations: {summary: "Spans are not taken for requests, for nested.", runbook: "docs/reference/alerts.md#magpiespansignored"}
       - alertname: MagpieSpansIgnored
         eval_time: 35m
         exp_alerts:
           - exp_labels: {cluster: main, reason: not_server, severity: warning}
-            exp_annotations: {summary: "Spans are not taken for requests, for not_server.", runbook: "docs/guide/operations.md#magpiespansignored"}
+            exp_annotations: {summary: "Spans are not taken for requests, for not_server.", runbook: "docs/reference/alerts.md#magpiespansignored"}
 
   # Nothing for a minute, then everything for a minute. Node n2 is one result behind.
   - interval: 10s
@@ -407,54 +407,54 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {cluster: main, name: us, severity: critical}
-            exp_annotations: {summary: "Requests fail in region us.", runbook: "docs/guide/operations.md#magpieregionfailing"}
+            exp_annotations: {summary: "Requests fail in region us.", runbook: "docs/reference/alerts.md#magpieregionfailing"}
       - {alertname: MagpieRegionFailing, eval_time: 3m}
       - {alertname: MagpieRegionSilent, eval_time: 0m}
       - alertname: MagpieRegionSilent
         eval_time: 2m
         exp_alerts:
           - exp_labels: {cluster: main, name: sa, severity: critical}
-            exp_annotations: {summary: "Region sa has no requests.", runbook: "docs/guide/operations.md#magpieregionsilent"}
+            exp_annotations: {summary: "Region sa has no requests.", runbook: "docs/reference/alerts.md#magpieregionsilent"}
       - {alertname: MagpieRegionSilent, eval_time: 3m}
       - {alertname: MagpieRegionSlow, eval_time: 0m}
       - alertname: MagpieRegionSlow
         eval_time: 2m
         exp_alerts:
           - exp_labels: {cluster: main, name: eu, severity: warning}
-            exp_annotations: {summary: "The p99 of region eu has doubled.", runbook: "docs/guide/operations.md#magpieregionslow"}
+            exp_annotations: {summary: "The p99 of region eu has doubled.", runbook: "docs/reference/alerts.md#magpieregionslow"}
       - {alertname: MagpieRegionSlow, eval_time: 3m}
       - {alertname: MagpieSourcesSilent, eval_time: 0m}
       - alertname: MagpieSourcesSilent
         eval_time: 2m
         exp_alerts:
           - exp_labels: {cluster: main, name: sources, severity: warning}
-            exp_annotations: {summary: "Fewer sources report than usual.", runbook: "docs/guide/operations.md#magpiesourcessilent"}
+            exp_annotations: {summary: "Fewer sources report than usual.", runbook: "docs/reference/alerts.md#magpiesourcessilent"}
       - {alertname: MagpieSourcesSilent, eval_time: 3m}
       - {alertname: MagpieMerchantVanished, eval_time: 0m}
       - alertname: MagpieMerchantVanished
         eval_time: 2m
         exp_alerts:
           - exp_labels: {cluster: main, name: m3, severity: warning}
-            exp_annotations: {summary: "The large merchant m3 has all but stopped.", runbook: "docs/guide/operations.md#magpiemerchantvanished"}
+            exp_annotations: {summary: "The large merchant m3 has all but stopped.", runbook: "docs/reference/alerts.md#magpiemerchantvanished"}
       - {alertname: MagpieMerchantVanished, eval_time: 3m}
       - {alertname: MagpieMerchantSurged, eval_time: 0m}
       - alertname: MagpieMerchantSurged
         eval_time: 2m
         exp_alerts:
           - exp_labels: {cluster: main, name: m5000, severity: warning}
-            exp_annotations: {summary: "The merchant m5000 has tripled its requests.", runbook: "docs/guide/operations.md#magpiemerchantsurged"}
+            exp_annotations: {summary: "The merchant m5000 has tripled its requests.", runbook: "docs/reference/alerts.md#magpiemerchantsurged"}
       - {alertname: MagpieMerchantSurged, eval_time: 3m}
       - {alertname: MagpieSourceSuspect, eval_time: 0m}
       - alertname: MagpieSourceSuspect
         eval_time: 2m
         exp_alerts:
           - exp_labels: {cluster: main, kind: slow, source: api-17, severity: warning}
-            exp_annotations: {summary: "The source api-17 has far more than its share of slow requests.", runbook: "docs/guide/operations.md#magpiesourcesuspect"}
+            exp_annotations: {summary: "The source api-17 has far more than its share of slow requests.", runbook: "docs/reference/alerts.md#magpiesourcesuspect"}
       - {alertname: MagpieSourceSuspect, eval_time: 3m}
       - {alertname: MagpieMerchantSuspect, eval_time: 0m}
       - alertname: MagpieMerchantSuspect
         eval_time: 2m
         exp_alerts:
           - exp_labels: {cluster: main, kind: failed, merchant: m400, severity: warning}
-            exp_annotations: {summary: "The merchant m400 has far more than its share of failed requests.", runbook: "docs/guide/operations.md#magpiemerchantsuspect"}
+            exp_annotations: {summary: "The merchant m400 has far more than its share of failed requests.", runbook: "docs/reference/alerts.md#magpiemerchantsuspect"}
       - {alertname: MagpieMerchantSuspect, eval_time: 3m}

@@ -253,7 +253,8 @@ public record WindowResult(
   }
 
   /**
-   * What the merges at one level of a stage did together; docs/reference/api.md explains each figure.
+   * What the merges at one level of a stage did together; docs/reference/api.md explains each
+   * figure.
    */
   public record Level(
       String stage,

@@ -12,7 +12,7 @@ import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The steps of "Adding voters" in docs/guide/deploying.md. */
+/** The steps of "Adding voters" in docs/guide/operations.md. */
 @EndToEnd
 class AddVotersIT {
   @Test

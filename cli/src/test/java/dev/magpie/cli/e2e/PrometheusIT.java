@@ -49,7 +49,7 @@ class PrometheusIT {
     Cli.ok(new ProcessBuilder("promtool", "test", "rules", tests.toString()));
     Set<String> alerts = find("(?<=- alert: )\\w+", Prometheus.SHIPPED.resolve("alerts.yml"));
     assertThat(find("(?<=- alertname: )\\w+", tests)).isEqualTo(alerts);
-    assertThat(find("(?<=### )Magpie\\w+", Path.of("../docs/guide/operations.md")))
+    assertThat(find("(?<=### )Magpie\\w+", Path.of("../docs/reference/alerts.md")))
         .isEqualTo(alerts);
   }
 
@@ -172,7 +172,7 @@ class PrometheusIT {
     prometheus.get("label/__name__/values").forEach(name -> scraped.add(name.asText()));
     assertThat(scraped)
         .containsAll(find("\\b(magpie|jvm)_\\w+", Prometheus.SHIPPED.resolve("alerts.yml")));
-    assertThat(find("\\bmagpie_\\w+", Path.of("../docs/guide/monitoring.md")))
+    assertThat(find("\\bmagpie_\\w+", Path.of("../docs/reference/metrics.md")))
         .containsExactlyInAnyOrderElementsOf(
             scraped.stream().filter(name -> name.matches("magpie_.*(?<!_sum|_count)")).toList());
   }

@@ -47,7 +47,8 @@ final class ConfigReader {
         self,
         file.has("machine") ? file.text("machine") : hostName(),
         // Spreads copies and standbys over zones, so that the cluster outlives the loss of one.
-        // That gain was not measured, and no journal entry weighs it; docs/guide/deploying.md
+        // That gain was not measured, and no journal entry weighs it;
+        // docs/reference/configuration.md
         // describes
         // it. Off, since a node cannot find out its zone. Set it where machines share racks or
         // availability zones.

@@ -15,8 +15,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * A list of hosts and their roles, and the nodes that follow from it. docs/guide/deploying.md
- * describes the file.
+ * A list of hosts and their roles, and the nodes that follow from it.
+ * docs/reference/configuration.md describes the file.
  *
  * @param installDir where a host keeps the program
  * @param configDir where it keeps a folder for each of its nodes

@@ -49,7 +49,7 @@ public final class Voter implements AutoCloseable {
   // Long enough for the membership to stop one of two processes with the same id.
   private static final long REPLACED_MS = 10_000;
 
-  private static final String ADDING_VOTERS = "\"Adding voters\" in docs/guide/deploying.md";
+  private static final String ADDING_VOTERS = "\"Adding voters\" in docs/guide/operations.md";
 
   // ZooKeeper takes these only as properties of the whole process.
   private static final Map<String, String> TUNING =

@@ -265,7 +265,7 @@ final class MetadataGuard {
     throw new IOException(
         finding
             + ", so it serves and deletes nothing;"
-            + " see \"When the metadata does not fit a disk\" in docs/guide/operations.md");
+            + " see \"When the metadata does not fit a disk\" in docs/reference/recovery.md");
   }
 
   private boolean fits(Versioned read, History own) {

@@ -119,7 +119,7 @@ public final class StorageNode implements AutoCloseable {
     if (disk.hasLostSegments()) {
       reasons.add(
           "holds a segment that the metadata had lost, and its log has gone on without those"
-              + " entries; see \"When the metadata does not fit a disk\" in docs/guide/operations.md");
+              + " entries; see \"When the metadata does not fit a disk\" in docs/reference/recovery.md");
     }
     if (!disk.hasRoom()) {
       reasons.add("has no room for new events");

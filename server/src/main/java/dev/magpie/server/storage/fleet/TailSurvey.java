@@ -244,6 +244,6 @@ final class TailSurvey {
   private static <T> CompletableFuture<T> refuse(String nodes) {
     return LogException.failed(
         "the metadata lacks a segment that is known to %s;".formatted(nodes)
-            + " see \"When the metadata does not fit a disk\" in docs/guide/operations.md");
+            + " see \"When the metadata does not fit a disk\" in docs/reference/recovery.md");
   }
 }
