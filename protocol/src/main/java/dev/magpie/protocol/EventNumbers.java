@@ -130,11 +130,11 @@ public final class EventNumbers {
     return leastStep + Bits.get(bytes, stepsAt, stepWidth, event);
   }
 
-  long latencyUs(int event) {
+  public long latencyUs(int event) {
     return Bits.get(bytes, latenciesAt, latencyWidth, event);
   }
 
-  int regionIndex(int event) {
+  public int regionIndex(int event) {
     return (int) Bits.get(bytes, regionsAt, regionWidth, event);
   }
 

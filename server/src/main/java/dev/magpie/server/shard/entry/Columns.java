@@ -236,6 +236,11 @@ public final class Columns {
     return events;
   }
 
+  /** For a reader that wants only some of the events. The entry must be one of batches. */
+  public BatchCursor cursor() {
+    return new BatchCursor(heads, items.get(MERCHANTS), items.get(NUMBERS));
+  }
+
   /** The batches again, with the same names and events. */
   public List<Batch> batches() {
     List<Batch> batches = new ArrayList<>();

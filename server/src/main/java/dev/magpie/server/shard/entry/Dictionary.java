@@ -89,6 +89,11 @@ public final class Dictionary {
     return bytes[offsetOf(number) - 1] & 0xFF;
   }
 
+  /** The next name's number, or the size. Number 0 comes before the first name. */
+  public int after(int number) {
+    return number + cellsOf(lengthOf(number));
+  }
+
   public long heapBytes() {
     return bytes.length + (long) Character.BYTES * slots.length;
   }
