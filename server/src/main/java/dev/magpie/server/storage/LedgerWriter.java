@@ -1,5 +1,6 @@
 package dev.magpie.server.storage;
 
+import static com.google.common.base.Verify.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -129,6 +130,7 @@ final class LedgerWriter {
         members.stream()
             .map(node -> new Copy(node, health.of(node), holdBack && here.contains(node)))
             .toList();
+    verify(Set.copyOf(members).size() == members.size(), "one node would count as two copies");
     this.members = List.copyOf(members);
     this.quorum = Segment.quorumOf(members.size());
     this.alwaysSpent = isSpent();
@@ -446,6 +448,7 @@ final class LedgerWriter {
     }
     copy.entriesInFlight--;
     copy.bytesInFlight -= size;
+    verify(copy.entriesInFlight >= 0 && copy.bytesInFlight >= 0, "an append was answered twice");
     switch (answer) {
       case SYNCED -> {
         copy.health.noteSynced();
@@ -462,6 +465,7 @@ final class LedgerWriter {
       case REFUSED -> copy.dropped = true;
       case FAILED -> copy.failed = true;
     }
+    verify(copy.synced <= copy.sentBelow, "a member has synced what it was never sent");
     long before = durable;
     while (count(c -> c.synced > durable) >= quorum) {
       durableChecksum = requireNonNull(kept.get(durable++)).checksum();

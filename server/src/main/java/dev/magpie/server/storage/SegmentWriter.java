@@ -286,6 +286,7 @@ final class SegmentWriter implements LogWriter {
     if (!tailDelivered.isDone()) {
       end = reported;
     }
+    Verify.verify(end <= reported + pending.size(), "more is durable than was appended");
     shared.manifests().settle(log, end);
     for (; reported < end; reported++) {
       pending.remove().durable().complete(null);

@@ -285,7 +285,8 @@ class PlantedBugsTest {
         new Bug(
             "repair that edits the manifest before it has copied",
             List.of(DURABLE),
-            new Edit(STORAGE + "bookie/Repair.java", "left.forEach(newMembers::remove);", "")),
+            new Edit(
+                STORAGE + "bookie/MemberChanges.java", "left.forEach(newMembers::remove);", "")),
         new Bug(
             "repair that overlooks the open segments",
             List.of(REPAIRED),
@@ -293,7 +294,7 @@ class PlantedBugsTest {
         new Bug(
             "no scrubbing",
             List.of(PROGRESS),
-            new Edit(STORAGE + "bookie/Repair.java", "intactBelow.put(ledger, 0L);", "")),
+            new Edit(STORAGE + "bookie/OwnCopies.java", "intactBelow.put(ledger, 0L);", "")),
         new Bug(
             "deleting a ledger that is about to be recorded",
             List.of(DURABLE),
@@ -353,14 +354,19 @@ class PlantedBugsTest {
     assertThatThrownBy(() -> scenario.invoke(null)).cause().hasMessageContaining(DURABLE.name());
   }
 
-  @Test
-  void endingALogOfFourOnTwoDenialsIsCaught(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(Knows.NEVER_HAD_IT) + count(Knows.MAY_HAVE_LOST_IT) >= needed",
+        "segment.hasSpare() && count(Knows.MAY_HAVE_LOST_IT) >= 1"
+      })
+  void endingALogOfFourOnTooFewDenialsIsCaught(String tooFew, @TempDir Path folder)
+      throws Exception {
     Edit hasty =
         new Edit(
             STORAGE + "fleet/Poll.java",
             "return count(Knows.NEVER_HAD_IT) >= needed",
-            "return count(Knows.NEVER_HAD_IT) + count(Knows.MAY_HAVE_LOST_IT) >= needed"
-                + " || count(Knows.NEVER_HAD_IT) >= needed");
+            "return " + tooFew + " || count(Knows.NEVER_HAD_IT) >= needed");
     Method scenario =
         new PatchedClasses(List.of(hasty), folder)
             .loadClass(RestartedBookieTest.class.getName())
@@ -390,7 +396,7 @@ class PlantedBugsTest {
       throws Exception {
     Edit trusting =
         new Edit(
-            STORAGE + "bookie/Repair.java",
+            STORAGE + "bookie/OwnCopies.java",
             "guard.hasTakenAll(id, segment.entries())",
             "!guard.isTrusted(id) || guard.hasTakenAll(id, segment.entries())");
     Method scenario =

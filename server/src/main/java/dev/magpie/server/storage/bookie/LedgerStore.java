@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.bookie;
 
+import static com.google.common.base.Verify.verify;
 import static dev.magpie.server.storage.bookie.JournalRecord.HEADER_BYTES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -435,6 +436,9 @@ final class LedgerStore implements AutoCloseable {
     long covered = report() + 1;
     commit();
     synchronized (this) {
+      verify(
+          checkpointed <= covered && covered <= synced && synced <= records,
+          "a checkpoint covers records that are not synced");
       checkpointed = covered;
     }
     // A replay must know that the records in the files that are about to go are not missed.

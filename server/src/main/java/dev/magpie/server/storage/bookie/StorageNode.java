@@ -214,7 +214,7 @@ public final class StorageNode implements AutoCloseable {
     GuardedBookie bookie = run.bookie();
     ExecutorService workers =
         Executors.newFixedThreadPool(
-            Repair.SEGMENTS_AT_ONCE, new DefaultThreadFactory("storage-copy", true));
+            OwnCopies.SEGMENTS_AT_ONCE, new DefaultThreadFactory("storage-copy", true));
     // Apart, since it waits for the metadata store and for the disk.
     ScheduledExecutorService marker = Threads.scheduler("storage-marks");
     try (ThreadLoop loop = new ThreadLoop("storage-repair", ThreadLoop.HALT)) {
