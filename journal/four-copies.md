@@ -91,4 +91,6 @@ So "two denials end the log" now meets two members that answer last, and is caug
 
 Two bugs were also planted under the torture of five real nodes. It caught "a takeover never does without the fourth member", as a cluster that did not recover from `lost-and-crash`.
 One run with `old-disk-and-absentee` did not catch "one restarted member's denial ends the log". We did not trace why. The other members may have produced each entry first, or the marks may have shown the loss and made the takeover ask again.
+That bug is now also planted under the scenario in which a wiped member answers before the two that still have the last entries, and `PlantedBugsTest` catches it there as a lost entry.
+The torture's episode delays no member, so nothing in it makes the denial come first.
 So for safety the model, the simulation and the tests on real bookies are the sharper checks.
