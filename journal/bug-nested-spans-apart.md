@@ -44,9 +44,32 @@ so the change is a new period in [the schedule of attributes](bug-span-attribute
 - **Two inner spans side by side, both before their outer span.** Until it comes, the exports are byte for byte those of two requests on one connection, which must both count.
 - **An SDK that sets no flags, with an intermediate span in neither export.** The inner span's parent is then just an unknown id, as is that of a second call by the same caller, which must count.
 - **Spans further apart than the memory:** six minutes, or one without flags. A request's root looks the same whether or not a forgotten inner span was counted, so only unbounded memory could tell.
+- **No source, resources that differ, and no flags.** A proxy that makes no client span passes its own span's id on. Its export and that of the service behind it are then byte for byte these two, and each service's span must count.
+- **No source, resources that differ, and an intermediate span in neither export.** They are byte for byte the root of one process, and a request that a second process serves under a connection's span, in the same trace.
+  The intermediate span may come later or never. If it came earlier, a table of all internal spans could tell, which is weighed above.
 
-Two cases could be known and are not. Where a row of shards spans several groups, which is not the default, two spans that name *different* merchants go to different groups.
-And two spans without a source whose resources differ are taken for those of two processes.
+Spans with different sources are of different processes, by the definition of `service.instance.id`.
+
+## The second fix
+
+The first fix left two cases that could be known.
+
+**Resources that differ.** Every key held the process, which without a source is a hash of the resource. But where the flags state that a parent is local, its id alone proves the nesting. Those keys now leave the resource out.
+An outer span cannot tell what its inner one will state, so it seeks and leaves both forms. A root without a source also leaves its own id and those of its internal spans, since the keys by time still need equal resources.
+Dropping the process from all keys was weighed. It loses a request in each of the last two cases above, and `aCallBetweenTwoProcessesWithoutASourceIsNotTakenForNesting` guards against it.
+
+**Different merchants in different groups.** Where a row of shards lies in several groups, each source now has an *arbiter*, a group of its row that its name picks. It judges each batch before any span is saved, and logs each winner's marks together with the winner's whole event.
+A span that finds a mark is replaced by that event, and its export saves that. So the winner's group sees a retry if the first save worked, and a first try if it failed. That removes the objection to a claim in the table above: no span is ignored in favour of one that is lost.
+
+| Weighed, not built | Why not |
+|---|---|
+| The arbiter keeps only the merchant, and the spans meet in that merchant's group | Two groups would judge each pair, and may see concurrent requests in different orders. |
+| One merchant for each trace | Two requests of one trace may well have different merchants. |
+| Claim, save, then confirm the claim | Three appends, and an unconfirmed claim holds up the other span's whole export. |
+| The row's first group as the arbiter | With a `spread` of 1, one group would bear all spans. |
+
+The default layout has no arbiter and pays nothing. Another layout pays one more append for each batch, and about 250 bytes of heap for each mark, by arithmetic. A source's exports there also need its arbiter to be up.
+`NestedSpanScenariosTest` sends such pairs through random faults, and drops a winner between its claim and its save.
 
 ## Cost
 

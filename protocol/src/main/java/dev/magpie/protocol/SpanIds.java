@@ -20,6 +20,10 @@ public final class SpanIds {
   private static final int TIME_BYTES = 6;
 
   private static final int TIME_BITS = 44;
+
+  /** The head of a record that ends the others. An arbiter's winners follow it. */
+  private static final long END = 15L << TIME_BITS;
+
   private static final List<Use> USES = List.of(Use.values());
 
   public static final int BYTES_EACH = TIME_BYTES + Fingerprint.BYTES;
@@ -56,13 +60,32 @@ public final class SpanIds {
   }
 
   private final byte[] bytes;
+  private final int records;
   // Which of the records are spans.
   private final int[] spans;
 
   /** Takes what {@link #write} and the marks wrote. The array must not change afterwards. */
   public SpanIds(byte[] bytes) {
     this.bytes = bytes;
+    int end = 0;
+    while (end < bytes.length / BYTES_EACH && headOf(end) != END) {
+      end++;
+    }
+    this.records = end;
     this.spans = IntStream.range(0, records()).filter(i -> headOf(i) >>> TIME_BITS == 0).toArray();
+  }
+
+  /** What a group logs when it has settled which spans count, though others are to save them. */
+  public static SpanIds withWinners(byte[] marks, byte[] winners) {
+    ByteSink out = new ByteSink(marks.length + BYTES_EACH + winners.length);
+    write(out.raw(marks, 0, marks.length), END, new byte[Fingerprint.BYTES]);
+    return new SpanIds(out.raw(winners, 0, winners.length).toBytes());
+  }
+
+  /** Empty, unless it was made {@link #withWinners}. */
+  public byte[] winners() {
+    int from = Math.min(bytes.length, (records + 1) * BYTES_EACH);
+    return Arrays.copyOfRange(bytes, from, bytes.length);
   }
 
   /** Takes the first {@link Fingerprint#BYTES} of a cryptographic digest. */
@@ -82,7 +105,7 @@ public final class SpanIds {
 
   /** The number of spans and marks. */
   public int records() {
-    return bytes.length / BYTES_EACH;
+    return records;
   }
 
   public long timeMs(int span) {

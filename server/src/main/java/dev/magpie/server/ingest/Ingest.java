@@ -18,6 +18,7 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.shard.Arbitrate;
 import dev.magpie.server.shard.Groups;
 import dev.magpie.server.shard.session.NewSpans;
 import java.util.ArrayList;
@@ -73,8 +74,8 @@ public final class Ingest {
     List<Piece> pieces = Piece.split(batch, layout);
     CompletableFuture<Receipt> saved =
         regions.knowsAll(batch.regions())
-            ? saveOrWithdraw(batch, pieces)
-            : registerRegions(batch, pieces).thenCompose(letIn -> saveOrWithdraw(batch, letIn));
+            ? saveLetIn(batch, pieces)
+            : registerRegions(batch, pieces).thenCompose(letIn -> saveLetIn(batch, letIn));
     CompletableFuture<Receipt> answer = new CompletableFuture<>();
     saved.whenComplete(
         (receipt, failure) -> {
@@ -96,6 +97,35 @@ public final class Ingest {
     boolean spansGroups =
         layout.groupOf(rowStart) != layout.groupOf(rowStart + layout.columns() - 1);
     return spansGroups ? batch.digestedWith(regions::secretHashOf) : batch;
+  }
+
+  private CompletableFuture<Receipt> saveLetIn(Batch batch, List<Piece> pieces) {
+    return Arbitrate.isNeededFor(batch, layout)
+        ? routes
+            .ask(Arbitrate.of(batch, layout), Courier.PATIENCE_MS)
+            .thenCompose(outcome -> saveWinners(batch, outcome))
+        : saveOrWithdraw(batch, pieces);
+  }
+
+  /** The arbiter may reject some spans, and the winners' own groups more. */
+  private CompletableFuture<Receipt> saveWinners(Batch batch, Arbitrate.Outcome outcome) {
+    Batch winners = outcome.insteadOf(batch);
+    Refusal first = outcome.rejection() == null ? null : outcome.rejection().toRefusal();
+    int passed = first == null || NewSpans.isNested(first) ? batch.size() : first.savedEvents();
+    return saveOrWithdraw(winners, Piece.split(winners, layout))
+        .handle(
+            (receipt, failure) -> {
+              if (failure != null) {
+                Refusal second = Retry.asRefusal(failure);
+                throw second.retryable()
+                    ? second
+                    : second.exceptFor(passed - winners.size() + second.savedEvents());
+              }
+              if (first != null) {
+                throw first;
+              }
+              return new Receipt(batch.size(), List.of());
+            });
   }
 
   private CompletableFuture<Receipt> saveOrWithdraw(Batch batch, List<Piece> pieces) {

@@ -10,6 +10,7 @@ import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Padded;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Retry;
+import dev.magpie.server.shard.Arbitrate;
 import dev.magpie.server.shard.Groups;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,6 +55,9 @@ final class OwnerRoutes {
   @Peers.Named("ingest.relay-saved-query")
   record RelaySavedQuery(Groups.SavedQuery query) implements Peers.Request<Groups.Saved> {}
 
+  @Peers.Named("ingest.relay-arbitrate")
+  record RelayArbitrate(Arbitrate request) implements Peers.BulkyRequest<Arbitrate.Outcome> {}
+
   private final Context context;
   private final Peers peers;
   private final Loop loop;
@@ -73,6 +77,7 @@ final class OwnerRoutes {
         relay -> orRefusal(peers.ask(relay.address(), new Probe(), PROBE_TIMEOUT_MS)));
     peers.serve(RelayForward.class, relay -> passOn(relay.forward().group(), relay.forward()));
     peers.serve(RelayLimitQuery.class, relay -> passOn(relay.query().group(), relay.query()));
+    peers.serve(RelayArbitrate.class, relay -> passOn(relay.request().group(), relay.request()));
     peers.serve(RelaySavedQuery.class, relay -> passOn(relay.query().group(), relay.query()));
   }
 
@@ -86,6 +91,10 @@ final class OwnerRoutes {
 
   CompletableFuture<Groups.Saved> ask(Groups.SavedQuery query, long timeoutMs) {
     return ask(query.group(), query, new RelaySavedQuery(query), timeoutMs);
+  }
+
+  CompletableFuture<Arbitrate.Outcome> ask(Arbitrate request, long timeoutMs) {
+    return ask(request.group(), request, new RelayArbitrate(request), timeoutMs);
   }
 
   private <R> CompletableFuture<R> ask(

@@ -160,7 +160,7 @@ public final class Export {
       byte[] digest = digestOf(describe(span, event, new ByteSink(128).text(source)));
       boolean named = !source.equals(Resource.UNNAMED);
       draftFor(named ? source : sharedSourceOf(span, digest), event.region())
-          .add(named ? source : "\n" + resource.hash(), span, event, digest);
+          .add(source, resource, span, event, digest);
     } else {
       withoutIds.computeIfAbsent(source, DraftWithoutIds::new).add(span, event);
     }
@@ -271,12 +271,12 @@ public final class Export {
       this.source = source;
     }
 
-    void add(String process, Span span, Event event, byte[] digest) {
+    void add(String ownSource, Resource resource, Span span, Event event, byte[] digest) {
       events.add(event);
       events.flagLast(span.eventFlags());
       SpanIds.write(ids, event.timeMs(), digest);
       int before = ids.size();
-      NestingMarks.write(process, span, ids);
+      NestingMarks.write(ownSource, resource, span, ids);
       bytes += ids.size() - before;
       if (events.size() == EVENTS_PER_BATCH || ids.size() >= ID_BYTES_PER_BATCH) {
         finish();

@@ -14,6 +14,10 @@ import java.nio.ByteBuffer;
  * within one trace and process, and only if the inner span's export states that its missing
  * ancestor is local. The group remembers no span of another kind. See
  * journal/bug-nested-spans-apart.md.
+ *
+ * <p>Without a source, a process is known only by its resource, which a Collector may change. So an
+ * id that is stated to be local pairs spans of any resources. All else needs equal resources, or it
+ * could be a call from one process to another.
  */
 final class NestingMarks {
   /** A key by time ends with so many bytes of it, so that a group can search a range of times. */
@@ -32,21 +36,23 @@ final class NestingMarks {
   private static final String INNER_ENDED = "an inner span ended";
   private static final String ROOT_ENDED = "a local root ended";
 
+  private final String source;
   private final String process;
   private final Span span;
   private final long endMs;
   private final ByteSink out;
 
-  private NestingMarks(String process, Span span, ByteSink out) {
-    this.process = process;
+  private NestingMarks(String source, Resource resource, Span span, ByteSink out) {
+    this.source = source;
+    this.process = source.equals(Resource.UNNAMED) ? "\n" + resource.hash() : source;
     this.span = span;
     this.endMs = span.endNanos / 1_000_000;
     this.out = out;
   }
 
   /** Takes a span that no other server span of its export surrounds. */
-  static void write(String process, Span span, ByteSink out) {
-    NestingMarks marks = new NestingMarks(process, span, out);
+  static void write(String source, Resource resource, Span span, ByteSink out) {
+    NestingMarks marks = new NestingMarks(source, resource, span, out);
     marks.writeAsOuter();
     if (span.top.mayHaveLocalParent()) {
       marks.writeAsInner();
@@ -55,8 +61,8 @@ final class NestingMarks {
 
   /** Every request leaves such a mark, and it is needed only if exports overtake each other. */
   private void writeAsOuter() {
-    add(Use.SEEK, 0, keyOf(COUNTED_BELOW, span.spanId));
-    span.below.forEach(each -> add(Use.SEEK, 0, keyOf(COUNTED_BELOW, each.spanId)));
+    addForAnyInner(Use.SEEK, 0, COUNTED_BELOW, span.spanId);
+    span.below.forEach(each -> addForAnyInner(Use.SEEK, 0, COUNTED_BELOW, each.spanId));
     boolean isRoot = !span.mayHaveLocalParent();
     // One that has its inner span with it must not take that of a concurrent request for its own.
     boolean byTime = isRoot && !span.surroundsServer;
@@ -65,11 +71,16 @@ final class NestingMarks {
       add(Use.KEEP_BRIEFLY, endMs, keyOf(ROOT_ENDED, endMs));
     }
     if (!byTime || !span.statesIfParentIsRemote()) {
-      add(Use.KEEP_BRIEFLY, isRoot ? endMs : 0, keyOf(COUNTED_ABOVE, span.spanId));
+      addForAnyInner(Use.KEEP_BRIEFLY, isRoot ? endMs : 0, COUNTED_ABOVE, span.spanId);
+    } else if (!process.equals(source)) {
+      add(Use.KEEP_BRIEFLY, endMs, keyOf(COUNTED_ABOVE, source, span.spanId));
     }
     for (Span each : span.below) {
       if (each.surroundsServer) {
-        add(Use.KEEP_BRIEFLY, 0, keyOf(COUNTED_ABOVE, each.spanId));
+        addForAnyInner(Use.KEEP_BRIEFLY, 0, COUNTED_ABOVE, each.spanId);
+      } else if (!process.equals(source) && !span.surroundsServer) {
+        // Times would do for an inner span with the same resource.
+        add(Use.KEEP_BRIEFLY, 0, keyOf(COUNTED_ABOVE, source, each.spanId));
       }
     }
   }
@@ -77,10 +88,11 @@ final class NestingMarks {
   /** Where an SDK does not state where a parent is, every request with a caller comes here. */
   private void writeAsInner() {
     byte[] missing = span.top.parentId;
-    byte[] countedBelow = keyOf(COUNTED_BELOW, missing);
-    add(Use.SEEK, 0, keyOf(COUNTED_ABOVE, missing));
+    String scope = span.top.hasLocalParent() ? source : process;
+    byte[] countedBelow = keyOf(COUNTED_BELOW, scope, missing);
+    add(Use.SEEK, 0, keyOf(COUNTED_ABOVE, scope, missing));
     add(Use.PASS_ON, 0, countedBelow);
-    add(Use.PASS_ON, 0, keyOf(COUNTED_ABOVE, span.spanId));
+    addForAnyInner(Use.PASS_ON, 0, COUNTED_ABOVE, span.spanId);
     add(span.top.hasLocalParent() ? Use.KEEP : Use.KEEP_BRIEFLY, 0, countedBelow);
     if (span.top.hasLocalParent()) {
       // An inner span may also outlast its root.
@@ -96,18 +108,26 @@ final class NestingMarks {
     }
   }
 
+  /** An outer span cannot tell whether an inner one will state that its parent is local. */
+  private void addForAnyInner(Use use, long timeMs, String meaning, byte[] id) {
+    add(use, timeMs, keyOf(meaning, source, id));
+    if (!process.equals(source)) {
+      add(use, timeMs, keyOf(meaning, process, id));
+    }
+  }
+
   private void add(Use use, long timeMs, byte[] key) {
     new Mark(use, timeMs, key).writeTo(out);
   }
 
   private byte[] keyOf(String meaning, long timeMs) {
-    byte[] key = keyOf(meaning, new ByteSink(8).unsigned(timeMs >>> TIME_BITS).toBytes());
+    byte[] key = keyOf(meaning, process, new ByteSink(8).unsigned(timeMs >>> TIME_BITS).toBytes());
     ByteBuffer.wrap(key).putInt(TIME_OFFSET, (int) timeMs << (Integer.SIZE - TIME_BITS));
     return key;
   }
 
-  private byte[] keyOf(String meaning, byte[] subject) {
-    ByteSink all = new ByteSink(128).text(meaning).text(process).sized(span.traceId).sized(subject);
+  private byte[] keyOf(String meaning, String scope, byte[] subject) {
+    ByteSink all = new ByteSink(128).text(meaning).text(scope).sized(span.traceId).sized(subject);
     return Hashing.sha256().hashBytes(all.array(), 0, all.size()).asBytes();
   }
 }

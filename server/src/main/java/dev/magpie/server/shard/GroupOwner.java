@@ -17,6 +17,7 @@ import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.ServedTime;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.runtime.Refused;
 import dev.magpie.server.runtime.SharedQuestion;
 import dev.magpie.server.runtime.Throttle;
 import dev.magpie.server.shard.ClosingRule.State;
@@ -24,6 +25,7 @@ import dev.magpie.server.shard.ClosingRule.Verdict;
 import dev.magpie.server.shard.Inbox.Letter;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
+import dev.magpie.server.shard.session.Arbitration;
 import dev.magpie.server.shard.session.Awaited;
 import dev.magpie.server.shard.session.NewSpans;
 import dev.magpie.server.shard.session.SessionUsage;
@@ -259,6 +261,11 @@ final class GroupOwner {
         });
   }
 
+  /** Answers once the decision is durable. The caller bounds how many wait. */
+  CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch) {
+    return whenServing(group -> group.arbitrate(batch));
+  }
+
   /** Gives the schedule once it is durable. */
   CompletableFuture<AttributeSchedule> extend(Groups.ExtendAttributes wish) {
     return whenServing(
@@ -358,6 +365,7 @@ final class GroupOwner {
     private final TroubleWatch trouble;
     private final Shortfalls shortfalls;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
+    private final Deque<CompletableFuture<Arbitrate.Outcome>> arbitrations = new ArrayDeque<>();
     // The letters that were taken from the inbox, and are left for a further step.
     private final Deque<Letter> taken = new ArrayDeque<>();
     private boolean stepScheduled;
@@ -398,6 +406,7 @@ final class GroupOwner {
       shortfalls.look(hasRoomForEvents());
       tenure.atEnd(() -> unanswered.forEach(GroupOwner.this::refuse));
       tenure.atEnd(() -> refuse(List.copyOf(taken)));
+      tenure.atEnd(() -> arbitrations.forEach(answer -> answer.completeExceptionally(moved())));
       // Every log begins with a checkpoint, and a new one may spare the next owner this replay.
       if (ration.take() || state.lostBelow() > state.oldestOpen()) {
         sealBelow(oldestAllowed());
@@ -661,6 +670,31 @@ final class GroupOwner {
               ? () -> letter.answer().complete(OpenWindows.ALL)
               : () -> letter.answer().completeExceptionally(rejection));
       return batch;
+    }
+
+    CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch) {
+      OpenWindows open = state.openWindows();
+      boolean mayBeBehind = context.clock().mayBeBehind();
+      checkTime(batch, open, mayBeBehind);
+      Arbitration arbitration = state.sessions().arbitrate(batch, open);
+      NewSpans decision = arbitration.decision();
+      Batch toLog = decision.batch();
+      if (toLog != null) {
+        stamp();
+        admit(toLog, open, hasRoomForEvents(), mayBeBehind);
+        append(List.of(toLog), open);
+      }
+      Batch toSave = arbitration.toSave();
+      Refusal rejection = decision.rejection();
+      Arbitrate.Outcome outcome =
+          new Arbitrate.Outcome(
+              toSave.bytes(),
+              toSave.spans().bytes(),
+              rejection == null ? null : Refused.of(rejection));
+      CompletableFuture<Arbitrate.Outcome> answer = new CompletableFuture<>();
+      arbitrations.addLast(answer);
+      tenure.afterAppends(() -> arbitrations.removeFirst().complete(outcome));
+      return answer;
     }
 
     private void checkTime(Batch batch, OpenWindows open, boolean mayBeBehind) {

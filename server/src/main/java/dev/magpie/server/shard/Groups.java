@@ -134,6 +134,12 @@ public final class Groups {
     peers.serve(
         SavedQuery.class,
         query -> ask(query.group(), owner -> owner.hasSaved(query)).thenApply(Saved::new));
+    peers.serve(
+        Arbitrate.class,
+        request -> {
+          Batch batch = request.batch();
+          return withRoom(request.group(), batch, (owner, roomBytes) -> owner.arbitrate(batch));
+        });
     peers.serve(LimitQuery.class, query -> ask(query.group(), GroupOwner::limit));
     peers.serve(ExtendAttributes.class, wish -> ask(wish.group(), owner -> owner.extend(wish)));
     peers.serve(
@@ -286,6 +292,20 @@ public final class Groups {
 
   /** Saves a batch whose events all belong to the group, and says how they were dated. */
   public CompletableFuture<OpenWindows> save(int group, Batch batch) {
+    CompletableFuture<OpenWindows> saved =
+        withRoom(group, batch, (owner, roomBytes) -> owner.save(batch, roomBytes));
+    if (!saved.isCompletedExceptionally()) {
+      events.addAndGet(group, batch.size());
+    }
+    return saved;
+  }
+
+  private interface BatchTask<T> {
+    CompletableFuture<T> run(GroupOwner owner, long roomBytes);
+  }
+
+  /** Holds room for the batch until its group has answered. */
+  private <T> CompletableFuture<T> withRoom(int group, Batch batch, BatchTask<T> task) {
     // The other half of the share is for the batches' copies in entries that are being written.
     long freeBytes = context.heap().inboxes() / 2 - allUnansweredBytes.get();
     long ownBytes = unansweredBytes.get(group);
@@ -296,11 +316,10 @@ public final class Groups {
           Refusal.overloaded("this node's shards have too much to save"));
     }
     long roomBytes = Math.max(OWN_INBOX_BYTES, ownBytes + freeBytes);
-    CompletableFuture<OpenWindows> saved = ask(group, owner -> owner.save(batch, roomBytes));
+    CompletableFuture<T> saved = ask(group, owner -> task.run(owner, roomBytes));
     if (saved.isCompletedExceptionally()) {
       return saved;
     }
-    events.addAndGet(group, batch.size());
     addUnanswered(group, bytes);
     // The room is given back before the caller hears, or a batch would keep its own withdrawal out.
     return saved.whenComplete((dating, failure) -> addUnanswered(group, -bytes));

@@ -27,6 +27,8 @@ class NestingMarksTest {
   private SpanGroups groups = new SpanGroups(NOW_MS, 20 << 20);
   private String source = "api-1";
   private boolean statesFlags = true;
+  private boolean resourcesDiffer;
+  private int sent;
 
   @ParameterizedTest
   @CsvSource({"api-1, true", "api-1, false", "'', true", "'', false"})
@@ -54,6 +56,32 @@ class NestingMarksTest {
     String inner = server(3, 2, 2, 40);
 
     assertCountsInAnyOrder(1, outer, span(INTERNAL, 2, 1, 1, 99), inner, inner + "," + outer);
+  }
+
+  @Test
+  void nestedSpansWithoutASourceCountOnceThoughTheirResourcesDiffer() {
+    source = "";
+    resourcesDiffer = true;
+    String outer = server(1, CALLER, 0, 100);
+    String between = span(INTERNAL, 2, 1, 1, 99);
+    String inner = server(3, 2, 2, 40);
+
+    assertCountsInAnyOrder(1, outer, server(4, 1, 2, 40));
+    assertCountsInAnyOrder(1, outer, inner + "," + between);
+    assertCountsInAnyOrder(1, inner, between + "," + outer);
+    assertThat(send(server(3, 2, 2, 98), server(2, 1, 1, 99), outer)).hasSize(1);
+  }
+
+  @Test
+  void aCallBetweenTwoProcessesWithoutASourceIsNotTakenForNesting() {
+    source = "";
+    resourcesDiffer = true;
+    String underAConnection = server(3, 2, 2, 40);
+    assertCountsInAnyOrder(2, server(1, CALLER, 0, 100), underAConnection);
+
+    statesFlags = false;
+    String behindAProxy = server(2, 1, 2, 40);
+    assertCountsInAnyOrder(2, server(1, CALLER, 0, 100), behindAProxy);
   }
 
   @Test
@@ -149,8 +177,9 @@ class NestingMarksTest {
           {"resourceSpans": [{"scopeSpans": [{"spans": [%s]}], "resource": {"attributes": [
             {"key": "merchant.id", "value": {"stringValue": "m"}},
             {"key": "cloud.region", "value": {"stringValue": "eu"}},
+            {"key": "gateway", "value": {"intValue": %d}},
             {"key": "service.instance.id", "value": {"stringValue": "%s"}}]}}]}"""
-              .formatted(spans, source);
+              .formatted(spans, resourcesDiffer ? sent++ : 0, source);
       merchants.addAll(groups.save(Export.read(Encoding.JSON, json.getBytes(UTF_8), ATTRIBUTES)));
     }
     return merchants;

@@ -27,7 +27,9 @@ final class Checkpoint {
     ATTRIBUTES,
     SPAN_FILTER,
     /** The items about fingerprints that follow it are about brief marks. */
-    BRIEF_MARKS
+    BRIEF_MARKS,
+    WINNER,
+    FORGOTTEN_WINNERS
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

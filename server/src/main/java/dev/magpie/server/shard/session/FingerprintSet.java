@@ -16,7 +16,7 @@ final class FingerprintSet {
   /** A record is a fingerprint whose last byte is replaced by the tag. */
   private static final int RECORD_BYTES = Fingerprint.BYTES;
 
-  private static final int KEY_BYTES = RECORD_BYTES - 1;
+  static final int KEY_BYTES = RECORD_BYTES - 1;
 
   /** A record, its copy in a checkpoint, and its part of a page that is half full. */
   static final int BYTES_EACH = 2 * RECORD_BYTES + 1;

@@ -47,12 +47,6 @@ public final class Fingerprints {
   /** A share in its generation's map, and in a checkpoint without its token. */
   private static final int SHARE_BYTES = 40 + 11 + 32 + 24;
 
-  /** An exporter, and its entry in its account's map. */
-  private static final int EXPORTER_BYTES = 40 + 56 + 11 + 24;
-
-  /** An account with its name and its maps, which its first exporter pays for. */
-  private static final int ACCOUNT_BYTES = 640;
-
   /**
    * The map's entry, key and value, a set with one page, and the item in a checkpoint without its
    * token.
@@ -126,16 +120,20 @@ public final class Fingerprints {
   private final Map<String, Live> live = new TreeMap<>();
   private final long distantRoom;
   private final ForgottenTimes forgotten;
+  private final ExporterCharges charges = new ExporterCharges();
   private long distantWeight;
   private long seals;
-  private long chargedBytes;
 
   Fingerprints(long windowMs, long rememberedMs, long budgetBytes) {
     distantRoom = budgetBytes / 4;
     forgotten = new ForgottenTimes(budgetBytes / 32);
-    // The first seal may come at once, and be so late that the second does too.
-    forgetAfterSeals = (rememberedMs + windowMs - 1) / windowMs + 2;
+    forgetAfterSeals = sealsIn(rememberedMs, windowMs);
     sealsPerGeneration = Math.max(1, GENERATION_MS / windowMs);
+  }
+
+  /** The first seal may come at once, and be so late that the second does too. */
+  static long sealsIn(long rememberedMs, long windowMs) {
+    return (rememberedMs + windowMs - 1) / windowMs + 2;
   }
 
   /** A fingerprint covers its span's source and time, which here only tell where to look. */
@@ -201,19 +199,20 @@ public final class Fingerprints {
 
   /** The sum of all accounts' {@link Account#exportBytes}, and the generations' own memory. */
   long bytes() {
-    return chargedBytes + (long) GENERATION_BYTES * generations.size();
+    return charges.bytes() + (long) GENERATION_BYTES * generations.size();
   }
 
   /** One that is contained already gets no younger. */
   void add(byte[] fingerprint, long timeMs, long source, Account account, long presentMs) {
     long generation = seals / sealsPerGeneration;
     if (timeMs > presentMs + EARLY_MS) {
-      Early minute = earlyOf(exporterOf(account, source), timeMs, timeMs > presentMs + DISTANT_MS);
+      Early minute =
+          earlyOf(charges.exporterOf(account, source), timeMs, timeMs > presentMs + DISTANT_MS);
       if (minute.spans.add(fingerprint, (byte) 0)) {
         chargeEarly(minute, 0, 1);
       }
     } else if (saved.add(fingerprint, (byte) generation)) {
-      addShare(generation, exporterOf(account, source), timeMs);
+      addShare(generation, charges.exporterOf(account, source), timeMs);
     }
   }
 
@@ -221,7 +220,7 @@ public final class Fingerprints {
     Map<Exporter, Share> shares =
         generations.computeIfAbsent(generation, first -> new LinkedHashMap<>());
     Share one = new Share(timeMs, 1);
-    charge(exporter, shares.containsKey(exporter) ? BYTES_EACH : one.bytesFor(exporter));
+    charges.charge(exporter, shares.containsKey(exporter) ? BYTES_EACH : one.bytesFor(exporter));
     shares.merge(exporter, one, Share::plus);
   }
 
@@ -242,9 +241,9 @@ public final class Fingerprints {
   void noteLive(String source, long window, Account account) {
     Live earlier = live.put(source, new Live(window, account));
     if (earlier != null) {
-      charge(earlier.account, -liveBytes(source, earlier.account));
+      charges.charge(earlier.account, -liveBytes(source, earlier.account));
     }
-    charge(account, liveBytes(source, account));
+    charges.charge(account, liveBytes(source, account));
   }
 
   Stream<String> liveSources() {
@@ -256,7 +255,7 @@ public final class Fingerprints {
     live.forEach(
         (source, heard) -> {
           if (heard.window < window) {
-            charge(heard.account, -liveBytes(source, heard.account));
+            charges.charge(heard.account, -liveBytes(source, heard.account));
           }
         });
     live.values().removeIf(heard -> heard.window < window);
@@ -290,7 +289,7 @@ public final class Fingerprints {
     saved.removeAll((byte) generation);
     shares.forEach(
         (exporter, share) -> {
-          charge(exporter, -share.bytesFor(exporter));
+          charges.charge(exporter, -share.bytesFor(exporter));
           forgotten.add(exporter.source, share.newestMs);
         });
   }
@@ -299,7 +298,8 @@ public final class Fingerprints {
     forgotten.writeTo(checkpoint.begin(Checkpoint.Item.FORGOTTEN_EXPORTS));
     for (Early minute : early.values()) {
       for (byte[] page : minute.spans.pages()) {
-        ByteSink out = write(minute.exporter, checkpoint.begin(Checkpoint.Item.EARLY_SPANS));
+        ByteSink out =
+            ExporterCharges.write(minute.exporter, checkpoint.begin(Checkpoint.Item.EARLY_SPANS));
         out.unsigned(minute.newestMs).unsigned(minute.distant ? 1 : 0);
         out.unsigned(minute.seals).sized(page);
       }
@@ -317,7 +317,8 @@ public final class Fingerprints {
           checkpoint.begin(Checkpoint.Item.GENERATION).unsigned(seals).unsigned(generation);
           shares.forEach(
               (exporter, share) ->
-                  write(exporter, checkpoint.begin(Checkpoint.Item.SHARE_OF_GENERATION))
+                  ExporterCharges.write(
+                          exporter, checkpoint.begin(Checkpoint.Item.SHARE_OF_GENERATION))
                       .unsigned(share.newestMs)
                       .unsigned(share.spans));
         });
@@ -334,14 +335,14 @@ public final class Fingerprints {
 
   /** It belongs to the generation that was loaded last. */
   void loadShare(ByteSource in, Function<String, Account> accounts) {
-    Exporter exporter = readExporter(in, accounts);
+    Exporter exporter = charges.read(in, accounts);
     Share share = new Share(in.unsigned(), (int) in.unsigned());
     generations.lastEntry().getValue().put(exporter, share);
-    charge(exporter, share.bytesFor(exporter));
+    charges.charge(exporter, share.bytesFor(exporter));
   }
 
   void loadEarly(ByteSource in, Function<String, Account> accounts) {
-    Early minute = earlyOf(readExporter(in, accounts), in.unsigned(), in.unsigned() == 1);
+    Early minute = earlyOf(charges.read(in, accounts), in.unsigned(), in.unsigned() == 1);
     minute.seals = in.unsigned();
     int before = minute.spans.size();
     minute.spans.load(in.sized());
@@ -352,28 +353,6 @@ public final class Fingerprints {
     forgotten.load(in);
   }
 
-  private static ByteSink write(Exporter exporter, ByteSink out) {
-    return out.text(exporter.account.token).signed(exporter.source);
-  }
-
-  private Exporter readExporter(ByteSource in, Function<String, Account> accounts) {
-    return exporterOf(accounts.apply(in.text()), in.signed());
-  }
-
-  /** The caller must charge it for something. */
-  private Exporter exporterOf(Account account, long source) {
-    return account.exporters.computeIfAbsent(
-        source,
-        first -> {
-          charge(account, overheadOfOneMore(account));
-          return new Exporter(account, source);
-        });
-  }
-
-  private static int overheadOfOneMore(Account account) {
-    return EXPORTER_BYTES + (account.exporters.isEmpty() ? ACCOUNT_BYTES : 0);
-  }
-
   /** Charges for so many more minutes and spans, or gives that back. */
   private void chargeEarly(Early minute, int minutes, long spans) {
     Exporter exporter = minute.exporter;
@@ -381,22 +360,8 @@ public final class Fingerprints {
     exporter.distantWeight += weight;
     exporter.account.distantWeight += weight;
     distantWeight += weight;
-    charge(
+    charges.charge(
         exporter,
         (long) (EARLY_BYTES + exporter.account.token.length()) * minutes + BYTES_EACH * spans);
-  }
-
-  private void charge(Exporter exporter, long bytes) {
-    exporter.bytes += bytes;
-    charge(exporter.account, bytes);
-    if (exporter.bytes == 0) {
-      exporter.account.exporters.remove(exporter.source);
-      charge(exporter.account, -overheadOfOneMore(exporter.account));
-    }
-  }
-
-  private void charge(Account account, long bytes) {
-    account.exportBytes += bytes;
-    chargedBytes += bytes;
   }
 }

@@ -223,6 +223,13 @@ public final class Sessions {
         presentMs + MAX_AHEAD_MS);
   }
 
+  /** For the arbiter of the batch's source. Changes nothing. */
+  public Arbitration arbitrate(Batch batch, OpenWindows open) {
+    long presentMs = layout.endOf(open.newest());
+    Account account = accountOrEmpty(batch.label().token());
+    return spanMemory.arbitrate(batch, account, presentMs, lostBelowMs, presentMs + MAX_AHEAD_MS);
+  }
+
   private void checkNotForgotten(BatchId id, BatchLabel label, long floor, long knownFromMs) {
     if (id.sequence() < floor) {
       throw tooOld(id, "sequence");

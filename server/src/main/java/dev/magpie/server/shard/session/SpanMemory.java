@@ -6,8 +6,6 @@ import dev.magpie.protocol.BatchSplitter;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Fingerprint;
-import dev.magpie.protocol.Reason;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
@@ -25,11 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpanMemory {
   /** Each request leaves a brief mark, so this costs a sixth of the room for spans. */
-  private static final long BRIEFLY_MS = 60_000;
+  static final long BRIEFLY_MS = 60_000;
 
   private final Fingerprints saved;
   private final Fingerprints briefMarks;
   private final SpanFilter withoutSource;
+  private final Winners winners;
   // Both tables have the same kinds of items in a checkpoint.
   private Fingerprints loading;
 
@@ -37,6 +36,7 @@ final class SpanMemory {
     saved = new Fingerprints(windowMs, Fingerprints.REMEMBERED_MS, budgetBytes);
     briefMarks = new Fingerprints(windowMs, BRIEFLY_MS, budgetBytes);
     withoutSource = new SpanFilter(budgetBytes / 8);
+    winners = new Winners(windowMs, budgetBytes);
     loading = saved;
   }
 
@@ -59,100 +59,91 @@ final class SpanMemory {
    * @param latestMs no span that is dated later is taken
    */
   NewSpans judge(Batch batch, Account account, long presentMs, long lostBelowMs, long latestMs) {
+    int[] unknown = unknownAmong(ForgottenTimes.hashOf(batch.id().source()), batch.spans());
+    Judgement judgement =
+        new Judgement(
+            batch,
+            reachOf(batch, lostBelowMs),
+            latestWithRoom(batch, unknown, account, presentMs, latestMs));
+    for (int span : unknown) {
+      if (!judgement.taken.contains(batch.spans().fingerprint(span))) {
+        judgement.judge(span);
+      }
+    }
+    return new NewSpans(judgement.toLog(), judgement.rejection());
+  }
+
+  /** As {@link #judge}, for the group that is the arbiter of the batch's source. */
+  Arbitration arbitrate(
+      Batch batch, Account account, long presentMs, long lostBelowMs, long latestMs) {
+    int[] unknown = unknownAmong(ForgottenTimes.hashOf(batch.id().source()), batch.spans());
+    Arbitration arbitration =
+        new Arbitration(
+            batch,
+            reachOf(batch, lostBelowMs),
+            latestWithRoom(batch, unknown, account, presentMs, latestMs),
+            winners);
+    for (int span = 0; span < batch.size(); span++) {
+      if (!arbitration.repeats(span) && Arrays.binarySearch(unknown, span) >= 0) {
+        arbitration.judge(span);
+      }
+    }
+    return arbitration;
+  }
+
+  private SpanJudgement.Reach reachOf(Batch batch, long lostBelowMs) {
+    long forgottenBelowMs = saved.forgottenBelowMs(batch.id().source());
+    boolean shared = Fingerprint.isSharedSource(batch.id().source());
+    return (timeMs, fingerprint) ->
+        timeMs < lostBelowMs
+            || (timeMs < forgottenBelowMs
+                && !(shared && withoutSource.provesNew(timeMs, fingerprint)));
+  }
+
+  /** Lowers the latest time that is taken, unless there is room for the batch's distant spans. */
+  private long latestWithRoom(
+      Batch batch, int[] unknown, Account account, long presentMs, long latestMs) {
     SpanIds spans = batch.spans();
     long source = ForgottenTimes.hashOf(batch.id().source());
-    int[] unknown = unknownAmong(source, spans);
     long distantMs = presentMs + Fingerprints.DISTANT_MS;
     List<Long> distantTimesMs =
         Arrays.stream(unknown)
             .mapToObj(spans::timeMs)
             .filter(timeMs -> timeMs > distantMs && timeMs <= latestMs)
             .toList();
-    boolean takesDistant = saved.hasRoomForDistant(batch, account, source, distantTimesMs);
-    Judgement judgement = new Judgement(batch, lostBelowMs, takesDistant ? latestMs : distantMs);
-    Arrays.stream(unknown).forEach(judgement::judge);
-    return new NewSpans(judgement.toLog(), judgement.rejection());
+    return saved.hasRoomForDistant(batch, account, source, distantTimesMs) ? latestMs : distantMs;
   }
 
-  /** Of one batch. Both tries of a span can be in it, and so can both spans of a request. */
-  private final class Judgement {
-    private final Batch batch;
-    private final long lostBelowMs;
-    private final long latestMs;
-    private final long forgottenBelowMs;
-    private final long marksForgottenBelowMs;
+  /** By the group that saves the spans. Both tries of a span can be in one batch. */
+  private final class Judgement extends SpanJudgement {
     private final FingerprintSet taken = new FingerprintSet();
     private final ByteSink logged = new ByteSink(256);
     private final BitSet counted = new BitSet();
-    private int tooOld;
-    private int tooEarly;
-    private int nested;
 
-    Judgement(Batch batch, long lostBelowMs, long latestMs) {
-      this.lostBelowMs = lostBelowMs;
-      this.batch = batch;
-      this.latestMs = latestMs;
-      this.forgottenBelowMs = saved.forgottenBelowMs(batch.id().source());
-      this.marksForgottenBelowMs = briefMarks.forgottenBelowMs(batch.id().source());
+    Judgement(Batch batch, Reach reach, long latestMs) {
+      super(batch, reach, latestMs, briefMarks.forgottenBelowMs(batch.id().source()));
     }
 
-    void judge(int span) {
-      long timeMs = batch.spans().timeMs(span);
+    @Override
+    boolean finds(Mark from, Mark to) {
+      return taken.containsAny(from.key(), to.key())
+          || briefMarks.containsAny(from.key(), to.key())
+          || saved.containsAny(from.key(), to.key());
+    }
+
+    @Override
+    void count(int span, List<Mark> marks) {
       byte[] fingerprint = batch.spans().fingerprint(span);
-      if (timeMs < lostBelowMs || mayBeForgotten(timeMs, fingerprint)) {
-        tooOld++;
-      } else if (timeMs > latestMs) {
-        tooEarly++;
-      } else if (!taken.contains(fingerprint)) {
-        judgeNew(span, timeMs, fingerprint);
-      }
+      counted.set(span);
+      taken.add(fingerprint, (byte) 0);
+      SpanIds.write(logged, batch.spans().timeMs(span), fingerprint);
+      marks.forEach(this::keep);
     }
 
-    private boolean mayBeForgotten(long timeMs, byte[] fingerprint) {
-      return timeMs < forgottenBelowMs
-          && !(Fingerprint.isSharedSource(batch.id().source())
-              && withoutSource.provesNew(timeMs, fingerprint));
-    }
-
-    private void judgeNew(int span, long timeMs, byte[] fingerprint) {
-      List<Mark> marks = batch.spans().marksOf(span);
-      boolean foundById = false;
-      boolean foundByTime = false;
-      boolean inDoubt = false;
-      for (int i = 0; i < marks.size(); i++) {
-        Mark mark = marks.get(i);
-        if (mark.use() == Use.SEEK) {
-          foundById |= hasMark(mark.key(), mark.key());
-        } else if (mark.use() == Use.SEEK_FROM) {
-          foundByTime |= hasMark(mark.key(), marks.get(i + 1).key());
-          inDoubt |= mark.timeMs() > 0 && mark.timeMs() < marksForgottenBelowMs;
-        }
-      }
-      if (foundById || foundByTime) {
-        nested++;
-        // Its retry must not count either, when the mark that it found is forgotten.
-        keep(new Mark(Use.KEEP, timeMs, fingerprint));
-        for (Mark mark : marks) {
-          if (foundById && mark.use() == Use.PASS_ON) {
-            keep(new Mark(Use.KEEP, mark.timeMs(), mark.key()));
-          }
-        }
-      } else if (inDoubt) {
-        tooOld++;
-      } else {
-        counted.set(span);
-        taken.add(fingerprint, (byte) 0);
-        SpanIds.write(logged, timeMs, fingerprint);
-        marks.stream()
-            .filter(mark -> mark.use() == Use.KEEP || mark.use() == Use.KEEP_BRIEFLY)
-            .forEach(this::keep);
-      }
-    }
-
-    private boolean hasMark(byte[] from, byte[] to) {
-      return taken.containsAny(from, to)
-          || briefMarks.containsAny(from, to)
-          || saved.containsAny(from, to);
+    @Override
+    void ignore(int span, List<Mark> marks) {
+      keep(markOfRetry(span));
+      marks.forEach(this::keep);
     }
 
     private void keep(Mark mark) {
@@ -175,20 +166,6 @@ final class SpanMemory {
               : new BatchSplitter(batch, 2, event -> counted.get(event.index()) ? 0 : 1).piece(0);
       return events.withSpans(new SpanIds(ids));
     }
-
-    /** It can give one reason, and a loss matters more than a nested span. */
-    @Nullable Refusal rejection() {
-      if (tooOld + tooEarly == 0) {
-        return nested == 0 ? null : NewSpans.nested().exceptFor(batch.size() - nested);
-      }
-      String detail =
-          tooOld > 0
-              ? "a span is too old to tell if it is saved"
-              : "the time in events is too far ahead for a retry to be recognised";
-      return new Refusal(Refusal.TOO_OLD, "events", detail)
-          .because(tooOld > 0 ? Reason.TOO_OLD : Reason.CONFLICT)
-          .exceptFor(batch.size() - tooOld - tooEarly);
-    }
   }
 
   /** Notes what {@link #judge} gave to be logged. */
@@ -198,6 +175,7 @@ final class SpanMemory {
       addToFilter(id.source(), spans.timeMs(i), spans.fingerprint(i));
       saved.add(spans.fingerprint(i), spans.timeMs(i), source, account, presentMs);
     }
+    winners.addAll(new ByteSource(spans.winners()), source, account, presentMs);
     for (Mark mark : spans.marks()) {
       if (mark.use() == Use.KEEP) {
         addToFilter(id.source(), mark.timeMs(), mark.key());
@@ -230,12 +208,17 @@ final class SpanMemory {
   void age(long sealedMs, long liveFromWindow) {
     saved.age(sealedMs);
     briefMarks.age(sealedMs);
+    winners.age();
     saved.dropLiveBelow(liveFromWindow);
   }
 
   /** What counts against the room for spans. */
   long bytes() {
-    return saved.bytes() + briefMarks.bytes() + briefMarks.forgottenBytes() + withoutSource.bytes();
+    return saved.bytes()
+        + briefMarks.bytes()
+        + briefMarks.forgottenBytes()
+        + withoutSource.bytes()
+        + winners.bytes();
   }
 
   long forgottenBytes() {
@@ -245,6 +228,7 @@ final class SpanMemory {
   void writeTo(Checkpoint checkpoint) {
     saved.writeTo(checkpoint);
     withoutSource.writeTo(checkpoint);
+    winners.writeTo(checkpoint);
     if (!briefMarks.isEmpty()) {
       checkpoint.begin(Checkpoint.Item.BRIEF_MARKS);
       briefMarks.writeTo(checkpoint);
@@ -260,6 +244,8 @@ final class SpanMemory {
       case GENERATION -> loading.loadGeneration(in);
       case SHARE_OF_GENERATION -> loading.loadShare(in, accounts);
       case SPAN_FILTER -> withoutSource.loadPage(in);
+      case WINNER -> winners.load(in, accounts);
+      case FORGOTTEN_WINNERS -> winners.loadForgotten(in);
       case BRIEF_MARKS -> loading = briefMarks;
       default -> throw new IllegalArgumentException(item + " is not about spans");
     }

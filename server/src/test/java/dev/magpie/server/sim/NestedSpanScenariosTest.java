@@ -1,0 +1,155 @@
+package dev.magpie.server.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import dev.magpie.server.cluster.AttributeSchedule;
+import dev.magpie.server.otlp.Encoding;
+import dev.magpie.server.otlp.Export;
+import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.shard.Arbitrate;
+import dev.magpie.server.shard.session.NewSpans;
+import dev.magpie.server.sim.Model.Sent;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nested server spans that name different merchants, in a row of shards that has four groups. */
+@Tag("slow")
+class NestedSpanScenariosTest {
+  private static final AttributeSchedule ATTRIBUTES =
+      AttributeSchedule.NONE.extended(1L << 42, SpanAttributes.DEFAULT.keys());
+  private static final String EXPORT =
+      """
+      {"resourceSpans": [{
+        "resource": {"attributes": [
+          {"key": "service.instance.id", "value": {"stringValue": "%s"}},
+          {"key": "merchant.id", "value": {"stringValue": "m%d"}},
+          {"key": "cloud.region", "value": {"stringValue": "eu"}}]},
+        "scopeSpans": [{"spans": [{
+          "traceId": "%032x", "spanId": "%016x", "parentSpanId": "%016x", "kind": 2, "flags": 257,
+          "startTimeUnixNano": "%d000000", "endTimeUnixNano": "%d000000"}]}]}]}
+      """;
+  private static final int OUTER = 0;
+  private static final int INNER = 1;
+
+  private static final class Request {
+    final List<Batch> exports = new ArrayList<>();
+    final List<Sent> spans = new ArrayList<>();
+    boolean confirmed;
+
+    long counted() {
+      return spans.stream().filter(Sent::isSaved).count();
+    }
+  }
+
+  private final List<Request> requests = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void eachRequestCountsOnceThroughRandomFaults(long seed) {
+    Simulation world = started(seed, 1000);
+    Scheduler dice = world.scheduler;
+    world.addSource(500, 0);
+    newRequest(world);
+    dice.every(100, () -> send(world, newRequest(world), (int) dice.between(OUTER, INNER)));
+    dice.every(30, () -> send(world, dice.pick(requests), (int) dice.between(OUTER, INNER)));
+
+    new Nemesis(world).rage(10_000);
+    world.demandRecovery();
+
+    assertThat(requests).allMatch(request -> request.counted() <= 1);
+    assertThat(requests)
+        .filteredOn(request -> request.confirmed)
+        .isNotEmpty()
+        .allMatch(request -> request.counted() == 1);
+  }
+
+  @Test
+  void aWinnerThatWasNeverSavedIsSavedByTheOtherSpansExport() {
+    Simulation world = started(1, 10_000);
+    Request request = newRequest(world);
+    Arbitrate onlyAsked = Arbitrate.of(request.exports.get(INNER), world.plan.layout());
+    Context context = requireNonNull(world.hosts.get(0).core()).context();
+    var decided = context.askOwner(Context.groupLog(onlyAsked.group()), onlyAsked, 1000);
+    world.scheduler.runFor(30_000);
+    assertThat(decided).isCompleted();
+    restartAll(world);
+
+    send(world, request, OUTER);
+    world.scheduler.runFor(Scenario.FRESH_MS);
+
+    assertThat(request.confirmed).isTrue();
+    assertThat(request.spans).map(Sent::isSaved).containsExactly(false, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {OUTER, INNER})
+  void neitherSpanCountsAgainWhileTheArbiterForgets(int first) {
+    Simulation world = started(1, 60_000);
+    for (int i = 0; i < 8; i++) {
+      send(world, newRequest(world), first);
+    }
+    for (int minute = 0; minute < 12; minute++) {
+      world.scheduler.runFor(30_000);
+      requests.forEach(request -> send(world, request, 1 - first));
+      world.scheduler.runFor(30_000);
+    }
+    requests.forEach(request -> send(world, request, first));
+    world.scheduler.runFor(Scenario.FRESH_MS);
+
+    assertThat(requests).map(Request::counted).containsOnly(1L);
+  }
+
+  private static void restartAll(Simulation world) {
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+  }
+
+  private static Simulation started(long seed, long windowMs) {
+    Seeds.silenceNodes();
+    ClusterSettings settings =
+        new ClusterSettings(
+            new Layout(windowMs, 4, 1, 4), "auto", "auto", 500, 8000, Scenario.HOUR_MS);
+    Simulation world =
+        new Simulation(new Scheduler(seed, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    return world;
+  }
+
+  /** Every other one has no source. */
+  private Request newRequest(Simulation world) {
+    Request request = new Request();
+    requests.add(request);
+    int trace = requests.size();
+    long nowMs = world.scheduler.timeOfDayMs();
+    for (int span : List.of(OUTER, INNER)) {
+      String source = trace % 2 == 0 ? "" : "api-" + trace % 10;
+      String json =
+          EXPORT.formatted(
+              source, 2 * trace + span, trace, span + 1, span, nowMs - 9 + span, nowMs - span);
+      Batch batch =
+          Export.read(Encoding.JSON, json.getBytes(UTF_8), ATTRIBUTES).takeBatches().get(0);
+      request.exports.add(batch);
+      request.spans.addAll(world.model.sendSpans(batch));
+    }
+    return request;
+  }
+
+  private static void send(Simulation world, Request request, int span) {
+    world.calls.askAny(
+        core -> core.ingest().save(request.exports.get(span)),
+        receipt -> request.confirmed = true,
+        refusal -> request.confirmed |= NewSpans.isNested(refusal));
+  }
+}
