@@ -7,7 +7,7 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.metadata.voter.Seating;
-import dev.magpie.server.metadata.voter.Voter;
+import dev.magpie.server.metadata.voter.VoterRequests;
 import dev.magpie.server.node.NodeBackend.Joined;
 import dev.magpie.server.placement.Drains;
 import dev.magpie.server.runtime.Futures;
@@ -97,10 +97,12 @@ record GiveUp(
    * missing from the cluster that this node then joins. A copy moves the seat as it begins.
    */
   private CompletableFuture<Joined> goOnIfInACopy(Endpoint voter, Throwable refusal) {
-    return Voter.takesUsForACopy(voter, seating, peers)
+    return VoterRequests.takesUsForACopy(voter, seating, peers)
         .thenCompose(
             copy ->
-                copy ? Voter.goOnInACopyWithout(voter.id(), seating, peers) : failedFuture(refusal))
+                copy
+                    ? VoterRequests.goOnInACopyWithout(voter.id(), seating, peers)
+                    : failedFuture(refusal))
         .thenCompose(reached -> whenJoined())
         .thenCompose(
             parts -> {
@@ -205,11 +207,11 @@ record GiveUp(
 
   /** The voters trust their disks only in place of a voter that is really missing. */
   private CompletableFuture<Void> stopWaitingFor(Endpoint voter) {
-    return Voter.hasDatabase(voter, peers)
+    return VoterRequests.hasDatabase(voter, peers)
         .thenCompose(
             present -> {
               if (!present) {
-                return Voter.goOnWithout(voter.id(), seating.holders(), peers)
+                return VoterRequests.goOnWithout(voter.id(), seating.holders(), peers)
                     .thenAccept(reached -> {});
               }
               if (!hasQuorum()) {

@@ -1,26 +1,19 @@
 package dev.magpie.server.time;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.magpie.server.time.Poll.TOLERANCE_MS;
 
 import dev.magpie.protocol.ClusterStatus;
-import dev.magpie.protocol.Durations;
-import dev.magpie.protocol.Refusal;
-import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
 import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Member;
-import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.TimeOfDay;
-import dev.magpie.server.time.Stopwatch.Reading;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -90,19 +83,6 @@ public final class ClusterClock implements TimeOfDay {
       @Nullable Long rememberedMs,
       long agreedForMs) {}
 
-  /** The timeline accounts for the stopwatch's gaps up to this reading. */
-  private record Kept(Timeline timeline, Reading polled) {
-    long gapMs(Reading now) {
-      return now.gapsMs() - polled.gapsMs();
-    }
-
-    /** Only the first gap's second is taken on trust, or a series of jumps would add up. */
-    long timeAt(Reading now) {
-      long leftOutMs = Math.max(0, now.doubtfulMsSince(polled) - Stopwatch.SMOOTH_MS);
-      return timeline.timeAt(now.elapsedMs() - leftOutMs);
-    }
-  }
-
   /** Passes an operator's order on to a voter. */
   @Peers.Named("time.leap-order")
   record LeapOrder(long maxWindows) implements Peers.Request<Leapt> {}
@@ -121,8 +101,7 @@ public final class ClusterClock implements TimeOfDay {
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
 
-  private static final long POLL_MS = 250;
-  private static final long MAX_ROUND_TRIP_MS = 500;
+  static final long POLL_MS = 250;
 
   /** How long the metadata may take to store a leap. */
   private static final long STORE_MS = 3000;
@@ -130,37 +109,19 @@ public final class ClusterClock implements TimeOfDay {
   /** A clock that is further off than this is wrong rather than drifting, and draws no slew. */
   private static final long SLEW_REACH_MS = 10_000;
 
-  /** How long a voter that starts waits for the other voters, who may have kept the time. */
-  private static final long PATIENCE_MS = 3000;
-
-  /** How long it waits in any case, for another node that has kept the time to ask it. */
-  private static final long LEAST_PATIENCE_MS = 2 * POLL_MS;
-
   private final Loop loop;
   private final Peers peers;
   private final InstantSource wall;
   private final Member self;
-  private final long windowMs;
   private final @Nullable Long rememberedMs;
-  private final Supplier<List<Voter>> voters;
-  private final CompletableFuture<Void> agreed = new CompletableFuture<>();
-  private final Stopwatch stopwatch;
+  private final Agreement agreement = new Agreement();
+  private final KeptTime time;
+  private final Poller poller;
+  private final StartingTime startingTime;
+  private final Leaps leaps;
+  // The address of a node that has asked, and seems to know the time better.
   private final AtomicReference<@Nullable String> keeper = new AtomicReference<>();
-  // Since the last poll, a voter has asked whose clock disagrees with this one's.
-  private final AtomicBoolean heardDissent = new AtomicBoolean();
-  private volatile @Nullable Directory directory;
-  private volatile @Nullable Kept kept;
-  private volatile Poll lastPoll = Poll.NONE;
-  private volatile double pace;
   private @Nullable TimeFloor floor;
-  // For how long all clocks have agreed on one that the time does not follow, and on which.
-  private volatile long agreedForMs;
-  private long agreedClock;
-  private long startMs;
-  private boolean settlesForQuorum;
-  private boolean leaping;
-  // It has the stopwatch's gaps from when the poll that is being acted on was sent.
-  private Reading polled = Reading.START;
   private int ticksToPoll;
   // When the last poll was sent that the time has followed.
   private long followedSentMs = Long.MIN_VALUE;
@@ -185,17 +146,17 @@ public final class ClusterClock implements TimeOfDay {
     this.peers = peers;
     this.wall = wall;
     this.self = self;
-    this.windowMs = windowMs;
     this.rememberedMs = rememberedMs;
-    this.voters = voters;
-    this.startMs = loop.nowMs();
-    this.stopwatch = new Stopwatch(loop::nowMs);
+    this.startingTime = new StartingTime(loop, windowMs);
+    this.time = new KeptTime(loop, agreement::end);
+    this.poller = new Poller(loop, peers, wall, self, voters, time);
+    this.leaps = new Leaps(loop, time, agreement, windowMs);
     peers.serve(TimeQuery.class, query -> CompletableFuture.completedFuture(answer(query)));
     peers.serve(
         LeapOrder.class,
         order -> {
-          long gapsMs = stopwatch.read().gapsMs();
-          return pollVoters().thenComposeAsync(poll -> obey(order, poll, gapsMs), loop);
+          long gapsMs = time.gapsMs();
+          return poller.pollVoters().thenComposeAsync(poll -> obey(order, poll, gapsMs), loop);
         });
     loop.repeat(
         POLL_MS,
@@ -204,9 +165,9 @@ public final class ClusterClock implements TimeOfDay {
           boolean inGap = mayBeBehind();
           if (voters.get().isEmpty()) {
             // Patience counts from the first poll.
-            startMs = loop.nowMs();
+            startingTime.waitAfresh();
           } else if (--ticksToPoll <= 0 || inGap) {
-            ticksToPoll = Math.max(1, stretch.getAsInt() / (agreed.isDone() ? 1 : 4));
+            ticksToPoll = Math.max(1, stretch.getAsInt() / (time.isKnown() ? 1 : 4));
             pollAndAdjust(ticksToPoll * POLL_MS);
           }
         });
@@ -214,12 +175,12 @@ public final class ClusterClock implements TimeOfDay {
 
   /** Completes once {@link #timeMs} may be called. */
   public CompletableFuture<Void> whenAgreed() {
-    return agreed.copy();
+    return time.whenKnown();
   }
 
   /** From now on another member decides between two voters whose times drift apart. */
   public void joined(Directory directory) {
-    this.directory = directory;
+    poller.joined(directory);
   }
 
   /**
@@ -232,6 +193,7 @@ public final class ClusterClock implements TimeOfDay {
     loop.execute(
         () -> {
           floor = new TimeFloor(documents, loop);
+          leaps.storeIn(floor);
           awaitFloor(floor, reached);
         });
     return reached;
@@ -242,33 +204,27 @@ public final class ClusterClock implements TimeOfDay {
    * the time even if their clocks disagree.
    */
   public void settleForQuorum() {
-    loop.execute(
-        () -> {
-          settlesForQuorum = true;
-          startMs = loop.nowMs();
-        });
+    loop.execute(startingTime::settleForQuorum);
   }
 
   @Override
   public long timeMs() {
-    return kept().timeAt(stopwatch.read());
+    return time.timeMs();
   }
 
   @Override
   public boolean mayBeBehind() {
-    Kept own = kept;
-    Reading now = stopwatch.read();
-    return own != null && own.gapMs(now) > 0;
+    return time.state() == KeptTime.State.IN_DOUBT;
   }
 
   @Override
   public double pace() {
-    return pace;
+    return poller.pace();
   }
 
   @Override
   public long pausedMs() {
-    return stopwatch.read().gapsMs();
+    return time.gapsMs();
   }
 
   /** How far this machine's own clock is ahead of the cluster's time. */
@@ -278,42 +234,43 @@ public final class ClusterClock implements TimeOfDay {
 
   /** Has a voter follow the majority of the clocks now, without waiting for minutes. */
   public CompletableFuture<Leapt> leap(long maxWindows) {
-    Poll poll = lastPoll;
+    Poll poll = poller.last();
     return poll.hasQuorum()
         ? peers.ask(
             poll.replies().get(0).address(),
             new LeapOrder(maxWindows),
-            4 * MAX_ROUND_TRIP_MS + STORE_MS)
-        : CompletableFuture.failedFuture(noQuorum());
+            4 * Poller.MAX_ROUND_TRIP_MS + STORE_MS)
+        : CompletableFuture.failedFuture(Leaps.noQuorum());
   }
 
   /** How the clocks stood to the cluster's time at the last poll. */
   public ClusterStatus.Clock status() {
-    Poll poll = lastPoll;
+    Poll poll = poller.last();
     OptionalLong majority = poll.majorityClock();
     return new ClusterStatus.Clock(
         timeMs(),
-        timeline().halfSpeed(),
-        majority.isPresent() ? aheadMs(majority.getAsLong()) : null,
+        time.timeline().halfSpeed(),
+        majority.isPresent() ? time.aheadMs(majority.getAsLong()) : null,
         poll.replies().stream()
             .map(
-                reply -> new ClusterStatus.VoterClock(reply.times().node(), aheadMs(reply.clock())))
+                reply ->
+                    new ClusterStatus.VoterClock(reply.times().node(), time.aheadMs(reply.clock())))
             .toList(),
         disagreement());
   }
 
   /** In plain words, if a majority of the clocks does not agree with the cluster's time. */
   public @Nullable String disagreement() {
-    Poll poll = lastPoll;
-    long aheadMs = poll.majorityClock().stream().map(this::aheadMs).findAny().orElse(0);
-    return Math.abs(aheadMs) <= TOLERANCE_MS ? null : explain(aheadMs, poll);
+    Poll poll = poller.last();
+    long aheadMs = poll.majorityClock().stream().map(time::aheadMs).findAny().orElse(0);
+    return Math.abs(aheadMs) <= TOLERANCE_MS ? null : leaps.explain(aheadMs, poll);
   }
 
   private Times answer(TimeQuery query) {
     Keeper asker = query.keeper();
     if (asker != null
         && peers.hasCluster()
-        && (kept == null
+        && (!time.isKnown()
             ? !remembersAfter(asker.timeMs())
             : asker.timeMs() > timeMs() + TOLERANCE_MS)) {
       keeper.set(asker.address());
@@ -322,35 +279,33 @@ public final class ClusterClock implements TimeOfDay {
     // may be as far as the tolerance from the one that they agree on.
     Long clockMs = query.voterClockMs();
     if (clockMs != null && Math.abs(clockMs - wall.millis()) > 2 * TOLERANCE_MS) {
-      heardDissent.set(true);
+      agreement.noteDissent();
     }
     return times();
   }
 
   private Times times() {
-    Kept own = peers.hasCluster() ? kept : null;
-    Reading now = stopwatch.read();
+    KeptTime.Snapshot own = peers.hasCluster() ? time.snapshot() : time.snapshot().withoutTime();
     return new Times(
         self.id(),
         wall.millis(),
-        now.elapsedMs(),
-        own == null ? null : own.timeline(),
-        own == null ? 0 : now.doubtfulMsSince(own.polled()),
+        own.elapsedMs(),
+        own.timeline(),
+        own.gapMs(),
         rememberedMs,
-        agreedForMs);
+        agreement.forMs());
   }
 
   private void pollAndAdjust(long pauseMs) {
-    Kept before = kept;
+    Timeline before = time.isKnown() ? time.timeline() : null;
     long sentMs = loop.nowMs();
     afterPoll(
-        this::pollVoters,
+        poller::pollVoters,
         poll -> {
-          pace = poll.paceSince(lastPoll);
-          lastPoll = poll;
-          if (kept == null) {
+          poller.accepted(poll);
+          if (!time.isKnown()) {
             start(poll);
-          } else if (poll.hasQuorum() && before != null && before.timeline().isSameAs(timeline())) {
+          } else if (poll.hasQuorum() && before != null && before.isSameAs(time.timeline())) {
             // Polls overlap, and one from before a new timeline would undo it.
             if (sentMs >= followedSentMs) {
               // Nor may one that waited for a silent voter undo a later one.
@@ -360,14 +315,30 @@ public final class ClusterClock implements TimeOfDay {
             if (!mayBeBehind()) {
               slew(poll);
               heedFloor(poll);
-              considerLeap(poll, pauseMs);
+              leaps.consider(poll, poll.includes(self.id()), pauseMs);
             }
           }
         });
     String other = keeper.getAndSet(null);
     if (other != null) {
-      afterPoll(() -> poll(List.of(other)), this::learnFromKeeper);
+      afterPoll(() -> poller.poll(List.of(other)), this::learnFromKeeper);
     }
+  }
+
+  /** One node that has kept the time is worth more than all clocks. */
+  private void start(Poll poll) {
+    follow(poll);
+    if (!time.isKnown() && poll.includes(self.id())) {
+      startingTime.from(poll).ifPresent(timeMs -> time.begin(timeMs, false));
+    }
+  }
+
+  private CompletableFuture<Leapt> obey(LeapOrder order, Poll poll, long gapsMs) {
+    if (!poll.hasQuorum() || !time.isKnown() || !time.acceptPollFrom(gapsMs)) {
+      throw Leaps.noQuorum();
+    }
+    follow(poll);
+    return leaps.obey(order, poll);
   }
 
   private void awaitFloor(TimeFloor awaited, CompletableFuture<Void> reached) {
@@ -389,14 +360,15 @@ public final class ClusterClock implements TimeOfDay {
    * Otherwise one machine with a wrong clock source could move the time of all.
    */
   private void heedFloor(Poll poll) {
+    checkState(poll.hasQuorum(), "no quorum has confirmed the time");
     if (floor == null || !poll.includes(self.id())) {
       return;
     }
     if (isBehind(floor)) {
       LOG.warn("The voters have missed a leap or lost time, so it starts again from its floor");
-      begin(timeFrom(floor.known(), poll), false);
+      time.begin(timeFrom(floor.known(), poll), false);
     }
-    floor.refresh(new TimeFloor.Level(timeMs(), timeline().beganMs()));
+    floor.refresh(new TimeFloor.Level(timeMs(), time.timeline().beganMs()));
   }
 
   /**
@@ -405,8 +377,8 @@ public final class ClusterClock implements TimeOfDay {
    */
   private long timeFrom(TimeFloor.Level level, Poll poll) {
     OptionalLong clock = poll.majorityClock();
-    return level.beganMs() > timeline().beganMs() && clock.isPresent()
-        ? timeAfterOutage(poll, loop.nowMs() + clock.getAsLong(), level.timeMs())
+    return level.beganMs() > time.timeline().beganMs() && clock.isPresent()
+        ? startingTime.timeAfterOutage(poll, loop.nowMs() + clock.getAsLong(), level.timeMs())
         : level.timeMs();
   }
 
@@ -414,30 +386,16 @@ public final class ClusterClock implements TimeOfDay {
     return stored.known().timeMs() > timeMs() + TOLERANCE_MS;
   }
 
-  private CompletableFuture<Poll> pollTieBreaker(List<Voter> asked) {
-    return poll(addressesOf(asked), new TimeQuery(null, null)).thenApply(poll -> poll.from(asked));
-  }
-
   private void afterPoll(Supplier<CompletableFuture<Poll>> polling, Consumer<Poll> then) {
-    long gapsMs = stopwatch.read().gapsMs();
+    long gapsMs = time.gapsMs();
     loop.after(
         polling.get(),
         poll -> {
-          if (isUnbrokenSince(gapsMs)) {
+          if (time.acceptPollFrom(gapsMs)) {
             then.accept(poll);
           }
         },
         impossible -> {});
-  }
-
-  /** A poll tells the time in terms of elapsed time, and so is worthless after a gap in that. */
-  private boolean isUnbrokenSince(long gapsMs) {
-    Reading now = stopwatch.read();
-    if (now.gapsMs() != gapsMs) {
-      return false;
-    }
-    polled = now;
-    return true;
   }
 
   /**
@@ -452,27 +410,17 @@ public final class ClusterClock implements TimeOfDay {
       poll.keptTime(nowMs)
           .filter(
               other ->
-                  kept == null
+                  !time.isKnown()
                       ? !remembersAfter(other.latest().timeAt(nowMs))
-                      : hasRunOn(other.earliest(), timeline(), lastPoll)
-                          || (hasLeapt(other.earliest(), timeline()) && isOfMembers(poll)))
-          .ifPresent(other -> set(other.earliest()));
+                      : hasRunOn(other.earliest(), time.timeline(), poller.last())
+                          || (hasLeapt(other.earliest(), time.timeline())
+                              && poller.isOfMembers(poll)))
+          .ifPresent(other -> time.set(other.earliest()));
     }
   }
 
   private boolean remembersAfter(long timeMs) {
     return rememberedMs != null && rememberedMs > timeMs;
-  }
-
-  private boolean isOfMembers(Poll poll) {
-    Directory joined = directory;
-    return joined != null
-        && poll.replies().stream()
-            .allMatch(
-                reply -> {
-                  Member member = joined.view().members().get(reply.times().node());
-                  return member != null && member.peerAddress().equals(reply.address());
-                });
   }
 
   /** Whether the one began after the other, and is ahead of it. */
@@ -489,120 +437,15 @@ public final class ClusterClock implements TimeOfDay {
         && poll.bearsOut(one, loop.nowMs());
   }
 
-  private CompletableFuture<Poll> pollVoters() {
-    List<Voter> asked = voters.get();
-    CompletableFuture<Poll> ofVoters = poll(addressesOf(asked)).thenApply(poll -> poll.from(asked));
-    List<Voter> other = lastPoll.isTied() ? tieBreakerBeside(asked) : List.of();
-    return other.isEmpty()
-        ? ofVoters
-        : ofVoters.thenCombine(pollTieBreaker(other), Poll::withTieBreaker);
-  }
-
-  /** The first member that is up on a machine without a voter, if there is one. */
-  private List<Voter> tieBreakerBeside(List<Voter> asked) {
-    Directory joined = directory;
-    if (joined == null) {
-      return List.of();
-    }
-    ClusterView view = joined.view();
-    List<String> machines =
-        asked.stream()
-            .map(voter -> view.members().get(voter.id()))
-            .filter(Objects::nonNull)
-            .map(Member::machine)
-            .toList();
-    return view.members().values().stream()
-        .filter(one -> view.present().contains(one.id()) && !machines.contains(one.machine()))
-        .limit(1)
-        .map(one -> new Voter(one.id(), one.peerAddress()))
-        .toList();
-  }
-
-  private static List<String> addressesOf(List<Voter> nodes) {
-    return nodes.stream().map(Voter::address).toList();
-  }
-
-  /** Never fails. */
-  private CompletableFuture<Poll> poll(List<String> addresses) {
-    TimeQuery query =
-        new TimeQuery(
-            kept == null || mayBeBehind() ? null : new Keeper(self.peerAddress(), timeMs()),
-            voters.get().stream().anyMatch(voter -> voter.id().equals(self.id()))
-                ? wall.millis()
-                : null);
-    return poll(addresses, query);
-  }
-
-  private CompletableFuture<Poll> poll(List<String> addresses, TimeQuery query) {
-    return Futures.valuesOf(addresses.stream().map(address -> ask(address, query)).toList())
-        .thenApply(all -> new Poll(all.stream().flatMap(Optional::stream).toList(), all.size()));
-  }
-
-  private CompletableFuture<Optional<Poll.Reply>> ask(String address, TimeQuery query) {
-    long sentMs = loop.nowMs();
-    return peers
-        .ask(address, query, MAX_ROUND_TRIP_MS)
-        .thenApply(times -> Optional.of(new Poll.Reply(address, times, sentMs, loop.nowMs())))
-        .exceptionally(silent -> Optional.empty())
-        .thenApply(reply -> reply.filter(one -> one.receivedMs() - sentMs <= MAX_ROUND_TRIP_MS));
-  }
-
-  /**
-   * One node that has kept the time is worth more than all clocks. If there is none, nothing can
-   * tell a long outage from clocks that are fast, so the voters must take their clocks on trust:
-   * but not behind the time that they remember, nor further ahead of it than a leap may go.
-   */
-  private void start(Poll poll) {
-    long waitedMs = loop.nowMs() - startMs;
-    follow(poll);
-    OptionalLong clock = clockToStartFrom(poll, waitedMs);
-    if (kept == null
-        && clock.isPresent()
-        && poll.includes(self.id())
-        && (poll.rememberedMs().isEmpty() || waitedMs >= LEAST_PATIENCE_MS)) {
-      begin(timeByClock(poll, clock.getAsLong()), false);
-    }
-  }
-
-  private long timeByClock(Poll poll, long clock) {
-    long clockMs = loop.nowMs() + clock;
-    OptionalLong lastMs = poll.rememberedMs();
-    return lastMs.isEmpty() ? clockMs : timeAfterOutage(poll, clockMs, lastMs.getAsLong());
-  }
-
-  private OptionalLong clockToStartFrom(Poll poll, long waitedMs) {
-    if (poll.isComplete()) {
-      return poll.medianClock();
-    }
-    if (waitedMs < PATIENCE_MS || !poll.hasQuorum()) {
-      return OptionalLong.empty();
-    }
-    OptionalLong majority = poll.majorityClock();
-    return majority.isEmpty() && settlesForQuorum ? poll.medianClock() : majority;
-  }
-
-  /**
-   * One clock that says that the outage was brief outweighs a majority that says that it was long.
-   * If it is the wrong one, a leap mends that later, whereas nothing undoes a start that is ahead.
-   */
-  private long timeAfterOutage(Poll poll, long clockMs, long lastMs) {
-    long nowMs = loop.nowMs();
-    OptionalLong brief = poll.medianClockNear(lastMs + AGREEMENT_MS / 2 - nowMs, AGREEMENT_MS / 2);
-    if (brief.isPresent() && clockMs > nowMs + brief.getAsLong() + AGREEMENT_MS) {
-      return nowMs + brief.getAsLong();
-    }
-    return clockMs < lastMs || isTooFar(clockMs - lastMs) ? lastMs : clockMs;
-  }
-
   /**
    * A node that has run on does not go back to voters that were suspended, or that have missed a
    * leap. They learn from it.
    */
   private void follow(Poll poll) {
-    Timeline own = kept == null ? null : timeline();
+    Timeline own = time.isKnown() ? time.timeline() : null;
     poll.keptTime(loop.nowMs())
         .map(theirs -> theirs.correct(own))
-        .ifPresent(next -> set(own != null && knowsBetter(own, next, poll) ? own : next));
+        .ifPresent(next -> time.set(own != null && knowsBetter(own, next, poll) ? own : next));
   }
 
   private boolean knowsBetter(Timeline own, Timeline theirs, Poll poll) {
@@ -615,155 +458,6 @@ public final class ClusterClock implements TimeOfDay {
     long reachMs =
         poll.medianClockNear(own, TOLERANCE_MS).isPresent() ? TOLERANCE_MS : SLEW_REACH_MS;
     poll.medianClockNear(own, reachMs)
-        .ifPresent(clock -> set(timeline().plus(Long.signum(clock - own))));
-  }
-
-  private void considerLeap(Poll poll, long pauseMs) {
-    boolean voter = poll.includes(self.id());
-    if (timeline().halfSpeed()) {
-      if (voter && poll.majorityClock().stream().noneMatch(clock -> aheadMs(clock) < 0)) {
-        begin(timeMs(), false);
-      }
-      return;
-    }
-    OptionalLong clock = poll.unanimousClock();
-    if (clock.isEmpty() || Math.abs(aheadMs(clock.getAsLong())) <= TOLERANCE_MS) {
-      agreedForMs = 0;
-    } else if (agreedForMs == 0 || Math.abs(clock.getAsLong() - agreedClock) > TOLERANCE_MS) {
-      agreedClock = clock.getAsLong();
-      agreedForMs = 1;
-      LOG.warn("{}", explain(aheadMs(agreedClock), poll));
-    } else {
-      // Counted in polls, so that no time passes for it while this node is paused or cut off.
-      long forMs = heardDissent.getAndSet(false) ? 1 : agreedForMs + pauseMs;
-      agreedForMs = forMs;
-      // A step of about the tolerance must restart the wait now or never, not minutes later.
-      agreedClock = clock.getAsLong();
-      // Another voter may hear one that this one does not. Two quorums always share a voter.
-      if (voter
-          && !leaping
-          && Math.min(forMs, poll.agreedForMs()) > AGREEMENT_MS
-          && !isTooFar(aheadMs(clock.getAsLong()))) {
-        leaping = true;
-        loop.after(leapTo(clock.getAsLong()), done -> leaping = false, failure -> leaping = false);
-      }
-    }
-  }
-
-  private CompletableFuture<Leapt> obey(LeapOrder order, Poll poll, long gapsMs) {
-    if (!poll.hasQuorum() || kept == null || !isUnbrokenSince(gapsMs)) {
-      throw noQuorum();
-    }
-    follow(poll);
-    long clock =
-        poll.majorityClock()
-            .orElseThrow(() -> Refusal.conflict("no majority of the voters' clocks agrees"));
-    long aheadMs = aheadMs(clock);
-    if (aheadMs / windowMs > order.maxWindows()) {
-      throw Refusal.conflict(
-          "a leap of %s would publish %d empty windows; if that is meant, raise max_windows"
-              .formatted(Durations.roughly(aheadMs), aheadMs / windowMs));
-    }
-    if (aheadMs > 0 || (aheadMs < -TOLERANCE_MS && !timeline().halfSpeed())) {
-      return leapTo(clock).thenApply(done -> new Leapt(aheadMs));
-    }
-    return CompletableFuture.completedFuture(new Leapt(aheadMs));
-  }
-
-  /**
-   * Groups seal by the new time at once, so the floor must have it before. That write is the
-   * decision: if this voter then crashes, the others find the floor ahead and finish the leap.
-   */
-  private CompletableFuture<Void> leapTo(long clock) {
-    if (aheadMs(clock) <= TOLERANCE_MS) {
-      leapBy(aheadMs(clock));
-      return CompletableFuture.completedFuture(null);
-    }
-    if (floor == null) {
-      return CompletableFuture.failedFuture(Refusal.unavailable("this voter has not joined yet"));
-    }
-    long gapsMs = stopwatch.read().gapsMs();
-    return floor
-        .leapTo(loop.nowMs() + clock)
-        .handleAsync(
-            (raised, failure) -> {
-              if (failure != null || !isUnbrokenSince(gapsMs)) {
-                throw Refusal.unavailable(
-                    "the metadata store has not confirmed the leap, which may still happen");
-              }
-              // It may have followed another voter meanwhile.
-              if (aheadMs(clock) > TOLERANCE_MS) {
-                leapBy(aheadMs(clock));
-              }
-              return null;
-            },
-            loop);
-  }
-
-  private void leapBy(long ms) {
-    begin(timeMs() + Math.max(0, ms), ms < 0);
-  }
-
-  private void begin(long timeMs, boolean halfSpeed) {
-    set(Timeline.beginning(timeMs, halfSpeed, loop.nowMs()));
-  }
-
-  private void set(Timeline next) {
-    Kept before = kept;
-    kept = new Kept(next, polled);
-    if (before != null) {
-      Timeline last = before.timeline();
-      long movedMs = timeMs() - last.timeAt(loop.nowMs());
-      if (Math.abs(movedMs) > TOLERANCE_MS || last.halfSpeed() != next.halfSpeed()) {
-        agreedForMs = 0;
-        LOG.warn(
-            "The cluster's time moves by {} ms, and runs at {} speed",
-            movedMs,
-            next.halfSpeed() ? "half" : "full");
-      }
-    }
-    agreed.complete(null);
-  }
-
-  private String explain(long aheadMs, Poll poll) {
-    String outlook;
-    if (timeline().halfSpeed()) {
-      outlook = "It runs at half speed, and meets them in " + Durations.roughly(-2 * aheadMs);
-    } else if (poll.unanimousClock().isEmpty()) {
-      outlook = "They do not all agree. Mend the wrong ones, or follow these with 'magpie leap'";
-    } else if (isTooFar(aheadMs)) {
-      outlook = "That is too far to leap unasked. Mend them, or follow them with 'magpie leap'";
-    } else {
-      outlook =
-          "Unless they are mended, it %s in %s"
-              .formatted(
-                  aheadMs > 0 ? "leaps to them" : "slows to half speed",
-                  Durations.roughly(Math.max(0, AGREEMENT_MS - poll.agreedForMs())));
-    }
-    return "The voters' clocks are %s %s the cluster's time. %s."
-        .formatted(
-            Durations.roughly(Math.abs(aheadMs)), aheadMs > 0 ? "ahead of" : "behind", outlook);
-  }
-
-  private boolean isTooFar(long leapMs) {
-    return leapMs / windowMs > MAX_LEAP_WINDOWS;
-  }
-
-  /** How far a clock, given as an offset from elapsed time, is ahead of the cluster's time. */
-  private long aheadMs(long clock) {
-    long nowMs = loop.nowMs();
-    return nowMs + clock - timeline().timeAt(nowMs);
-  }
-
-  private Timeline timeline() {
-    return kept().timeline();
-  }
-
-  private Kept kept() {
-    return Objects.requireNonNull(kept, "the cluster's time is not known yet");
-  }
-
-  private static Refusal noQuorum() {
-    return Refusal.unavailable("too few voters answer to change the cluster's time");
+        .ifPresent(clock -> time.set(time.timeline().plus(Long.signum(clock - own))));
   }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.metadata.voter.StoredNotes;
-import dev.magpie.server.metadata.voter.Voter;
+import dev.magpie.server.metadata.voter.VoterRequests;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -68,8 +68,11 @@ class BranchTest {
     List<Endpoint> theirs = List.of(cluster.endpoint("v0"), Rig.endpoint("v1"), Rig.endpoint("v2"));
     cluster.awaitWaiting("v0", "cannot know that its disk is current");
 
-    assertThat(Voter.goOnWithout("v2", theirs, cluster.node("stranger").peers).get()).isEmpty();
-    assertThat(Voter.goOnWithout("v2", cluster.rig.voters, cluster.node("stranger").peers).get())
+    assertThat(VoterRequests.goOnWithout("v2", theirs, cluster.node("stranger").peers).get())
+        .isEmpty();
+    assertThat(
+            VoterRequests.goOnWithout("v2", cluster.rig.voters, cluster.node("stranger").peers)
+                .get())
         .containsExactly("v0");
   }
 
@@ -238,7 +241,7 @@ class BranchTest {
       drill.stop("v0");
       cluster.start("v0");
       VoterCluster.Node real = cluster.node("v0");
-      await("v0 is up", () -> Voter.hasDatabase(cluster.endpoint("v0"), real.peers).get());
+      await("v0 is up", () -> VoterRequests.hasDatabase(cluster.endpoint("v0"), real.peers).get());
 
       // Each leader of the drill tells v0 who votes now, and v0 believes the second.
       String[] seated = {"v2", "v1", "x"};
@@ -291,7 +294,8 @@ class BranchTest {
       drill.handOver("v2", "y");
       cluster.start("x");
       await(
-          "x is up", () -> Voter.hasDatabase(cluster.endpoint("x"), cluster.node("x").peers).get());
+          "x is up",
+          () -> VoterRequests.hasDatabase(cluster.endpoint("x"), cluster.node("x").peers).get());
 
       assertKnowsOnlyRealVoters("x");
     }
@@ -316,7 +320,7 @@ class BranchTest {
       cluster.start("v4");
       await(
           "v4 is up",
-          () -> Voter.hasDatabase(cluster.endpoint("v4"), cluster.node("v4").peers).get());
+          () -> VoterRequests.hasDatabase(cluster.endpoint("v4"), cluster.node("v4").peers).get());
 
       assertKnowsOnlyRealVoters("v4");
       assertThat(drill.node("v0").seatKeeper.seating().holders())
@@ -331,7 +335,7 @@ class BranchTest {
     cluster.start(ALL);
     await(
         "v2 has its database",
-        () -> Voter.hasDatabase(cluster.endpoint("v2"), cluster.node("v2").peers).get());
+        () -> VoterRequests.hasDatabase(cluster.endpoint("v2"), cluster.node("v2").peers).get());
     Thread.sleep(2 * SEARCH_MS);
     assertThat(cluster.node("v0").hasSeat()).isTrue();
   }
@@ -371,7 +375,9 @@ class BranchTest {
     }
     Rig.delete(cluster.retirement("v0"));
     cluster.start("x");
-    await("x is up", () -> Voter.hasDatabase(cluster.endpoint("x"), cluster.node("x").peers).get());
+    await(
+        "x is up",
+        () -> VoterRequests.hasDatabase(cluster.endpoint("x"), cluster.node("x").peers).get());
 
     cluster.start(ALL);
     cluster.awaitWaiting("v1", "says that a seat has passed on");
@@ -658,7 +664,7 @@ class BranchTest {
     Rig.delete(cluster.dataDir("v0"));
     Rig.delete(cluster.dataDir("v1"));
     cluster.start("v0");
-    Voter.goOnWithout("v1", cluster.rig.voters, cluster.node("v0").peers).get();
+    VoterRequests.goOnWithout("v1", cluster.rig.voters, cluster.node("v0").peers).get();
     cluster.awaitServing("v0", "v2");
     cluster.start("v1");
     cluster.assertNothingLost(ALL);
@@ -821,7 +827,8 @@ class BranchTest {
     cluster.start("v0", "v1");
     await(
         "both trust their disks",
-        () -> Voter.overrule(cluster.rig.voters, cluster.node("v0").peers).get().size() == 2);
+        () ->
+            VoterRequests.overrule(cluster.rig.voters, cluster.node("v0").peers).get().size() == 2);
   }
 
   private void assertKeptOut(Path disk) throws Exception {

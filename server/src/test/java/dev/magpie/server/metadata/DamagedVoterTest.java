@@ -3,7 +3,7 @@ package dev.magpie.server.metadata;
 import static dev.magpie.server.metadata.Rig.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.metadata.voter.Voter;
+import dev.magpie.server.metadata.voter.VoterRequests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,7 +95,7 @@ class DamagedVoterTest {
     cluster.start("v0", "v2");
     cluster.awaitWaiting("v2", "cannot use");
 
-    assertThat(Voter.goOnWithout("v2", cluster.rig.voters, cluster.node("v0").peers).get())
+    assertThat(VoterRequests.goOnWithout("v2", cluster.rig.voters, cluster.node("v0").peers).get())
         .doesNotContain("v2");
     cluster.start("v1");
     cluster.assertNothingLost(ALL);
@@ -109,7 +109,8 @@ class DamagedVoterTest {
     cluster.start("v0", "v1");
     await(
         "both trust their disks",
-        () -> Voter.overrule(cluster.rig.voters, cluster.node("v0").peers).get().size() == 2);
+        () ->
+            VoterRequests.overrule(cluster.rig.voters, cluster.node("v0").peers).get().size() == 2);
     cluster.write("v0", missed);
     // It can then store all that the leader sends, but cannot enter the epoch.
     Path obstacle = cluster.dataDir("v2").resolve("voter/version-2/new.history");

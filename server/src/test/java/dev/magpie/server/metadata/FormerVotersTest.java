@@ -12,7 +12,7 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.metadata.voter.StoredNotes;
-import dev.magpie.server.metadata.voter.Voter;
+import dev.magpie.server.metadata.voter.VoterRequests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,8 +47,9 @@ class FormerVotersTest {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.stop("v1");
       TestNode lagging = cluster.rig.start(cluster.rig.withElectionsCutOff(1));
-      await("it is up", () -> Voter.hasDatabase(cluster.endpoint("v1"), lagging.peers).get());
-      Voter.overrule(List.of(cluster.endpoint("v1")), lagging.peers).get();
+      await(
+          "it is up", () -> VoterRequests.hasDatabase(cluster.endpoint("v1"), lagging.peers).get());
+      VoterRequests.overrule(List.of(cluster.endpoint("v1")), lagging.peers).get();
       cluster.start("x");
       cluster.node("x").join();
       cluster.write("v0", 5);
@@ -574,9 +575,9 @@ class FormerVotersTest {
     for (String voter : List.of("v0", "v2")) {
       await(
           "it is up",
-          () -> Voter.hasDatabase(cluster.endpoint(voter), cluster.node("v0").peers).get());
+          () -> VoterRequests.hasDatabase(cluster.endpoint(voter), cluster.node("v0").peers).get());
     }
-    assertThat(Voter.goOnWithout("v1", cluster.rig.voters, cluster.node("v0").peers).get())
+    assertThat(VoterRequests.goOnWithout("v1", cluster.rig.voters, cluster.node("v0").peers).get())
         .containsExactly("v0", "v2");
   }
 
@@ -613,7 +614,8 @@ class FormerVotersTest {
     cluster.tryToWrite(cluster.node("v2"));
     cluster.node("v2").join();
     await(
-        "the leaver has left", () -> !Voter.hasDatabase(cluster.endpoint("v2"), heir.peers).get());
+        "the leaver has left",
+        () -> !VoterRequests.hasDatabase(cluster.endpoint("v2"), heir.peers).get());
     cluster.stop("x", "v0", "v1");
     Files.delete(inTheWay);
     Rig.copy(lagging, cluster.dataDir("v0"));

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Folders;
 import dev.magpie.server.cluster.Documents;
-import dev.magpie.server.metadata.voter.Voter;
+import dev.magpie.server.metadata.voter.VoterRequests;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,7 +118,7 @@ class OldDiskTest {
     saveWithout(rig, 0, 2);
     harm(rig, 0, Harm.OLD);
     List<TestNode> nodes = start(rig, 2);
-    assertThat(Voter.overrule(nodes.get(0).config.voters(), nodes.get(0).peers).get())
+    assertThat(VoterRequests.overrule(nodes.get(0).config.voters(), nodes.get(0).peers).get())
         .containsExactly("v2");
 
     nodes.addAll(start(rig, 0));
@@ -151,7 +151,7 @@ class OldDiskTest {
     assertNoneServes(nodes);
 
     TestNode bystander = rig.startOther("n");
-    assertThat(Voter.overrule(bystander.config.voters(), bystander.peers).get())
+    assertThat(VoterRequests.overrule(bystander.config.voters(), bystander.peers).get())
         .containsExactly("v0", "v2");
     assertAllSaved(nodes);
   }

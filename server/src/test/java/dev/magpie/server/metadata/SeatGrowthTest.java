@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.voter.SeatGrowth;
-import dev.magpie.server.metadata.voter.Voter;
+import dev.magpie.server.metadata.voter.VoterRequests;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,7 +87,7 @@ class SeatGrowthTest {
     cluster.awaitWaiting("v0", "1 more of the voters v1, v2");
     cluster.awaitWaiting("v1", NOT_HERE);
     cluster.awaitWaiting("v2", NOT_HERE);
-    assertThat(Voter.goOnWithout("v0", cluster.rig.voters, cluster.node("v1").peers).get())
+    assertThat(VoterRequests.goOnWithout("v0", cluster.rig.voters, cluster.node("v1").peers).get())
         .isEmpty();
 
     cluster.stop("v1");

@@ -10,7 +10,7 @@ import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metadata.voter.Seating;
-import dev.magpie.server.metadata.voter.Voter;
+import dev.magpie.server.metadata.voter.VoterRequests;
 import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.net.NettyPeers;
 import dev.magpie.server.runtime.Peers;
@@ -179,7 +179,7 @@ final class VoterCluster implements AutoCloseable {
   /** Starts a voter that answers, but reaches nobody. */
   void startOneWay(String id) throws Exception {
     running.put(id, new Node(config(id), OneWay::new));
-    await("it is up", () -> Voter.hasDatabase(endpoint(id), node(id).peers).get());
+    await("it is up", () -> VoterRequests.hasDatabase(endpoint(id), node(id).peers).get());
   }
 
   /** Gives the id to a new machine with an empty disk. The caller must close the old process. */
@@ -268,7 +268,7 @@ final class VoterCluster implements AutoCloseable {
     List<Endpoint> voters = Stream.of(ids).map(this::endpoint).toList();
     await(
         "they trust their disks",
-        () -> Voter.overrule(voters, node(ids[0]).peers).get().size() == ids.length);
+        () -> VoterRequests.overrule(voters, node(ids[0]).peers).get().size() == ids.length);
   }
 
   /** For a test that takes the others back to before an epoch in which that voter has seen them. */

@@ -1,7 +1,7 @@
 package dev.magpie.server.metadata;
 
 import dev.magpie.server.config.Endpoint;
-import dev.magpie.server.metadata.voter.Voter;
+import dev.magpie.server.metadata.voter.VoterRequests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -273,9 +273,9 @@ class VoterSearchTest {
       List<Endpoint> seated = voters.stream().map(cluster::endpoint).toList();
       if (random.nextBoolean()
           && !newEpoch
-          && !Voter.hasDatabase(cluster.endpoint(bad), cluster.node(lagging).peers).get()) {
+          && !VoterRequests.hasDatabase(cluster.endpoint(bad), cluster.node(lagging).peers).get()) {
         told.add(bad + " is given up");
-        Voter.goOnWithout(bad, seated, cluster.node(lagging).peers).get();
+        VoterRequests.goOnWithout(bad, seated, cluster.node(lagging).peers).get();
         pauseUnlessServing(lagging);
       }
       startAll();

@@ -175,13 +175,13 @@ class PlantedBugsTest {
             new Edit(
                 SERVER + "time/ClusterClock.java",
                 "slew(poll);",
-                "leapBy(Math.max(0, aheadMs(poll.replies().get(0).clock())));")),
+                "time.leapBy(Math.max(0, time.aheadMs(poll.replies().get(0).clock())));")),
         new Bug(
             "leaping as soon as all clocks agree",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
             new Edit(
-                SERVER + "time/ClusterClock.java",
-                "Math.min(forMs, poll.agreedForMs()) > AGREEMENT_MS",
+                SERVER + "time/Leaps.java",
+                "Math.min(agreement.forMs(), poll.agreedForMs()) > AGREEMENT_MS",
                 "true")),
         new Bug(
             "a voter that starts from its own clock",
@@ -189,7 +189,7 @@ class PlantedBugsTest {
             new Edit(
                 SERVER + "time/ClusterClock.java",
                 "private void start(Poll poll) {",
-                "private void start(Poll poll) { begin(wall.millis(), false);")));
+                "private void start(Poll poll) { time.begin(wall.millis(), false);")));
   }
 
   static Stream<Bug> storageBugs() {

@@ -1,22 +1,19 @@
 package dev.magpie.server.metadata.voter;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
-import dev.magpie.server.runtime.Futures;
-import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,10 +27,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.apache.zookeeper.server.ExitCode;
-import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
-import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,60 +43,46 @@ public final class Voter implements AutoCloseable {
   // Long enough for the membership to stop one of two processes with the same id.
   private static final long REPLACED_MS = 10_000;
 
-  private static final String ADDING_VOTERS = "\"Adding voters\" in docs/guide/operations.md";
-
-  // ZooKeeper takes these only as properties of the whole process.
-  private static final Map<String, String> TUNING =
-      Map.ofEntries(
-          Map.entry("zookeeper.admin.enableServer", "false"),
-          Map.entry("zookeeper.jmx.log4j.disable", "true"),
-          Map.entry("zookeeper.cnxTimeout", "500"),
-          // Or a crowd could take the descriptors that the database needs.
-          Map.entry("zookeeper.maxCnxns", "8192"),
-          Map.entry("zookeeper.fastleader.minNotificationInterval", "50"),
-          Map.entry("zookeeper.fastleader.maxNotificationInterval", "500"),
-          Map.entry("zookeeper.leader.maxTimeToWaitForEpoch", "500"),
-          Map.entry("zookeeper.serverCnxnFactory", NettyServerCnxnFactory.class.getName()),
-          Map.entry("zookeeper.preAllocSize", "1024"),
-          Map.entry("zookeeper.snapCount", "10000"),
-          // Each start writes the log since the last snapshot again.
-          Map.entry("zookeeper.snapSizeLimitInKb", "16384"));
-
-  // Where ZooKeeper would end the process, it fails the voter whose thread that is.
-  private static final InheritableThreadLocal<BlockingQueue<IOException>> FAILURES =
-      new InheritableThreadLocal<>();
-
   static {
-    TUNING.forEach(System.getProperties()::putIfAbsent);
-    ServiceUtils.setSystemExitProcedure(Voter::failInsteadOfExiting);
+    ZooKeeperGlobals.install();
   }
 
-  /** The fault lies in the files, not in the disk or the network. */
-  private static final class Damaged extends IOException {
-    Damaged(String what, @Nullable Throwable cause) {
-      super(what, cause);
+  /** One life of the server goes through these in order, and may stop in any of them. */
+  private enum Phase {
+    /** No server has the files open, so only now may they be replaced. */
+    STOPPED(null),
+    /** It reads and checks its files. */
+    LOADING(STOPPED),
+    /** It answers for its database, and waits until it hears enough other voters. */
+    AWAITING_VOTERS(LOADING),
+    /** It has begun a run, of which they must hear before they promise it anything. */
+    ANNOUNCING_RUN(AWAITING_VOTERS),
+    /** ZooKeeper elects, leads or follows. */
+    RUNNING(ANNOUNCING_RUN);
+
+    private final @Nullable Phase previous;
+
+    Phase(@Nullable Phase previous) {
+      this.previous = previous;
     }
   }
 
   private final NodeConfig config;
-  private final Peers peers;
   private final Seating.Place place;
   private final Path dir;
   private final ExecutorService disk =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("voter-roster", true));
   private final OtherVoters otherVoters;
   private final LeaderFitness fitness;
+  private final Overrule overrule;
+  private final WaitReason reason;
   private final Thread thread = Threads.daemon("voter", this::keep);
   // Apart from that thread, which may wait for the disk.
   private final ScheduledExecutorService poller = Threads.scheduler("voter-witness");
   private volatile @Nullable GuardedPeer peer;
   private volatile Supplier<History> history;
-  private volatile boolean vouchedFor;
-  // The ids of the voters that an operator's last overrule named; empty once it is not needed.
-  private volatile Set<String> overruled = Set.of();
-  private volatile long overruledMs;
-  private volatile String obstacle = "is starting";
   private volatile boolean closed;
+  private Phase phase = Phase.STOPPED;
   private long backOffMs = ROUND_MS;
   private boolean damagedBefore;
   private Map<String, Standing> lastHeard = Map.of();
@@ -111,7 +91,6 @@ public final class Voter implements AutoCloseable {
       NodeConfig config, Peers peers, Seating seating, Seating.Place place, LongSupplier elapsedMs)
       throws IOException {
     this.config = config;
-    this.peers = peers;
     this.place = place;
     dir = folderOf(config, place.handover());
     History stored = History.read(Database.historyFileIn(dir));
@@ -120,6 +99,8 @@ public final class Voter implements AutoCloseable {
     otherVoters =
         new OtherVoters(
             seating, place.number(), peers, this::history, roster, new Attendance(dir), elapsedMs);
+    overrule = new Overrule(config.id(), place, otherVoters, peers);
+    reason = new WaitReason(otherVoters, () -> closed);
     fitness =
         new LeaderFitness(
             otherVoters, peers, this::isProven, this::followsAnotherThan, this::resign);
@@ -152,89 +133,12 @@ public final class Voter implements AutoCloseable {
     return voter;
   }
 
-  /**
-   * Overrules the wait for one voter. Its own disk is never trusted, since it may be running, and
-   * is the one that is known to be bad. A single voter has no other disk to go by.
-   */
-  public static CompletableFuture<List<String>> goOnWithout(
-      String missing, List<Endpoint> voters, Peers peers) {
-    return vouchFor(voter -> voters.size() == 1 || !voter.id().equals(missing), voters, peers);
-  }
-
-  /** The same in a copy of the cluster, which must vouch only for the voters that it lists. */
-  public static CompletableFuture<List<String>> goOnInACopyWithout(
-      String missing, Seating seating, Peers peers) {
-    return vouchFor(
-        voter -> !voter.id().equals(missing) && seating.isListed(voter.peerAddress()),
-        seating.holders(),
-        peers);
-  }
-
-  /**
-   * Makes every voter that answers trust its disk, so that a bare quorum can go on. If one of those
-   * disks is old, metadata may be lost. Works from any node, and needs no quorum.
-   *
-   * @return the ids of the voters that were reached
-   */
-  public static CompletableFuture<List<String>> overrule(List<Endpoint> voters, Peers peers) {
-    return vouchFor(voter -> true, voters, peers);
-  }
-
-  private static CompletableFuture<List<String>> vouchFor(
-      Predicate<Endpoint> trusted, List<Endpoint> voters, Peers peers) {
-    List<CompletableFuture<@Nullable String>> asked =
-        voters.stream()
-            .filter(trusted)
-            .map(
-                voter ->
-                    peers
-                        .ask(
-                            voter.peerAddress(),
-                            new Standing.Vouch(voter.id(), voters),
-                            OtherVoters.ASK_MS)
-                        .<@Nullable String>handle(
-                            (its, silent) -> its != null && its.accepted() ? voter.id() : null))
-            .toList();
-    return Futures.all(asked)
-        .thenApply(
-            all -> asked.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList());
-  }
-
-  /** Whether that voter answers, and has its database open. Changes nothing. */
-  public static CompletableFuture<Boolean> hasDatabase(Endpoint voter, Peers peers) {
-    return peers
-        .ask(
-            voter.peerAddress(),
-            Standing.Ask.tellingNothing(null, History.EMPTY),
-            OtherVoters.ASK_MS)
-        .handle((its, silent) -> its != null && its.loaded());
-  }
-
-  /** Whether that voter takes this node for part of a copy of its cluster. Changes nothing. */
-  public static CompletableFuture<Boolean> takesUsForACopy(
-      Endpoint voter, Seating seating, Peers peers) {
-    Standing.Introduction introduction = seating.introductionTo(voter.peerAddress());
-    if (introduction == null) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return peers
-        .ask(
-            voter.peerAddress(),
-            Standing.Ask.onlyIntroducing(introduction, seating.recordedHandover()),
-            OtherVoters.ASK_MS)
-        .handle(
-            (its, failure) ->
-                failure != null
-                    && Loop.cause(failure) instanceof Refusal refusal
-                    && refusal.status() == Refusal.FORBIDDEN);
-  }
-
   /** For an operator: why this voter does not serve. Empty when it does. */
   public List<String> waitingFor() {
     GuardedPeer now = peer;
     return now != null && now.serving()
         ? List.of()
-        : List.of("voter " + config.id() + " " + obstacle);
+        : List.of("voter " + config.id() + " " + reason.text());
   }
 
   public boolean leads() {
@@ -394,64 +298,13 @@ public final class Voter implements AutoCloseable {
   }
 
   private Standing.Vouched accept(Standing.Vouch vouch) {
-    if (!vouch.isFor(config.id(), otherVoters.seating().holders())) {
-      LOG.warn("Ignored an operator who vouches for {} of {}", vouch.voter(), vouch.voters());
-      return new Standing.Vouched(false);
-    }
-    if (!otherVoters.grown().isEmpty()) {
-      LOG.warn("Ignored an operator who vouches for this voter, since it counts too few seats");
-      return new Standing.Vouched(false);
-    }
-    if (!isProven()) {
-      LOG.warn("An operator vouches for this voter's disk");
-      vouchedFor = true;
-      overruledMs = otherVoters.witness().nowMs();
-      overruled = vouch.voters().stream().map(Endpoint::id).collect(toUnmodifiableSet());
-    }
+    boolean accepted = overrule.accept(vouch, isProven());
     // Only now, or a server that starts at this moment could miss the vouch.
     GuardedPeer now = peer;
-    if (now != null) {
+    if (accepted && now != null) {
       now.guard().vouch();
     }
-    return new Standing.Vouched(true);
-  }
-
-  /**
-   * A handover that was under way at an overrule ends after it, and the heir would wait for the
-   * same voter. As long as the seats that have been active since are too few for a quorum without
-   * us, the heir's included, we have all that was committed.
-   */
-  private void passOnOverrule(GuardedPeer running) {
-    Set<String> named = overruled;
-    // Only one that named a voter for every seat shows that a seat has another holder now.
-    if (named.size() != place.seats()) {
-      return;
-    }
-    Set<Long> active = new HashSet<>(otherVoters.witness().activeSince(overruledMs));
-    otherVoters
-        .bySeat()
-        .forEach(
-            (seat, holder) -> {
-              if (!named.contains(holder.id())) {
-                active.add(seat);
-              }
-            });
-    active.remove(place.number());
-    Seating seating = otherVoters.seating();
-    if (active.size() >= otherVoters.quorum()) {
-      overruled = Set.of();
-    } else if (!running.serving()
-        && running.guard().proven()
-        && seating.recordedHandover() >= Seating.lastHandover(seating.seats())) {
-      List<Endpoint> holders = seating.holders();
-      vouchFor(voter -> !named.contains(voter.id()), holders, peers)
-          .thenAccept(
-              reached -> {
-                if (!reached.isEmpty()) {
-                  overruled = Set.of();
-                }
-              });
-    }
+    return new Standing.Vouched(accepted);
   }
 
   private Standing standing(Standing.Ask ask) {
@@ -486,7 +339,7 @@ public final class Voter implements AutoCloseable {
             replaceFiles(damaged);
           }
         } catch (IOException | RuntimeException e) {
-          waitBecause("has failed, and keeps trying to start again: " + e);
+          reason.failed(e);
           Thread.sleep(backOffMs);
           backOffMs = Math.min(2 * backOffMs, MAX_BACK_OFF_MS);
         }
@@ -499,16 +352,36 @@ public final class Voter implements AutoCloseable {
   /** One life of the server, from reading its files to its first failure. */
   private void runOnce() throws IOException, InterruptedException {
     BlockingQueue<IOException> failures = new LinkedBlockingQueue<>();
-    FAILURES.set(failures);
+    ZooKeeperGlobals.reportExitsTo(failures);
     // A single voter's disk may be from before it got others, and it would not ask them.
     int seats = place.seats() == 1 ? config.voters().size() : place.seats();
     if (history().hasServed() && history().seats() != seats) {
-      waitBecause(
-          "has the data of a cluster with %d voters, but its configuration lists %d; correct that, or see %s"
-              .formatted(history().seats(), seats, ADDING_VOTERS));
+      reason.listsOtherSeats(history().seats(), seats);
       Thread.sleep(ROUND_MS);
       return;
     }
+    try {
+      runServer(failures);
+    } finally {
+      enter(Phase.STOPPED);
+    }
+  }
+
+  private void enter(Phase next) {
+    checkState(
+        next == Phase.STOPPED || next.previous == phase,
+        "a voter cannot go from %s to %s",
+        phase,
+        next);
+    checkState(
+        (peer == null) == (next == Phase.STOPPED || next == Phase.LOADING),
+        "a voter answers for a database only while it has that open");
+    phase = next;
+  }
+
+  private void runServer(BlockingQueue<IOException> failures)
+      throws IOException, InterruptedException {
+    enter(Phase.LOADING);
     Database.checkRoom(dir);
     GuardedPeer fresh = new GuardedPeer(config, otherVoters, fitness);
     Database database = new Database(dir, failures::add);
@@ -518,7 +391,8 @@ public final class Voter implements AutoCloseable {
       database.syncFolders();
       otherVoters.versions().standFor(database.fingerprints());
       peer = fresh;
-      if (vouchedFor) {
+      enter(Phase.AWAITING_VOTERS);
+      if (overrule.vouchesForDisk()) {
         fresh.guard().vouch();
       }
       // An election before then could not be accepted, and would only use up epochs.
@@ -530,11 +404,12 @@ public final class Voter implements AutoCloseable {
         throw new IOException("its seat has passed to another node");
       }
       lastHeard.values().forEach(other -> otherVoters.seating().claimAddress(other.seats()));
+      enter(Phase.ANNOUNCING_RUN);
       fresh.beginRun();
-      // They must know our run before they promise us anything.
       awaitEnough(fresh);
       checkVersion(fresh);
       fresh.followSeats();
+      enter(Phase.RUNNING);
       fresh.open(config);
       throw watch(fresh, database, failures);
     } finally {
@@ -561,7 +436,8 @@ public final class Voter implements AutoCloseable {
     }
     boolean holes = database.hasHoles();
     // With other voters, such a database could win an election against a whole one.
-    if ((holes || !fresh.epochFitsHistory()) && !(vouchedFor && otherVoters.none())) {
+    if ((holes || !fresh.epochFitsHistory())
+        && !(overrule.vouchesForDisk() && otherVoters.none())) {
       database.close();
       throw new Damaged(holes ? "its log has holes" : "its epoch is not that of its data", null);
     }
@@ -590,7 +466,7 @@ public final class Voter implements AutoCloseable {
       running.renewProof();
       running.adjustPatience();
       running.redialIfStuck();
-      passOnOverrule(running);
+      overrule.passOnToHeirs(running);
       // A single voter's memory would then be the last copy.
       if (running.serving() && !otherVoters.none()) {
         database.files().checkStillThere();
@@ -600,8 +476,8 @@ public final class Voter implements AutoCloseable {
       otherVoters.attendance().save();
       noteMembership();
       if (running.serving()) {
-        obstacle = "is electing a leader";
-        vouchedFor = false;
+        reason.electing();
+        overrule.hasServed();
         backOffMs = ROUND_MS;
         damagedBefore = false;
       } else {
@@ -652,9 +528,7 @@ public final class Voter implements AutoCloseable {
       if (doubted.isEmpty() || starting.guard().proven()) {
         return;
       }
-      waitBecause(
-          "waits because only %s says that a seat has passed on; see \"Histories that conflict\" in docs/design/metadata.md"
-              .formatted(String.join(", ", doubted)));
+      reason.doubtsHandover(doubted);
       Thread.sleep(ROUND_MS);
     }
   }
@@ -667,59 +541,11 @@ public final class Voter implements AutoCloseable {
         otherVoters.hear(ROUND_MS, now -> otherVoters.count(now) >= needed);
     lastHeard = heard;
     if (otherVoters.count(heard) >= needed) {
-      List<String> rivals = otherVoters.versions().rivals();
-      obstacle =
-          rivals.isEmpty()
-              ? "is electing a leader"
-              : "has other writes than %s at the same positions, and waits for more voters to settle that; see \"Two versions of the log\" in docs/design/metadata.md"
-                  .formatted(String.join(", ", rivals));
+      reason.hearsEnough();
       return true;
     }
-    if (waitsForAConflict()) {
-      return false;
-    }
-    if (!otherVoters.grown().isEmpty()) {
-      waitBecause(
-          "waits because seats were added on %s but not here; see %s"
-              .formatted(String.join(", ", otherVoters.grown()), ADDING_VOTERS));
-      return false;
-    }
-    String missing = otherVoters.missingFrom(heard);
-    if (heard.size() >= needed) {
-      List<String> behind = otherVoters.goneBack(heard);
-      waitBecause(
-          (behind.isEmpty()
-                  ? "waits because more than one voter has an empty database, so the rest may be out of date"
-                      + (missing.isEmpty() ? ";" : ", and it does not hear " + missing + ";")
-                  : "waits because more than one voter has a bad disk ("
-                      + String.join(", ", behind)
-                      + " went back in time or stayed away after give-up), or else another has a disk from a copy of the cluster;")
-              + " see \"Histories that conflict\" in docs/design/metadata.md");
-      return false;
-    }
-    String others = (needed - heard.size()) + " more of the voters " + missing;
-    waitBecause(
-        proven
-            ? "has no quorum, and waits for " + others
-            : (running.guard().hasLapsed()
-                    ? "was out of touch, or has seen a machine go back in time, and cannot know"
-                        + " what it has missed"
-                    : "has just started and cannot know that its disk is current")
-                + "; it waits for "
-                + others
-                + ", or for an operator to overrule it");
+    reason.hearsTooFew(heard, needed, proven, running.guard().hasLapsed());
     return false;
-  }
-
-  private boolean waitsForAConflict() {
-    Set<String> voters = otherVoters.conflicting().keySet();
-    if (!voters.isEmpty()) {
-      waitBecause(
-          "keeps its data and waits, because its history conflicts with that of "
-              + String.join(", ", voters)
-              + "; see \"Histories that conflict\" in docs/design/metadata.md");
-    }
-    return !voters.isEmpty();
   }
 
   /**
@@ -727,13 +553,14 @@ public final class Voter implements AutoCloseable {
    * voter must not make each throw away its own, whether at once or one after another.
    */
   private void replaceFiles(Damaged damaged) throws IOException, InterruptedException {
+    checkState(phase == Phase.STOPPED, "the files are in use");
     if (!damagedBefore) {
       // A passing fault, such as a lack of file handles, looks the same the first time.
       damagedBefore = true;
       Thread.sleep(ROUND_MS);
       return;
     }
-    int needed = vouchedFor ? 1 : otherVoters.quorum();
+    int needed = overrule.vouchesForDisk() ? 1 : otherVoters.quorum();
     // Before the cluster is founded, nobody has any data.
     boolean founded = history().hasServed() || Identity.of(config.dataDir()).isPresent();
     Predicate<Standing> hasCopy = other -> other.hasHistory() || !founded;
@@ -746,31 +573,8 @@ public final class Voter implements AutoCloseable {
       Path aside = Database.setAside(dir);
       history = () -> History.EMPTY;
       LOG.warn("Moved this voter's damaged files to {} ({})", aside, damaged.getMessage());
-    } else if (!waitsForAConflict()) {
-      String hope =
-          otherVoters.none()
-              ? "there is no other copy"
-              : "waits for a copy from the voters " + otherVoters.missingFrom(heard);
-      waitBecause("cannot use " + dir + " (" + damaged.getMessage() + "), and " + hope);
+    } else {
+      reason.cannotReplace(dir, damaged, heard);
     }
-  }
-
-  private void waitBecause(String reason) {
-    if (!reason.equals(obstacle) && !closed) {
-      LOG.info("This voter {}", reason);
-    }
-    obstacle = reason;
-  }
-
-  private static void failInsteadOfExiting(int code) {
-    String what = "ZooKeeper gave up with code " + code;
-    BlockingQueue<IOException> failures = FAILURES.get();
-    if (failures != null) {
-      failures.add(
-          code == ExitCode.QUORUM_PACKET_ERROR.getValue()
-              ? new Damaged("its log cannot be cut back to the leader's", null)
-              : new IOException(what));
-    }
-    throw new IllegalStateException(what);
   }
 }
