@@ -71,6 +71,9 @@ A span that finds a mark is replaced by that event, and its export saves that. S
 The default layout has no arbiter and pays nothing. Another layout pays one more append for each batch, and about 250 bytes of heap for each mark, by arithmetic. A source's exports there also need its arbiter to be up.
 `NestedSpanScenariosTest` sends such pairs through random faults, and drops a winner between its claim and its save.
 
+**Times in the wrong order.** Reading found a third fault. The table sorts keys by signed bytes, and the time in a key was unsigned. So a search by time missed its partner, or found a stranger, whenever a byte of the time passed 127.
+The tests had all used one instant. The top bit of each byte is now flipped, and `timesPairThemAtAnyTimeOfDay` and `aRequestOfAConnectionIsNotPairedWithOneThatEndedBeforeIt` failed before.
+
 ## Cost
 
 By arithmetic, a brief mark lasts 8 seals where a span lasts 38, so a group takes 1,400 spans a second where it took 1,700.

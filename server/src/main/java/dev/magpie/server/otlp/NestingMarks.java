@@ -122,7 +122,9 @@ final class NestingMarks {
 
   private byte[] keyOf(String meaning, long timeMs) {
     byte[] key = keyOf(meaning, process, new ByteSink(8).unsigned(timeMs >>> TIME_BITS).toBytes());
-    ByteBuffer.wrap(key).putInt(TIME_OFFSET, (int) timeMs << (Integer.SIZE - TIME_BITS));
+    // A group sorts keys by signed bytes.
+    int sortable = (int) timeMs ^ 0x808080;
+    ByteBuffer.wrap(key).putInt(TIME_OFFSET, sortable << (Integer.SIZE - TIME_BITS));
     return key;
   }
 

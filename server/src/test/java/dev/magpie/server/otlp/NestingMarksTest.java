@@ -58,6 +58,22 @@ class NestingMarksTest {
     assertCountsInAnyOrder(1, outer, span(INTERNAL, 2, 1, 1, 99), inner, inner + "," + outer);
   }
 
+  /** A byte of the time in their keys passes 127 during each of these requests. */
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 7, 1 << 15})
+  void timesPairThemAtAnyTimeOfDay(long startMs) {
+    String outer = server(1, CALLER, startMs, startMs + 100);
+
+    assertCountsInAnyOrder(1, outer, server(3, 2, startMs + 2, startMs + 40));
+    assertCountsInAnyOrder(1, outer, server(3, 2, startMs + 2, startMs + 60));
+    assertCountsInAnyOrder(2, outer, server(3, 2, startMs + 150, startMs + 160));
+  }
+
+  @Test
+  void aRequestOfAConnectionIsNotPairedWithOneThatEndedBeforeIt() {
+    assertCountsInAnyOrder(2, server(1, CALLER, 60, 70), server(3, 2, 200, 210));
+  }
+
   @Test
   void nestedSpansWithoutASourceCountOnceThoughTheirResourcesDiffer() {
     source = "";

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Winners {
   static final Comparator<byte[]> KEY_ORDER =
       (one, other) ->
-          Arrays.compareUnsigned(
-              one, 0, FingerprintSet.KEY_BYTES, other, 0, FingerprintSet.KEY_BYTES);
+          Arrays.compare(one, 0, FingerprintSet.KEY_BYTES, other, 0, FingerprintSet.KEY_BYTES);
 
   /** The map's entry, its key and value, the span's array, and the item in a checkpoint. */
   private static final int BYTES_EACH = 40 + 32 + 40 + 20 + 32;
