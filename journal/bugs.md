@@ -182,6 +182,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A fast clock source expired data early](bug-fast-clock-expires-early.md)
 - [Behind a proxy that drops `Last-Event-ID`, the feed skipped results](bug-feed-skips-behind-proxy.md)
 - [`top` waited for ever for results that had expired](bug-feed-waits-for-expired-results.md)
+- [A new cluster marked its first windows as cut short](bug-first-windows-cut-short.md)
 - [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
 - [A node on a flapping link was given logs back](bug-flapping-link.md)
 - [One source's large bodies starved light senders and results](bug-flood-of-large-bodies.md)

@@ -24,7 +24,7 @@ An operator planted six incidents in 0.3.0. The dashboard flagged one, with a ca
 In one demo at 20,000 events a second on two cores, the findings were the surge, the slow server (at least 48 times the overall rate), its region,
 and the merchant with about 50 of 100,000 requests in a window (about 400 times). The windows around the killed node were complete, had no redated event, and passed the replay.
 
-In two of three demos on those cores, one or two windows at the very start were cut short, and the dashboard kept a notice of that. The cause was not traced.
+In two of three demos on those cores, one or two windows at the very start were cut short, and the dashboard kept a notice of that. [The cause](bug-first-windows-cut-short.md) was found later.
 
 ## Wrong guesses
 

@@ -13,6 +13,7 @@ import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.LoadReport;
 import dev.magpie.lab.load.Part;
 import dev.magpie.lab.load.Target;
+import dev.magpie.lab.load.WallClock;
 import dev.magpie.lab.local.LocalCluster;
 import dev.magpie.lab.local.TemporaryCluster;
 import dev.magpie.lab.traffic.Mix;
@@ -105,7 +106,7 @@ public final class DemoCommand implements Callable<Integer> {
       out.flush();
       Target target = Target.discover(cluster.urls());
       FutureTask<LoadReport> load =
-          new FutureTask<>(() -> Load.run(target, plan, 0, durationMs, progress -> {}));
+          new FutureTask<>(() -> sendFromNextWindow(target, plan, durationMs));
       new Thread(load, "load").start();
       try {
         return show(cluster, load, heading) && load.get().ok() ? 0 : 1;
@@ -113,6 +114,18 @@ public final class DemoCommand implements Callable<Integer> {
         load.cancel(true);
       }
     }
+  }
+
+  /**
+   * Cold JVMs take a second or two for their first batches. A window that ended meanwhile would be
+   * cut short.
+   */
+  private static LoadReport sendFromNextWindow(Target target, LoadPlan plan, long durationMs)
+      throws InterruptedException {
+    Layout layout = SETTINGS.layout();
+    long endMs = layout.endOf(layout.windowOf(System.currentTimeMillis() - SETTINGS.graceMs()));
+    WallClock.sleepUntil(endMs + SETTINGS.graceMs());
+    return Load.run(target, plan, 0, durationMs, progress -> {});
   }
 
   /** Shows results until the load's last window. False at the first one that is not true. */

@@ -63,6 +63,9 @@ final class ClosingRule {
   /** A backlog that waits for credit arrives without such a gap. */
   static final long BACKLOG_GAP_MS = 500;
 
+  /** A batch that waited for its regions to be registered comes this soon after a later one. */
+  private static final long OVERTAKEN_MS = 1500;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private record Outage(long beganMs, long endedMs) {
@@ -214,6 +217,10 @@ final class ClosingRule {
       heldMs = Math.max(heldMs, unservedMs(window));
     }
     long latestMs = Math.max(dueMs(window), heldMs);
+    if (mayBeHeld && awaited.overtaken() && !awaited.established()) {
+      // Only that batch can show whether the group's first senders began before the window's end.
+      latestMs = Math.max(latestMs, Math.min(latestMs + OVERTAKEN_MS, limitMs(window, awaited)));
+    }
     if (awaited.unmarked() || !(awaited.established() || marksAreUsed)) {
       return latestMs;
     }

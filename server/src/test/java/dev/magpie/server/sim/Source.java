@@ -49,6 +49,7 @@ final class Source {
   private boolean waitsWhileHeld;
   private Host node;
   private long strandedUntilMs;
+  private long nextDelayMs;
   private Runnable lastAgain = () -> {};
   private LongSupplier watermark = () -> Batch.NO_WATERMARK;
 
@@ -106,6 +107,11 @@ final class Source {
     hosts = hosts.stream().filter(host -> !host.equals(failed)).toList();
     node = hosts.get(0);
     strandedUntilMs = scheduler.nowMs() + ms;
+  }
+
+  /** Its next batch takes this much longer, as when it waits for its regions to be registered. */
+  void delayNextBatch(long ms) {
+    nextDelayMs = ms;
   }
 
   /** As a client of a node that stays alive, it sends a batch again only after a refusal. */
@@ -172,7 +178,12 @@ final class Source {
     }
     Sent batch = model.send(id, events, watermark.getAsLong());
     lastAgain = () -> attempt(batch);
-    persist(batch);
+    if (nextDelayMs > 0) {
+      scheduler.after(nextDelayMs, () -> persist(batch));
+      nextDelayMs = 0;
+    } else {
+      persist(batch);
+    }
   }
 
   void repeatTheLastBatch() {

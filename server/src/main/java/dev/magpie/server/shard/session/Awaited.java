@@ -9,6 +9,7 @@ package dev.magpie.server.shard.session;
  * @param heldUp whether the watermark of one that had been punctual has yet to reach the end
  * @param quiet whether one that had been punctual sends no watermarks, and has sent nothing since
  *     the end. It may be waiting for a receipt, or have nothing to send
+ * @param overtaken whether a batch of a late one is missing, though a later one has come
  * @param owedShare an estimate of what the late ones still owe, as a share of the group's usual
  *     events
  */
@@ -18,4 +19,5 @@ public record Awaited(
     boolean late,
     boolean heldUp,
     boolean quiet,
+    boolean overtaken,
     double owedShare) {}

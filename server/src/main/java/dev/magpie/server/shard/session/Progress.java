@@ -89,7 +89,11 @@ final class Progress {
   double owedEvents(long window, Session session, Layout layout) {
     double unheard = ((double) layout.endOf(window) - markMs) / layout.windowMs();
     double owed = Math.max(1, usualEvents()) * Math.min(1, unheard);
-    return expected > session.highest() ? owed : Double.MAX_VALUE;
+    return lacksBatchOf(session) ? Double.MAX_VALUE : owed;
+  }
+
+  boolean lacksBatchOf(Session session) {
+    return expected <= session.highest();
   }
 
   /** Notes a batch that the session has just added, in this window of the cluster's time. */

@@ -551,6 +551,7 @@ public final class Sessions {
     boolean late = false;
     boolean heldUp = false;
     boolean quiet = false;
+    boolean overtaken = false;
     double usual = 0;
     double owed = 0;
     for (Session session : sessions.values()) {
@@ -565,12 +566,14 @@ public final class Sessions {
         usual += progress.usualEvents();
         if (progress.sendsWatermarks() && !progress.isDoneWith(window)) {
           late = true;
+          overtaken |= progress.lacksBatchOf(session);
           heldUp |= progress.wasPunctual() && !progress.hasMarked(layout.endOf(window));
           owed += progress.owedEvents(window, session, layout);
         }
       }
     }
-    return new Awaited(established, unmarked, late, heldUp, quiet, usual == 0 ? 1 : owed / usual);
+    return new Awaited(
+        established, unmarked, late, heldUp, quiet, overtaken, usual == 0 ? 1 : owed / usual);
   }
 
   /** Whether the batch's session is live, and its watermarks show what it still owes. */
