@@ -22,18 +22,23 @@ public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
 
   private static final String PEER_GONE =
       "Connection refused|Connection reset|SocketException(?!: Too many)|EOFException"
-          + "|ClosedChannelException|SSLException";
+          + "|ClosedChannelException|SSLException|Broken pipe";
 
   private static final List<Expected> EXPECTED =
       List.of(
           // The other node has stopped. Magpie logs that once, and not for each connection.
           new Expected("PerChannelBookieClient$", "", PEER_GONE),
           new Expected("\\.quorum\\.(Learner|Leader|Follower|QuorumCnxManager)", "", PEER_GONE),
-          new Expected("ClientCnxnSocketNetty$", "", PEER_GONE),
+          new Expected("ClientCnxnSocketNetty$", "", PEER_GONE + "|SessionExpiredException"),
           // A follower lost its leader as it passed a request on. The next term gets a new thread.
           new Expected("ZooKeeperCriticalThread$", "FollowerRequestProcessor", PEER_GONE),
           // A cluster may have a single voter.
           new Expected("QuorumPeerConfig$", "only one server specified", ""),
+          // Both engines end their threads by interrupting them, even in the middle of a write.
+          new Expected(
+              "^org\\.apache\\.",
+              "",
+              "^java[.\\w]*(Interrupted|ClosedByInterrupt|AsynchronousClose)Exception"),
           // Work that arrives while an engine shuts down.
           new Expected(
               "^org\\.apache\\.", "", "RejectedExecutionException.*\\[(Terminated|Shutting down)"));
