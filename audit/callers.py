@@ -88,7 +88,7 @@ def gates(stage):
     for scope in ("ingest", "read", "replay", "admin"):
         add_token(stage, f"only-{scope}", scope)
     for method, path in (route for route in routes(stage) if route[1] not in OPEN_TO_ALL):
-        needed = "ingest" if path in FOR_SENDERS else "replay" if path == "/v1/replay" else "read" if method == "GET" else "admin"
+        needed = "ingest" if path in FOR_SENDERS else "replay" if path in ("/v1/replay", "/v1/query") else "read" if method == "GET" else "admin"
         body = None if method == "GET" else "{}"
         for token in {"none", "false", "only-ingest", "only-read", "only-replay", "only-admin"} - {f"only-{needed}"}:
             status = call(stage.url(stage.pick()[0]), method, filled(path), body, scope=token)[0]

@@ -102,6 +102,7 @@ window.fetch = async (address, { signal } = {}) => {
     const total = { windows: to - from + 1, lower: 20, upper: 22 };
     return Response.json({ merchant: searchParams.get("name"), points, ...total });
   }
+  if (pathname === "/v1/query") return Response.json({ detail: "no scope replay" }, { status: 403 });
   if (pathname === "/v1/regions") return Response.json({ regions: ["eu", "sa"] });
   if (pathname === "/v1/windows") {
     const [from, to] = ["from", "to"].map((name) => Number(searchParams.get(name)));

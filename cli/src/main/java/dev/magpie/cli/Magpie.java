@@ -17,6 +17,7 @@ import dev.magpie.cli.lab.FoldCommand;
 import dev.magpie.cli.lab.LoadCommand;
 import dev.magpie.cli.lab.ShapesCommand;
 import dev.magpie.cli.lab.TortureCommand;
+import dev.magpie.cli.read.QueryCommand;
 import dev.magpie.cli.read.ReplayCommand;
 import dev.magpie.cli.read.RollupCommand;
 import dev.magpie.cli.read.StatusCommand;
@@ -65,6 +66,7 @@ public final class Magpie {
           StatusCommand.class,
           TopCommand.class,
           RollupCommand.class,
+          QueryCommand.class,
           ReplayCommand.class,
           VerifyCommand.class,
           RegionsCommand.class,

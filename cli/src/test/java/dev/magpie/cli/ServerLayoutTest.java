@@ -28,7 +28,7 @@ class ServerLayoutTest {
         .that()
         .resideInAnyPackage(
             folders(
-                "credit ingest shard fold baseline publish rollup retention placement takeover time"))
+                "credit ingest shard fold baseline publish rollup query retention placement takeover time"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(folders("api config metadata net node security storage"))

@@ -300,15 +300,7 @@ public final class RangeSummary {
    * more fold, and so {@link #RANK_ERROR_PER_FOLD} more than {@link #rankError}.
    */
   public LatencySummary visitRegions(BiConsumer<String, LatencySummary> visitor) {
-    LatencySummary[] all = {LatencySummary.empty(LatencySettings.DEFAULT)};
-    latencies()
-        .forEach(
-            (name, region) -> {
-              visitor.accept(name, region);
-              all[0] =
-                  RegionLatencies.mergeWithin(List.of(all[0], region), rankErrorAfter(folds + 1));
-            });
-    return all[0];
+    return latencies().visitAndMerge(visitor, rankErrorAfter(folds + 1));
   }
 
   public void forEachRegion(BiConsumer<String, LatencySummary> visitor) {

@@ -202,6 +202,17 @@ final class RegionLatencies {
     byName.forEach((name, held) -> region.accept(name, held.get()));
   }
 
+  /** Shows each region's summary in turn, and returns their merge within this rank error. */
+  LatencySummary visitAndMerge(BiConsumer<String, LatencySummary> visitor, double rankError) {
+    LatencySummary[] all = {LatencySummary.empty(LatencySettings.DEFAULT)};
+    forEach(
+        (name, region) -> {
+          visitor.accept(name, region);
+          all[0] = mergeWithin(List.of(all[0], region), rankError);
+        });
+    return all[0];
+  }
+
   List<Answer.Region> answer(double[] quantiles) {
     List<Answer.Region> regions = new ArrayList<>();
     byName.forEach(

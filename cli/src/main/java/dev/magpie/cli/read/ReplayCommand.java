@@ -12,6 +12,7 @@ import dev.magpie.lab.csv.EventCsv;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.ReplayRows;
@@ -42,6 +43,7 @@ public final class ReplayCommand implements Callable<Integer> {
   private static final int WRITE_BYTES = 64 << 10;
 
   @Mixin private UrlOption url;
+  @Mixin private FilterOptions filters;
 
   @Option(names = "--from", required = true, paramLabel = "W", description = "The first window.")
   private String from;
@@ -57,12 +59,14 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Puts ' before each name, so that a spreadsheet keeps it as text.")
   private boolean spreadsheet;
 
+  private EventFilter filter;
   private long first;
   private long last;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     WindowOptions named = WindowOptions.parse(from, to);
+    filter = filters.filter();
     ClusterApi cluster = url.discover();
     // One node for all of it: rows that are already printed could not be taken back for a retry.
     NodeApi node = cluster.readOnce(ReplayCommand::servingReaders);
@@ -123,7 +127,7 @@ public final class ReplayCommand implements Callable<Integer> {
         if (activity != null) {
           activity.update("Replaying group " + (group + 1) + " of " + layout.groups());
         }
-        node.replay(group, first, last, sink);
+        node.replay(group, first, last, filter, sink);
       }
     }
   }

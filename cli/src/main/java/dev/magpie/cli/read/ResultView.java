@@ -5,6 +5,7 @@ import static dev.magpie.cli.terminal.TextTable.number;
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.protocol.Claims;
+import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Merchant;
 import dev.magpie.protocol.WindowResult.Percentile;
@@ -97,15 +98,34 @@ public final class ResultView {
   }
 
   static String merchants(Claims result, int rows) {
-    TextTable table = new TextTable(">#", "MERCHANT", ">REQUESTS", ">SHARE", "BOUNDS", "TOP 100");
-    List<Merchant> top = result.topMerchants();
+    return ranking(
+        "merchant", result.topMerchants(), result.unlistedUpper(), result.events(), rows);
+  }
+
+  static String sources(QueryAnswer answer, int rows) {
+    List<Merchant> top =
+        answer.topSources().stream()
+            .map(
+                one ->
+                    new Merchant(
+                        one.source(), one.count(), one.lower(), one.upper(), one.certain()))
+            .toList();
+    return ranking("source", top, answer.unlistedSourceUpper(), answer.events(), rows);
+  }
+
+  private static String ranking(
+      String kind, List<Merchant> top, long unlistedUpper, long events, int rows) {
+    TextTable table =
+        new TextTable(
+            ">#", kind.toUpperCase(Locale.ROOT), ">REQUESTS", ">SHARE", "BOUNDS", "TOP 100");
+
     for (int i = 0; i < Math.min(rows, top.size()); i++) {
       Merchant merchant = top.get(i);
       table.add(
           i + 1,
           merchant.merchant(),
           number(merchant.count()),
-          percent((double) merchant.count() / result.events()),
+          percent((double) merchant.count() / events),
           number(merchant.lower()) + ".." + number(merchant.upper()),
           merchant.certain() ? "certain" : "unproven");
       if (!merchant.certain()) {
@@ -114,11 +134,12 @@ public final class ResultView {
     }
     return String.format(
         Locale.ROOT,
-        "%s%d of the %d listed are certain. No other merchant has more than %s.\n",
+        "%s%d of the %d listed are certain. No other %s has more than %s.\n",
         table,
         top.stream().filter(Merchant::certain).count(),
         top.size(),
-        number(result.unlistedUpper()));
+        kind,
+        number(unlistedUpper));
   }
 
   private static String regions(List<Region> regions, int rows) {

@@ -4,8 +4,10 @@ import static dev.magpie.cli.terminal.TextTable.number;
 
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.protocol.Claims;
 import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.MerchantHistory;
+import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
@@ -35,14 +37,53 @@ final class RollupView {
         + number(rollup.redatedEvents())
         + " redated\n"
         + ResultView.tables(rollup, List.of(), rows)
-        + (rollup.events() == 0 ? "" : "\n" + furtherFigures(rollup, rows));
+        + (rollup.events() == 0 ? "" : "\n" + furtherFigures(rollup, rollup.allRegions(), rows));
+  }
+
+  static String render(QueryAnswer answer, int rows) {
+    String totals =
+        heading(
+                answer.from(),
+                answer.to(),
+                answer.startMs(),
+                answer.endMs(),
+                new Lacks(answer.missing(), answer.cutShort()))
+            + "%s events match in %s windows, %s failed, %s redated\n"
+                .formatted(
+                    number(answer.events()),
+                    number(answer.windows()),
+                    number(answer.failedEvents()),
+                    number(answer.redatedEvents()));
+    return answer.events() == 0
+        ? totals
+        : totals
+            + ResultView.tables(answer, List.of(), rows)
+            + (answer.failedEvents() == 0 ? "" : "\n" + failures(answer, rows))
+            + "\n"
+            + ResultView.sources(answer, rows)
+            + "\n"
+            + furtherFigures(answer, answer.allRegions(), rows);
+  }
+
+  private static TextTable failures(Claims answer, int rows) {
+    TextTable table = new TextTable("REGION", ">FAILED", ">SHARE");
+    answer.regions().stream()
+        .filter(region -> region.failedEvents() > 0)
+        .sorted(Comparator.comparingLong(WindowResult.Region::failedEvents).reversed())
+        .limit(rows)
+        .forEach(
+            region ->
+                table.add(
+                    region.region(),
+                    number(region.failedEvents()),
+                    ResultView.percent((double) region.failedEvents() / region.events())));
+    return table;
   }
 
   /** All regions together, and then what was asked about each beyond the usual percentiles. */
-  private static TextTable furtherFigures(Rollup rollup, int rows) {
+  private static TextTable furtherFigures(Claims rollup, Rollup.AllRegions all, int rows) {
     TextTable table = new TextTable("REGION", "FIGURE", "BOUNDS");
-    addFigures(
-        table, "all regions", rollup.allRegions().percentiles(), rollup.allRegions().under());
+    addFigures(table, "all regions", all.percentiles(), all.under());
     rollup.regions().stream()
         .sorted(Comparator.comparingLong(WindowResult.Region::events).reversed())
         .limit(rows)

@@ -54,6 +54,7 @@ class DashboardIT {
         WindowResult result = rig.sameOnEveryNode(window);
         showsTheResultAndHostileNamesAsText(page, result);
         worksByKeyboardAndLinks(page, window);
+        breaksAMerchantAndItsSourceDownByRegion(page, window);
         sumsARange(page, rig, window);
         showsTreesAndNodes(page, result);
         fitsAPhoneInEitherTheme(page, window);
@@ -351,6 +352,15 @@ class DashboardIT {
     page.press(Keys.SPACE);
     page.await("#pause", "Go live");
     assertThat(page.fragment()).contains("at=" + page.window());
+  }
+
+  private static void breaksAMerchantAndItsSourceDownByRegion(Browser page, long window)
+      throws Exception {
+    page.follow("at=" + window + "&merchant=__proto__");
+    page.await("#breakdown tbody", MARKUP, "500", "900 µs");
+    page.click("#breakdown a[href*=intruder]");
+    page.await("#breakdown tbody", MARKUP, "3,500", "900 µs");
+    page.await("#breakdown .counterparts", "Top merchants", "14%");
   }
 
   private static void sumsARange(Browser page, Rig rig, long window) throws Exception {

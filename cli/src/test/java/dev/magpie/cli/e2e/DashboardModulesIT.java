@@ -53,6 +53,8 @@ class DashboardModulesIT {
           page.await("#incidents", "400 of 2,000", "Region failing", "20% failed, usually 0.2%");
           page.click("#incidents a[href*=source]");
           page.await("#detail", "api-17", "59 to 60 slow of at most 70", "Slow requests a second");
+          page.await("#breakdown", "needs a token with the replay scope");
+          assertThat(page.texts("dialog")).isEmpty();
           page.click("#detail .close");
           await(page, "location.hash", "\"#view=overview\"");
 

@@ -119,7 +119,12 @@ class OpenApiIT {
       caller.until(200, "GET", path);
     }
     for (String path :
-        List.of("/v1/rollup?", "/v1/series?step=8&", "/v1/merchants/m?", "/v1/merchants?name=m&")) {
+        List.of(
+            "/v1/rollup?",
+            "/v1/query?under_us=9&",
+            "/v1/series?step=8&",
+            "/v1/merchants/m?",
+            "/v1/merchants?name=m&")) {
       assertThat(caller.until(200, "GET", path + range)).contains("before_first");
       caller.until(409, "GET", path + range + "&complete_only=true");
       caller.call(400, "GET", path);
@@ -186,7 +191,7 @@ class OpenApiIT {
 
     String call(int status, String method, String path, String body) throws Exception {
       Scope scope = path.matches("/v1/(events|traces)") ? Scope.INGEST : Scope.ADMIN;
-      Scope reader = path.startsWith("/v1/replay") ? Scope.REPLAY : Scope.READ;
+      Scope reader = path.matches("/v1/(replay|query).*") ? Scope.REPLAY : Scope.READ;
       return send(status, method, path, body, token(method.equals("GET") ? reader : scope));
     }
 

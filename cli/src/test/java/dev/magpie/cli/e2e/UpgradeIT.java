@@ -105,6 +105,7 @@ class UpgradeIT {
       String range = "?from=" + facts.results().firstKey() + "&to=" + facts.results().lastKey();
       byte[] rollup = rig.readers().read(node -> node.get("/v1/rollup" + range));
       assertHasAllOf("rollup", Json.MAPPER.readTree(rollup), facts.rollup());
+      new QueryAudit(rig, facts.results().firstKey(), last).checkFilters();
       assertHasAllOf("regions", Json.MAPPER.readTree(api.get("/v1/regions")), facts.regions());
     }
   }

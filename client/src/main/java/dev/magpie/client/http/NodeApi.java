@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.NodeUrls;
@@ -113,7 +114,20 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
    * of other windows. Returns only if the replay was whole.
    */
   public void replay(int group, long from, long to, Consumer<SavedBatch> sink) throws IOException {
-    String path = "/v1/replay?format=binary&group=" + group + "&from=" + from + "&to=" + to;
+    replay(group, from, to, EventFilter.ALL, sink);
+  }
+
+  /** The same, with only the events that pass a filter. */
+  public void replay(int group, long from, long to, EventFilter filter, Consumer<SavedBatch> sink)
+      throws IOException {
+    String path =
+        "/v1/replay?format=binary&group="
+            + group
+            + "&from="
+            + from
+            + "&to="
+            + to
+            + filter.toParameters();
     try (DataInputStream in = new DataInputStream(new BufferedInputStream(open(path), 1 << 16))) {
       for (int length = in.readInt(); length != 0; length = in.readInt()) {
         if (length < 0 || length > 2 * Batch.MAX_BYTES) {

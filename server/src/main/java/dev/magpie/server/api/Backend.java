@@ -2,7 +2,9 @@ package dev.magpie.server.api;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.Withdrawal;
@@ -10,6 +12,7 @@ import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.credit.Credits;
 import dev.magpie.server.metrics.Page;
+import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.time.ClusterClock;
 import java.util.List;
@@ -100,8 +103,12 @@ public interface Backend {
   /** The answers for ranges of windows. */
   Rollups rollups();
 
+  /** The answer for the saved events that pass a filter. Cancel the future to stop the work. */
+  CompletableFuture<QueryAnswer> query(
+      long from, long to, EventFilter filter, LatencyQuestion latencies);
+
   /** One group's events of these windows. Refused unless all are sealed and none has expired. */
-  CompletableFuture<Replay> replay(int group, long from, long to);
+  CompletableFuture<Replay> replay(int group, long from, long to, EventFilter filter);
 
   RegionRegistry regions();
 

@@ -1,6 +1,7 @@
 package dev.magpie.server.log;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 
@@ -49,6 +50,14 @@ public interface LogStore {
    */
   default boolean isWithinReach(String log, long from, long to) {
     return true;
+  }
+
+  /**
+   * How many entries of {@code [from, to)} each storage node that answers should hold. It goes by
+   * what is known here now, which may be nothing.
+   */
+  default Map<String, Long> holdersOf(String log, long from, long to) {
+    return Map.of();
   }
 
   /** Prepares for reads below a mark, so that they need not wait for the metadata store. */

@@ -17,6 +17,8 @@ import dev.magpie.server.placement.Processors;
 import dev.magpie.server.placement.Weigher;
 import dev.magpie.server.publish.Publisher;
 import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.query.Queries;
+import dev.magpie.server.query.ScanThreads;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
@@ -62,6 +64,7 @@ public final class Core {
   private final AttributeDecider spanAttributes;
   private final Replays replays;
   private final Rollups rollups;
+  private final Queries queries;
   private final @Nullable FailoverController failover;
 
   /**
@@ -76,6 +79,7 @@ public final class Core {
       Loop control,
       List<Loop> groupLoops,
       Loop rollupLoop,
+      ScanThreads scanThreads,
       RegionRegistry regions,
       Documents documents,
       boolean ownsShards,
@@ -101,6 +105,7 @@ public final class Core {
     spanAttributes = new AttributeDecider(context, groupLoops.get(0));
     replays = new Replays(context, control);
     rollups = new Rollups(context, rollupLoop, feed);
+    queries = new Queries(context, control, scanThreads, feed);
     NodeFold.serve(context, control, groups);
     SecondRound.serve(context, groups);
     if (ownsShards) {
@@ -139,6 +144,10 @@ public final class Core {
 
   public Rollups rollups() {
     return rollups;
+  }
+
+  public Queries queries() {
+    return queries;
   }
 
   public Replays replays() {

@@ -15,11 +15,13 @@ import dev.magpie.server.metadata.voter.SeatKeeper;
 import dev.magpie.server.metadata.voter.Seating;
 import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.net.NettyPeers;
+import dev.magpie.server.query.ScanThreads;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.ResumeGuard;
 import dev.magpie.server.runtime.ThreadLoop;
+import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.InnerPorts;
 import dev.magpie.server.shard.entry.Packing;
@@ -190,6 +192,7 @@ public final class Node implements AutoCloseable {
             control,
             groupLoops,
             loop("rollup"),
+            scanThreads(threads),
             member.regions(),
             member.documents(),
             config.has(Role.SHARD),
@@ -265,6 +268,12 @@ public final class Node implements AutoCloseable {
 
   private InetSocketAddress listenOn(int port) {
     return new InetSocketAddress(config.listen(), port);
+  }
+
+  /** They leave a core free, and exist only while there are queries. */
+  private static ScanThreads scanThreads(int cores) {
+    int count = Math.max(1, cores - 1);
+    return new ScanThreads(Threads.onDemand("query", count), count);
   }
 
   private Loop loop(String name) {

@@ -2,7 +2,9 @@ package dev.magpie.server.node;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Version;
@@ -20,6 +22,7 @@ import dev.magpie.server.metrics.Acks;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.net.NettyPeers;
 import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.time.ClusterClock;
@@ -193,13 +196,19 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public CompletableFuture<QueryAnswer> query(
+      long from, long to, EventFilter filter, LatencyQuestion latencies) {
+    return coreAs(Role.API).queries().ask(from, to, filter, latencies);
+  }
+
+  @Override
   public Rollups rollups() {
     return coreAs(Role.API).rollups();
   }
 
   @Override
-  public CompletableFuture<Replay> replay(int group, long from, long to) {
-    return coreAs(Role.API).replays().open(group, from, to).thenApply(steps -> steps::get);
+  public CompletableFuture<Replay> replay(int group, long from, long to, EventFilter filter) {
+    return coreAs(Role.API).replays().open(group, from, to, filter).thenApply(steps -> steps::get);
   }
 
   @Override

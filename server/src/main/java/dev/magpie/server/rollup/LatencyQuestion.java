@@ -6,13 +6,18 @@ import dev.magpie.protocol.WindowResult.Percentile;
 import dev.magpie.protocol.WindowResult.Region;
 import dev.magpie.protocol.WindowResult.Under;
 import dev.magpie.server.publish.Results;
+import dev.magpie.summary.Failures;
+import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.latency.CountBounds;
 import dev.magpie.summary.latency.LatencySummary;
+import dev.magpie.summary.suspect.RangeLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record LatencyQuestion(List<Double> quantiles, @Nullable Long underUs) {
   public static final LatencyQuestion USUAL = new LatencyQuestion(List.of(), null);
 
-  record Answer(List<Region> regions, AllRegions all) {}
+  public record Answer(List<Region> regions, AllRegions all) {}
 
   public LatencyQuestion {
     quantiles =
@@ -37,18 +42,30 @@ public record LatencyQuestion(List<Double> quantiles, @Nullable Long underUs) {
 
   /** A percentile that is among {@code published}, for the same events, is taken from there. */
   Answer answer(RangeSummary range, List<Region> published) {
+    return answer(range::visitRegions, range.failures(), range.limits(), published);
+  }
+
+  public Answer answer(QuerySummary found) {
+    return answer(found::visitRegions, found.failures(), RangeLimits.NONE, List.of());
+  }
+
+  private Answer answer(
+      Function<BiConsumer<String, LatencySummary>, LatencySummary> visitRegions,
+      Failures failures,
+      RangeLimits limits,
+      List<Region> published) {
     Map<String, List<Percentile>> known = new HashMap<>();
     published.forEach(region -> known.put(region.region(), region.percentiles()));
     List<Region> regions = new ArrayList<>();
     LatencySummary all =
-        range.visitRegions(
+        visitRegions.apply(
             (name, region) ->
                 regions.add(
                     new Region(
                         name,
                         region.count(),
-                        range.failures().in(name),
-                        range.limits().commonTo(name, region.count()),
+                        failures.in(name),
+                        limits.commonTo(name, region.count()),
                         percentilesOf(region, known.getOrDefault(name, List.of())),
                         underOf(region))));
     return new Answer(

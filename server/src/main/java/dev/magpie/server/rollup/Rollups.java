@@ -102,10 +102,7 @@ public final class Rollups {
   }
 
   private <A> CompletableFuture<Answer> ask(long from, long to, Function<Span, Question<A>> about) {
-    long farthest = Long.MAX_VALUE / 2 / context.layout().windowMs();
-    if (from < -farthest || from > farthest) {
-      throw Refusal.invalid("from", "is not a window of any possible time");
-    }
+    Span.checkStart(from, context.layout());
     if (to < from || to - from >= longestRange()) {
       throw Refusal.invalid(
           "to", "must end a range of 1 to " + longestRange() + " windows: 25 hours");

@@ -1,6 +1,8 @@
 package dev.magpie.server.rollup;
 
 import dev.magpie.protocol.Lacks;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.summary.RangeSummary.Gap;
@@ -12,17 +14,25 @@ import java.util.List;
  * The windows that were asked for, {@code [from, end)}, cut into four runs, of which any may be
  * empty: before the cluster's first, expired, kept, and not yet published.
  */
-record Span(long from, long expiredFrom, long keptFrom, long keptEnd, long end) {
+public record Span(long from, long expiredFrom, long keptFrom, long keptEnd, long end) {
   private static final int MAX_POINTS = 400;
 
-  static Span of(long from, long to, long firstWindow, long oldestKept, long latest) {
+  public static Span of(long from, long to, long firstWindow, long oldestKept, long latest) {
     long end = to + 1;
     long expiredFrom = clamp(firstWindow, from, end);
     long keptFrom = clamp(oldestKept, expiredFrom, end);
     return new Span(from, expiredFrom, keptFrom, clamp(latest + 1, keptFrom, end), end);
   }
 
-  long to() {
+  /** Refuses a window so far out that its time could overflow. */
+  public static void checkStart(long from, Layout layout) {
+    long farthest = Long.MAX_VALUE / 2 / layout.windowMs();
+    if (from < -farthest || from > farthest) {
+      throw Refusal.invalid("from", "is not a window of any possible time");
+    }
+  }
+
+  public long to() {
     return end - 1;
   }
 
@@ -43,14 +53,14 @@ record Span(long from, long expiredFrom, long keptFrom, long keptEnd, long end) 
   }
 
   /** How many of the windows are not left out whole. */
-  long windowsWithout(List<Missing> missing) {
+  public long windowsWithout(List<Missing> missing) {
     return end
         - from
         - missing.stream().filter(Missing::whole).mapToLong(run -> run.to() - run.from() + 1).sum();
   }
 
   /** All that an answer lacks, given the gaps in the windows that are kept. */
-  List<Missing> missing(List<Gap> gaps) {
+  public List<Missing> missing(List<Gap> gaps) {
     List<Missing> missing = new ArrayList<>();
     missing.add(new Missing(from, expiredFrom - 1, Missing.BEFORE_FIRST, List.of()));
     missing.add(new Missing(expiredFrom, keptFrom - 1, Missing.EXPIRED, List.of()));
@@ -69,7 +79,7 @@ record Span(long from, long expiredFrom, long keptFrom, long keptEnd, long end) 
     return gap.shards().size() == 0 ? Missing.NOT_STORED : Missing.SHARDS;
   }
 
-  static List<Windows> windowsOf(List<Run> runs) {
+  public static List<Windows> windowsOf(List<Run> runs) {
     return runs.stream().map(run -> new Windows(run.from(), run.to())).toList();
   }
 

@@ -47,6 +47,20 @@ public final class Futures {
     return all(futures).thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
   }
 
+  /** Completes when all have, or fails as soon as one does. */
+  public static CompletableFuture<Void> allOrFirstFailure(
+      List<? extends CompletableFuture<?>> futures) {
+    CompletableFuture<Void> all = all(futures);
+    futures.forEach(
+        future ->
+            future.exceptionally(
+                failure -> {
+                  all.completeExceptionally(failure);
+                  return null;
+                }));
+    return all;
+  }
+
   /** The first value that any of them gives. It fails once all have failed. Needs at least one. */
   public static <T> CompletableFuture<T> firstValueOf(List<CompletableFuture<T>> futures) {
     CompletableFuture<T> first = new CompletableFuture<>();

@@ -78,6 +78,14 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
     return Math.min(64 << 20, percent(5));
   }
 
+  /**
+   * Half is for scans, and half for the parts that they send. From a heap of 2 GB on, it is what
+   * the folds of ranges leave of their 10%. On a smaller one, up to 4% come out of the rest.
+   */
+  public long queries() {
+    return Math.max(percent(4), percent(10) - 2 * rangeFold());
+  }
+
   /** Requests that are being parsed. */
   public long requests() {
     return percent(6);

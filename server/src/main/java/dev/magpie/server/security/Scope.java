@@ -7,7 +7,7 @@ public enum Scope {
   INGEST,
   /** Results, status and metrics, which tell of no single request. */
   READ,
-  /** The saved events themselves. */
+  /** The saved events themselves, and queries over them. */
   REPLAY,
   ADMIN;
 

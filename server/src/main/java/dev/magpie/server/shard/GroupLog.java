@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Finds and reads the entries of one group's log. Every {@code end} must be known to be durable.
@@ -86,7 +87,7 @@ final class GroupLog {
     return logs.firstIndex(name)
         .thenCompose(
             first ->
-                searchBack(window, first, end, 1)
+                search(entry -> entry.reached() >= window, first, end)
                     .thenApply(
                         start -> {
                           // Trimming always keeps one entry from before the windows that it spares.
@@ -133,11 +134,27 @@ final class GroupLog {
     return startOf(from, end).thenApply(start -> new Scan(start, end, to));
   }
 
+  /** The first window that has all its events from this index on, which is the log's first. */
+  CompletableFuture<Long> firstWholeWindow(long first, long end) {
+    return first == 0
+        ? CompletableFuture.completedFuture(firstWindow)
+        : entryFrom(first, end)
+            .thenApply(entry -> entry.map(kept -> kept.reached() + 1).orElse(Long.MAX_VALUE));
+  }
+
+  /**
+   * The first entry of {@code [low, high)} that passes, or else {@code high}. All later ones must.
+   */
+  CompletableFuture<Long> search(Predicate<GroupEntry> test, long low, long high) {
+    return searchBack(test, low, high, 1);
+  }
+
   /**
    * Invariant: the answer lies in {@code [low, high]}. The strides grow from the log's end until
    * they are halves, since the window sought is nearly always a recent one.
    */
-  private CompletableFuture<Long> searchBack(long window, long low, long high, long stride) {
+  private CompletableFuture<Long> searchBack(
+      Predicate<GroupEntry> test, long low, long high, long stride) {
     if (low >= high) {
       return CompletableFuture.completedFuture(low);
     }
@@ -146,9 +163,9 @@ final class GroupLog {
     return entryFrom(probe, high)
         .thenCompose(
             entry ->
-                entry.map(found -> found.reached() >= window).orElse(true)
-                    ? searchBack(window, low, probe, nextStride)
-                    : searchBack(window, probe + 1, high, nextStride));
+                entry.map(test::test).orElse(true)
+                    ? searchBack(test, low, probe, nextStride)
+                    : searchBack(test, probe + 1, high, nextStride));
   }
 
   /** Reads on in steps, one call at a time. */

@@ -1,19 +1,20 @@
 package dev.magpie.server.shard;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
-import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.Dictionary;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reads saved events back from the logs, on any node. Thread-safe. */
@@ -40,7 +41,7 @@ public final class Replays {
    * none at the end. Only sealed windows are given, so that what is absent will never be saved.
    */
   public CompletableFuture<Supplier<CompletableFuture<List<SavedBatch>>>> open(
-      int group, long from, long to) {
+      int group, long from, long to, EventFilter filter) {
     GroupLog log = new GroupLog(context, group);
     long first = Math.max(from, context.firstWindow());
     return Retry.within(
@@ -51,8 +52,17 @@ public final class Replays {
             scan ->
                 new Reading(
                     () -> scan.next(READ_BYTES).exceptionallyCompose(Replays::refuseIfLost),
+                    filter.equals(EventFilter.ALL)
+                        ? wholeBatches()
+                        : new FilteredBatches(filter, context.layout(), from, to)::of,
                     context.compute()))
         .thenApply(reading -> () -> Retry.within(PATIENCE_MS, loop, reading::next));
+  }
+
+  /** Decodes a log's entries of batches, which it must be given in order. */
+  static Function<GroupEntry, List<Batch>> wholeBatches() {
+    Dictionary names = new Dictionary();
+    return entry -> entry.columns().readInto(names).batches();
   }
 
   /** To try again would not help, so it is answered as a replay of events that have expired. */
@@ -87,9 +97,13 @@ public final class Replays {
     private final Supplier<CompletableFuture<List<GroupEntry>>> scan;
     private final Executor compute;
     private final List<GroupEntry> unread = new ArrayList<>();
-    private final Dictionary names = new Dictionary();
+    private final Function<GroupEntry, List<Batch>> decoder;
 
-    Reading(Supplier<CompletableFuture<List<GroupEntry>>> scan, Executor compute) {
+    Reading(
+        Supplier<CompletableFuture<List<GroupEntry>>> scan,
+        Function<GroupEntry, List<Batch>> decoder,
+        Executor compute) {
+      this.decoder = decoder;
       this.compute = compute;
       this.scan = scan;
     }
@@ -117,11 +131,10 @@ public final class Replays {
       int taken = 0;
       for (int bytes = 0; bytes < STEP_BYTES && taken < unread.size(); taken++) {
         GroupEntry entry = unread.get(taken);
-        Columns columns = entry.columns();
-        if (taken > 0 && columns.beginsRun()) {
+        if (taken > 0 && entry.columns().beginsRun()) {
           break;
         }
-        for (Batch batch : columns.readInto(names).batches()) {
+        for (Batch batch : decoder.apply(entry)) {
           batches.add(new SavedBatch(entry.open(), batch));
           bytes += batch.bytes().length;
         }

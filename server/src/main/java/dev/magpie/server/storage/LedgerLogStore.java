@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
@@ -196,6 +197,20 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     return known != null
         && place >= 0
         && known.segments().get(place).members().stream().anyMatch(node -> health.of(node).isUp());
+  }
+
+  @Override
+  public Map<String, Long> holdersOf(String log, long from, long to) {
+    Manifest known = manifests.known(log);
+    Map<String, Long> held = new TreeMap<>();
+    for (int place = Math.max(0, known.placeOf(from)); place < known.segments().size(); place++) {
+      Segment segment = known.segments().get(place);
+      long entries = Math.min(to, known.endOf(place)) - Math.max(from, segment.first());
+      segment.members().stream()
+          .filter(node -> entries > 0 && health.of(node).isUp())
+          .forEach(node -> held.merge(node, entries, Long::sum));
+    }
+    return held;
   }
 
   @Override

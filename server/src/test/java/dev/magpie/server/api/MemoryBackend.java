@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Withdrawal;
@@ -15,6 +17,7 @@ import dev.magpie.server.credit.Credits;
 import dev.magpie.server.credit.TestCredits;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.time.ClusterClock;
 import java.util.List;
@@ -52,6 +55,8 @@ final class MemoryBackend implements Backend, RegionRegistry {
 
   volatile Function<Batch, CompletableFuture<Receipt>> saver =
       batch -> completedFuture(new Receipt(batch.size(), List.of()));
+  volatile Function<EventFilter, CompletableFuture<QueryAnswer>> queries =
+      filter -> CompletableFuture.failedFuture(Refusal.unavailable("this backend scans nothing"));
   volatile IntFunction<CompletableFuture<Replay>> replays =
       group -> completedFuture(() -> completedFuture(List.of()));
   volatile CompletableFuture<Published> truth = completedFuture(new Published(0, -1));
@@ -204,12 +209,18 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
+  public CompletableFuture<QueryAnswer> query(
+      long from, long to, EventFilter filter, LatencyQuestion latencies) {
+    return queries.apply(filter);
+  }
+
+  @Override
   public Rollups rollups() {
     throw Refusal.unavailable("this backend keeps no summaries");
   }
 
   @Override
-  public CompletableFuture<Replay> replay(int group, long from, long to) {
+  public CompletableFuture<Replay> replay(int group, long from, long to, EventFilter filter) {
     return replays.apply(group);
   }
 

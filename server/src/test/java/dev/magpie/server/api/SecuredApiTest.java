@@ -130,6 +130,7 @@ class SecuredApiTest extends ServedApi {
     "GET http://x/v1/windows/1, read",
     "GET /v1/replay, replay",
     "HEAD /v1/replay, replay",
+    "GET /v1/query, replay",
     "POST /v1/events, ingest",
     "POST /v1/withdrawals, ingest",
     "POST /v1/traces, ingest",

@@ -35,7 +35,8 @@ class ReplaysTest {
     Queue<List<GroupEntry>> reads =
         new ArrayDeque<>(List.of(List.of(checkpoint), entries, List.of()));
     Replays.Reading steps =
-        new Replays.Reading(() -> completedFuture(reads.remove()), Runnable::run);
+        new Replays.Reading(
+            () -> completedFuture(reads.remove()), Replays.wholeBatches(), Runnable::run);
 
     for (long sequence = 0; sequence < 20; sequence++) {
       assertThat(steps.next().join())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
@@ -33,7 +34,7 @@ class GivenUpScenariosTest {
     CompletableFuture<Integer> status =
         requireNonNull(world.hosts.get(0).core())
             .replays()
-            .open(0, window, window)
+            .open(0, window, window, EventFilter.ALL)
             .thenCompose(batches -> batches.get())
             .handle((value, failure) -> failure == null ? 200 : Retry.asRefusal(failure).status());
     world.await("the replay is answered", 10_000, status::isDone);

@@ -178,6 +178,10 @@ final class RangeReaders {
   }
 
   private List<Model.Saved> eventsOf(long from, long to, List<Missing> missing) {
+    return eventsOf(model, from, to, missing);
+  }
+
+  static List<Model.Saved> eventsOf(Model model, long from, long to, List<Missing> missing) {
     List<Model.Saved> events = new ArrayList<>();
     for (long window = from; window <= to; window++) {
       Missing run = runOf(window, missing);

@@ -2,6 +2,7 @@ package dev.magpie.server.sim;
 
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
@@ -89,7 +90,7 @@ final class Readers {
     calls.askAny(
         core ->
             core.replays()
-                .open(group, from, to)
+                .open(group, from, to, EventFilter.ALL)
                 .thenCompose(steps -> readAll(steps, new ArrayList<>())),
         batches -> {
           scheduler.reach(Rare.REPLAY_CHECKED);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
@@ -173,7 +174,7 @@ class RetentionScenariosTest {
   }
 
   private static int replayOf(Simulation world, int group, long window) {
-    return statusOf(world, core -> core.replays().open(group, window, window));
+    return statusOf(world, core -> core.replays().open(group, window, window, EventFilter.ALL));
   }
 
   private static int statusOf(Simulation world, Function<Core, CompletableFuture<?>> question) {

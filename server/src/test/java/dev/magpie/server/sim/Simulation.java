@@ -10,6 +10,7 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.placement.Processors;
+import dev.magpie.server.query.ScanThreads;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.takeover.FailoverController;
@@ -221,6 +222,7 @@ final class Simulation {
             control,
             List.of(life.newGroupLoop(), life.newGroupLoop()),
             life.newLoop(),
+            new ScanThreads(life::compute, 2),
             regions,
             logs.documentsOf(life),
             life.host.member.has(Role.SHARD),

@@ -8,6 +8,7 @@ import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.storage.manifest.Manifest;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
@@ -164,6 +165,11 @@ final class WatchedLogStore implements LogStore {
   @Override
   public void expectReadsByHearsay(String log, DurableMark mark) {
     store.expectReadsByHearsay(log, mark);
+  }
+
+  @Override
+  public Map<String, Long> holdersOf(String log, long from, long to) {
+    return store.holdersOf(log, from, to);
   }
 
   @Override

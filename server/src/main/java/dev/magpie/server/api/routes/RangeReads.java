@@ -1,7 +1,11 @@
 package dev.magpie.server.api.routes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Names;
+import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.WindowResult;
@@ -12,6 +16,7 @@ import dev.magpie.server.api.routes.WindowParameters.Range;
 import dev.magpie.server.rollup.Rollups;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** The reads that span windows, and {@code complete_only}, which refuses an answer in part. */
@@ -39,6 +44,23 @@ final class RangeReads {
         backend
             .rollups()
             .series(range.from(), range.to(), stepOf(request), LatencyParameters.of(request)));
+  }
+
+  CompletableFuture<Response> query(Request request, Executor workers) {
+    Range range = new WindowParameters(backend).range(request);
+    boolean completeOnly = isCompleteOnly(request);
+    CompletableFuture<QueryAnswer> asked =
+        backend.query(
+            range.from(), range.to(), FilterParameters.of(request), LatencyParameters.of(request));
+    CompletableFuture<byte[]> json =
+        asked.thenApplyAsync(
+            answer -> {
+              check(completeOnly, new Lacks(answer.missing(), answer.cutShort()));
+              return Json.toBytes(answer);
+            },
+            workers);
+    return completedFuture(
+        Response.streamed(Response.JSON, new AwaitedBody(json, () -> asked.cancel(false))));
   }
 
   /** The name may come in the query, since browsers rewrite a path that ends in dots. */
@@ -75,11 +97,15 @@ final class RangeReads {
       boolean completeOnly, CompletableFuture<Rollups.Answer> asked) {
     return asked.thenApply(
         answer -> {
-          if (completeOnly && !answer.lacks().isEmpty()) {
-            throw incomplete(answer.lacks());
-          }
+          check(completeOnly, answer.lacks());
           return Response.of(200, Response.JSON, answer.json());
         });
+  }
+
+  private static void check(boolean completeOnly, Lacks lacks) {
+    if (completeOnly && !lacks.isEmpty()) {
+      throw incomplete(lacks);
+    }
   }
 
   private static long stepOf(Request request) {

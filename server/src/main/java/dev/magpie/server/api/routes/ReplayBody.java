@@ -2,6 +2,7 @@ package dev.magpie.server.api.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
@@ -54,6 +55,7 @@ final class ReplayBody implements StreamedBody {
     Layout layout = backend.layout();
     ReplayBody body = new ReplayBody(workers, replays, formatOf(request, layout, range));
     List<Integer> groups = groupsOf(request, layout);
+    EventFilter filter = FilterParameters.of(request);
     if (!replays.tryTake(1)) {
       throw Refusal.overloaded("this node is serving too many replays");
     }
@@ -61,7 +63,9 @@ final class ReplayBody implements StreamedBody {
         .thenCompose(
             all ->
                 body.readFrom(
-                    all.stream().map(g -> backend.replay(g, range.from(), range.to())).toList()))
+                    all.stream()
+                        .map(g -> backend.replay(g, range.from(), range.to(), filter))
+                        .toList()))
         .exceptionallyCompose(failure -> confirmed(failure, backend, range.to()))
         .whenComplete(
             (response, failure) -> {

@@ -100,6 +100,8 @@ public final class Routes {
     router.read("/v1/series", (request, none) -> ranges.series(request));
     router.read("/v1/merchants", ranges::merchant);
     router.read("/v1/merchants/*", ranges::merchant);
+    // Narrow filters single out one request, so a query needs the scope of the events themselves.
+    router.replay("/v1/query", (request, none) -> ranges.query(request, workers));
     router.replay(
         "/v1/replay", (request, none) -> ReplayBody.open(request, backend, workers, replays));
   }

@@ -23,17 +23,20 @@ export const readFrom = (url) => (base = url);
 /** This page's link at the node that is read, since the one that served it may have died. */
 export const workingLink = () => (base ? base + location.hash : location.href);
 
-function askForToken(refusedOne) {
-  byId("token-reason").textContent = refusedOne
-    ? "That token was refused. It may have been replaced, or may lack the read scope."
-    : "It stays in this browser, and is never put in a link.";
+/**
+ * @param {string} reason
+ * @param {boolean} [mayDecline] whether the dialog can be closed without a token
+ */
+export function askForToken(reason, mayDecline = false) {
+  byId("token-reason").textContent = reason;
   const dialog = byId("token-dialog");
   asking ??= new Promise((resolve) => {
     dialog.onclose = () => {
       const token = byId("token").value.trim();
-      if (!byId("token").checkValidity()) return dialog.showModal();
-      [sessionStorage, localStorage].forEach((storage) => storage.removeItem(TOKEN));
-      (byId("remember").checked ? localStorage : sessionStorage).setItem(TOKEN, token);
+      if (byId("token").checkValidity()) {
+        [sessionStorage, localStorage].forEach((storage) => storage.removeItem(TOKEN));
+        (byId("remember").checked ? localStorage : sessionStorage).setItem(TOKEN, token);
+      } else if (!mayDecline) return dialog.showModal();
       byId("token").value = "";
       asking = null;
       resolve();
@@ -84,8 +87,12 @@ export async function request(path, newSignal = () => AbortSignal.timeout(TIMEOU
     cluster ??= response.headers.get(CLUSTER);
     return response;
   }
-  if (response.status === 401 || response.status === 403) {
-    if (token === storedToken()) await askForToken(token !== null);
+  // Only a query needs more than the read scope, and the rest of the page works without it.
+  if (response.status === 401 || (response.status === 403 && !path.startsWith("v1/query"))) {
+    const reason = token
+      ? "That token was refused. It may have been replaced, or may lack the read scope."
+      : "It stays in this browser, and is never put in a link.";
+    if (token === storedToken()) await askForToken(reason);
     return request(path, newSignal);
   }
   const problem = await response.json().catch(() => ({}));

@@ -1,6 +1,7 @@
 // The panel for one merchant or one region. Its axes are close enough to show the bounds as bands.
 
 import { Remote } from "./api.js";
+import { breakdownOf } from "./breakdown.js";
 import { Chart } from "./chart.js";
 import { byId, h, nameOf, show, visible } from "./dom.js";
 import { compact, counted, exactLatency, interval, isWhole, lacksOf, latency, percent, whole } from "./format.js";
@@ -111,7 +112,9 @@ function countsOf(name, { charts, range }) {
 
 function merchantPanel(name) {
   const requests = rateFigure("Requests", "accent", name, (/** @type {any} */ point) => point);
+  const drawBreakdown = breakdownOf({ type: "merchant", name });
   const draw = (scene) => {
+    drawBreakdown(scene);
     const { points, error } = countsOf(name, scene);
     requests.draw(scene, error ? `From the top 100 alone: ${error}.` : truthIn(points, "the band"), points);
     return scene.answer && totalOf(scene.answer, name);
@@ -160,10 +163,8 @@ const suspectFigure = (subject, kind) =>
     return suspect && { ...suspect, count: suspect.lower };
   });
 
-const sourcePanel = () => ({
-  charts: [],
-  draw: () => "Results tell of a source only in the windows in which it is a suspect.",
-});
+/** @param {string} name */
+const sourcePanel = (name) => ({ charts: [], draw: breakdownOf({ type: "source", name }) });
 
 function regionPanel(name) {
   const figures = PERCENTILES.map((line) =>
@@ -210,6 +211,7 @@ export function drawDetail(scene) {
     const opener = panel.contains(document.activeElement) ? open?.opener : document.activeElement;
     open?.charts.forEach((chart) => chart.destroy());
     byId("detail-charts").replaceChildren();
+    byId("breakdown").hidden = true;
     panel.hidden = !name;
     open = name ? { key, opener, blamed: {}, ...PANELS[type](name) } : null;
     (name ? panel : opener)?.focus({ preventScroll: true });

@@ -82,6 +82,10 @@ interface Answer extends Windows {
   // Only in a rollup.
   windows?: number;
   missing?: (Windows & { reason: string; shards: number[] })[];
+  all_regions?: Pick<Region, "events" | "percentiles">;
+
+  // Only in the answer to a query.
+  top_sources?: (Bounds & { source: string; count: number })[];
 }
 
 interface NodeStatus {

@@ -1,0 +1,36 @@
+package dev.magpie.cli.read;
+
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.EventFilter;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The filters of a query or a replay. */
+final class FilterOptions {
+  @Option(names = "--region", paramLabel = "NAME", description = "Only this region's requests.")
+  private @Nullable String region;
+
+  @Option(names = "--merchant", paramLabel = "NAME", description = "Only this merchant's.")
+  private @Nullable String merchant;
+
+  @Option(names = "--source", paramLabel = "NAME", description = "Only this source's.")
+  private @Nullable String source;
+
+  @Option(
+      names = "--failed",
+      description = "Only those that failed. --failed=false gives the others.")
+  private @Nullable Boolean failed;
+
+  @Option(
+      names = "--min-latency",
+      paramLabel = "D",
+      description = "Only those that took at least so long, such as 300ms.")
+  private @Nullable String minLatency;
+
+  EventFilter filter() {
+    Long leastUs =
+        minLatency == null ? null : TimeUnit.MILLISECONDS.toMicros(Durations.parseMs(minLatency));
+    return new EventFilter(region, merchant, source, failed, leastUs);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.magpie.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events that a query or a replay is about: those that meet every condition that is given.
+ *
+ * @param minLatencyUs an event must have taken at least so long
+ */
+public record EventFilter(
+    @Nullable String region,
+    @Nullable String merchant,
+    @Nullable String source,
+    @Nullable Boolean failed,
+    @Nullable Long minLatencyUs) {
+  public static final EventFilter ALL = new EventFilter(null, null, null, null, null);
+
+  public EventFilter {
+    checkName("region", region);
+    checkName("merchant", merchant);
+    checkName("source", source);
+    if (minLatencyUs != null && minLatencyUs < 0) {
+      throw Refusal.invalid("min_latency_us", "must not be negative");
+    }
+  }
+
+  /** For a URL's query, each with its ampersand before it. */
+  public String toParameters() {
+    return parameter("region", region)
+        + parameter("merchant", merchant)
+        + parameter("source", source)
+        + parameter("failed", failed)
+        + parameter("min_latency_us", minLatencyUs);
+  }
+
+  private static String parameter(String name, @Nullable Object value) {
+    return value == null ? "" : "&" + name + "=" + URLEncoder.encode(value.toString(), UTF_8);
+  }
+
+  private static void checkName(String field, @Nullable String name) {
+    if (name != null) {
+      Names.check(field, name);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package dev.magpie.server.api.routes;
+
+import dev.magpie.protocol.EventFilter;
+import dev.magpie.server.api.http.Request;
+
+/** Reads the filters of a query or a replay. */
+final class FilterParameters {
+  private FilterParameters() {}
+
+  static EventFilter of(Request request) {
+    String least = request.parameter("min_latency_us");
+    return new EventFilter(
+        request.parameter("region"),
+        request.parameter("merchant"),
+        request.parameter("source"),
+        request.parameter("failed") == null ? null : request.flag("failed"),
+        least == null ? null : Request.number("min_latency_us", least));
+  }
+}

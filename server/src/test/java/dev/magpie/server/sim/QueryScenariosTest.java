@@ -1,0 +1,221 @@
+package dev.magpie.server.sim;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.QueryAnswer;
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.SavedBatch;
+import dev.magpie.server.Context;
+import dev.magpie.server.node.Core;
+import dev.magpie.server.rollup.LatencyQuestion;
+import dev.magpie.server.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Queries and filtered replays, judged by the events that the model saw saved. */
+class QueryScenariosTest {
+  private static final LatencyQuestion ASKED =
+      new LatencyQuestion(List.of(0.07, 1.0), ExactAnswer.UNDER_US);
+
+  private final Simulation world = Scenario.settled(1, Plan.of(3, 1000, 8000));
+
+  @Test
+  void everyFilterGivesTheExactEventsAlsoOfSendersWithWrongClocks() {
+    world.addSource(200, -4000);
+    world.addSource(200, 900);
+    world.addSource(200, 60_000);
+    world.scheduler.runFor(6000);
+    long to = world.model.latest();
+    QueryAnswer all = askAndCheck(to - 4, to, EventFilter.ALL);
+    assertThat(all.redatedEvents()).isPositive();
+    assertThat(all.failedEvents()).isPositive();
+
+    for (int conditions = 1; conditions < 64; conditions++) {
+      long from = to - conditions % 5;
+      EventFilter filter = filterOf(conditions, world.scheduler.pick(world.model.savedIn(to)));
+      assertThat(askAndCheck(from, to, filter).missing()).isEmpty();
+      assertThat(replay(from, to, filter))
+          .containsExactlyInAnyOrderElementsOf(
+              matching(from, to, List.of(), filter).stream().map(Model.Saved::event).toList());
+    }
+    assertThat(askAndCheck(to, to, new EventFilter("none", null, null, null, null)).events())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0", "0,15", "1,0", "1,15", "2,0", "2,15"})
+  void aNodeThatFailsDuringAQueryCostsNoEvent(int fault, long afterMs) {
+    world.scheduler.runFor(5000);
+    long to = world.model.latest() - 1;
+    CompletableFuture<QueryAnswer> answer =
+        reader().queries().ask(to - 3, to, EventFilter.ALL, ASKED);
+    world.scheduler.runFor(afterMs);
+    assertThat(answer).isNotDone();
+    Scenario.crashPauseOrCutOff(world, world.hosts.get(1), fault);
+
+    assertThat(check(await(answer), EventFilter.ALL).missing()).isEmpty();
+  }
+
+  @Test
+  void groupsWithoutAnOwnerAreListedAsMissing() {
+    world.scheduler.runFor(5000);
+    long to = world.model.latest() - 1;
+    world.metadata.down.lastFor(30_000);
+    world.hosts.get(1).crash();
+
+    QueryAnswer answer = askAndCheck(to - 3, to, EventFilter.ALL);
+
+    assertThat(answer.missing()).extracting(Missing::reason).containsExactly(Missing.SHARDS);
+    assertThat(answer.events()).isPositive();
+  }
+
+  @Test
+  void aLostEntryCostsOnlyTheWindowsAroundItWhereverTheRangeEnds() {
+    String log = Context.groupLog(0);
+    world.scheduler.runFor(4000);
+    long from = world.model.latest() - 2;
+    long first = world.logs.checker.committedIn(log);
+    world.scheduler.runFor(1000);
+    long end = world.logs.checker.committedIn(log);
+    world.scheduler.runFor(6000);
+    world.calls.mute();
+
+    for (long hole = first; hole < end; hole++) {
+      world.logs.givenUpAt.put(log, hole);
+      for (long to = from + 2; to < from + 6; to++) {
+        askAndCheck(from, to, EventFilter.ALL);
+      }
+      assertThat(askAndCheck(from, from + 7, EventFilter.ALL).missing())
+          .singleElement()
+          .matches(run -> run.shards().equals(List.of(0, 1)) && run.to() - run.from() < 4);
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void windowsPastTheRetentionAreListedAsExpired() {
+    world.scheduler.runFor(world.plan.settings().retentionMs() * 3 / 2);
+
+    QueryAnswer answer =
+        askAndCheck(world.model.firstWindow - 5, world.model.latest() + 60, EventFilter.ALL);
+
+    assertThat(answer.missing())
+        .extracting(Missing::reason)
+        .startsWith(Missing.BEFORE_FIRST, Missing.EXPIRED)
+        .endsWith(Missing.NOT_PUBLISHED);
+    assertThat(answer.windows()).isGreaterThanOrEqualTo(world.plan.settings().retentionMs() / 1000);
+  }
+
+  @Test
+  void theSeventeenthQueryIsRefusedUntilOneIsCancelled() {
+    long to = world.model.latest();
+    Supplier<CompletableFuture<QueryAnswer>> ask =
+        () -> reader().queries().ask(to, to, EventFilter.ALL, ASKED);
+    List<CompletableFuture<QueryAnswer>> running = Stream.generate(ask).limit(16).toList();
+    assertThatThrownBy(ask::get).hasMessageContaining("16 queries");
+
+    running.get(0).cancel(false);
+
+    assertThat(await(ask.get())).isEqualTo(await(running.get(1)));
+  }
+
+  /** Each bit adds a condition that the event meets. The last turns that about failure around. */
+  private static EventFilter filterOf(int conditions, Model.Saved like) {
+    return new EventFilter(
+        (conditions & 1) == 0 ? null : like.event().region(),
+        (conditions & 2) == 0 ? null : like.event().merchant(),
+        (conditions & 4) == 0 ? null : like.id().source(),
+        (conditions & 8) == 0 ? null : like.event().failed() == ((conditions & 32) == 0),
+        (conditions & 16) == 0 && conditions != 32 ? null : like.event().latencyUs());
+  }
+
+  private QueryAnswer askAndCheck(long from, long to, EventFilter filter) {
+    return check(await(reader().queries().ask(from, to, filter, ASKED)), filter);
+  }
+
+  private QueryAnswer check(QueryAnswer answer, EventFilter filter) {
+    List<Model.Saved> events = matching(answer.from(), answer.to(), answer.missing(), filter);
+    assertThat(answer.events())
+        .as("%s lacking %s", filter, answer.missing())
+        .isEqualTo(events.size());
+    ExactAnswer.check(world.scheduler, answer, events);
+    ExactAnswer.checkAllRegions(world.scheduler, answer.allRegions(), events);
+    assertThat(answer.topSources()).allMatch(source -> source.lower() == source.upper());
+    assertThat(
+            answer.topSources().stream()
+                .collect(Collectors.toMap(QueryAnswer.Source::source, QueryAnswer.Source::count)))
+        .isEqualTo(
+            events.stream()
+                .collect(
+                    Collectors.groupingBy(saved -> saved.id().source(), Collectors.counting())));
+    return answer;
+  }
+
+  private List<Model.Saved> matching(
+      long from, long to, List<Missing> missing, EventFilter filter) {
+    return RangeReaders.eventsOf(world.model, from, to, missing).stream()
+        .filter(saved -> meets(filter.region(), saved.event().region()))
+        .filter(saved -> meets(filter.merchant(), saved.event().merchant()))
+        .filter(saved -> meets(filter.source(), saved.id().source()))
+        .filter(saved -> meets(filter.failed(), saved.event().failed()))
+        .filter(
+            saved ->
+                saved.event().latencyUs() >= Objects.requireNonNullElse(filter.minLatencyUs(), 0L))
+        .toList();
+  }
+
+  private static boolean meets(@Nullable Object wanted, Object value) {
+    return wanted == null || wanted.equals(value);
+  }
+
+  private List<Event> replay(long from, long to, EventFilter filter) {
+    List<Event> events = new ArrayList<>();
+    await(
+        Futures.all(
+            IntStream.range(0, world.plan.layout().groups())
+                .mapToObj(
+                    group ->
+                        reader()
+                            .replays()
+                            .open(group, from, to, filter)
+                            .thenCompose(steps -> drain(steps, events)))
+                .toList()));
+    return events;
+  }
+
+  private static CompletableFuture<Void> drain(
+      Supplier<CompletableFuture<List<SavedBatch>>> steps, List<Event> events) {
+    return steps
+        .get()
+        .thenCompose(
+            batches -> {
+              batches.forEach(saved -> events.addAll(saved.batch().events()));
+              return batches.isEmpty() ? completedFuture(null) : drain(steps, events);
+            });
+  }
+
+  private Core reader() {
+    return requireNonNull(world.hosts.get(0).core());
+  }
+
+  private <T> T await(CompletableFuture<T> answer) {
+    world.await("it is answered", 30_000, answer::isDone);
+    return answer.join();
+  }
+}
