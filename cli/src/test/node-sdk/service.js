@@ -1,7 +1,8 @@
-// node service.js URL json|protobuf SOURCE < EVENTS
+// node service.js URL json|protobuf|grpc SOURCE < EVENTS
 // Each line of input is a JSON array of events, and becomes one export.
 import { createInterface } from "node:readline";
 import { SpanKind } from "@opentelemetry/api";
+import { OTLPTraceExporter as GrpcExporter } from "@opentelemetry/exporter-trace-otlp-grpc";
 import { OTLPTraceExporter as JsonExporter } from "@opentelemetry/exporter-trace-otlp-http";
 import { OTLPTraceExporter as ProtobufExporter } from "@opentelemetry/exporter-trace-otlp-proto";
 import { resourceFromAttributes } from "@opentelemetry/resources";
@@ -9,10 +10,9 @@ import { BasicTracerProvider, BatchSpanProcessor } from "@opentelemetry/sdk-trac
 
 const [url, encoding, source] = process.argv.slice(2);
 const patience = 90_000;
-const exporter =
-  encoding === "json"
-    ? new JsonExporter({ url, timeoutMillis: patience })
-    : new ProtobufExporter({ url, timeoutMillis: patience, compression: "gzip" });
+const Exporter = { json: JsonExporter, protobuf: ProtobufExporter, grpc: GrpcExporter }[encoding];
+const compression = encoding === "json" ? "none" : "gzip";
+const exporter = new Exporter({ url, timeoutMillis: patience, compression });
 const provider = new BasicTracerProvider({
   resource: resourceFromAttributes({ "service.instance.id": source }),
   spanProcessors: [new BatchSpanProcessor(exporter, { exportTimeoutMillis: patience })],

@@ -16,17 +16,23 @@ import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Secrets;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.api.trace.SpanId;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.api.trace.TraceFlags;
+import io.opentelemetry.api.trace.TraceId;
 import io.opentelemetry.api.trace.TraceState;
 import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporterBuilder;
+import io.opentelemetry.exporter.otlp.trace.OtlpGrpcSpanExporter;
+import io.opentelemetry.exporter.otlp.trace.OtlpGrpcSpanExporterBuilder;
 import io.opentelemetry.sdk.resources.Resource;
+import io.opentelemetry.sdk.trace.IdGenerator;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
+import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -35,9 +41,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -66,9 +74,8 @@ class OpenTelemetryIT {
 
   @Test
   void theNodeSdkIsCountedOnce() throws Exception {
-    assumeTrue(
-        Files.isDirectory(NODE_SDK.resolve("node_modules")), "scripts/test --full installs it");
-    check(4, nodeSdk("json"), nodeSdk("protobuf"));
+    assumeTrue(hasNodeSdk(), "scripts/test --full installs it");
+    check(4, nodeSdk("json", Map.of()), nodeSdk("protobuf", Map.of()));
   }
 
   @Test
@@ -79,18 +86,69 @@ class OpenTelemetryIT {
       long first = rig.now() - 1;
       Secrets secrets = rig.cluster.secrets();
       String token = Files.readString(secrets.token(Scope.INGEST)).strip();
-      List<Event> events = events(new Random(1));
+      Random random = new Random(1);
+      List<Event> events = events(random);
+      List<Event> ofJava = events(random);
+      List<Event> ofNode = hasNodeSdk() ? events(random) : List.of();
 
       javaSdk(
               OtlpHttpSpanExporter.builder()
                   .setTrustedCertificates(Files.readAllBytes(secrets.ca()))
                   .addHeader("Authorization", "Bearer " + token))
           .export(rig.node(1).url() + "/v1/traces", "api", List.of(events));
+      String url = rig.node(2).url().toString();
+      javaSdk(
+              OtlpGrpcSpanExporter.builder()
+                  .setTrustedCertificates(Files.readAllBytes(secrets.ca()))
+                  .addHeader("Authorization", "Bearer " + token))
+          .export(url, "java", List.of(ofJava));
+      if (hasNodeSdk()) {
+        Map<String, String> settings =
+            Map.of(
+                "OTEL_EXPORTER_OTLP_CERTIFICATE",
+                secrets.ca().toAbsolutePath().toString(),
+                "OTEL_EXPORTER_OTLP_HEADERS",
+                "Authorization=Bearer%20" + token);
+        nodeSdk("grpc", settings)
+            .export(url.replace("127.0.0.1", "localhost"), "node", List.of(ofNode));
+      }
+
+      assertThat(rig.replaySince(first))
+          .map(Row::event)
+          .containsExactlyInAnyOrderElementsOf(
+              Stream.of(events, ofJava, ofNode).flatMap(List::stream).toList());
+    }
+  }
+
+  /** The Java SDK's spans are sent to a node that is then killed, and again to another. */
+  @Test
+  void exportsOverGrpcAreCountedOnceThroughAKill() throws Exception {
+    try (Rig rig = new Rig(3, 16)) {
+      start(rig);
+      long first = rig.now() - 1;
+      Random random = new Random(4);
+      List<Event> events = new ArrayList<>(events(random));
+
+      javaSdk(OtlpGrpcSpanExporter.builder())
+          .export(rig.node(1).url().toString(), "java", List.of(events));
+      rig.node(1).kill();
+      Service compressing = javaSdk(OtlpGrpcSpanExporter.builder().setCompression("gzip"));
+      eventually(() -> compressing.export(rig.node(2).url().toString(), "java", List.of(events)));
+      if (hasNodeSdk()) {
+        List<Event> ofNode = events(random);
+        // This exporter never retries, so it uses the source whose group has just answered.
+        nodeSdk("grpc", Map.of()).export(rig.node(2).url().toString(), "java", List.of(ofNode));
+        events.addAll(ofNode);
+      }
 
       assertThat(rig.replaySince(first))
           .map(Row::event)
           .containsExactlyInAnyOrderElementsOf(events);
     }
+  }
+
+  private static boolean hasNodeSdk() {
+    return Files.isDirectory(NODE_SDK.resolve("node_modules"));
   }
 
   /**
@@ -305,13 +363,35 @@ class OpenTelemetryIT {
   }
 
   private static Service javaSdk(OtlpHttpSpanExporterBuilder settings) {
+    return javaSdk(url -> settings.setEndpoint(url).setTimeout(PATIENCE).build());
+  }
+
+  private static Service javaSdk(OtlpGrpcSpanExporterBuilder settings) {
+    return javaSdk(url -> settings.setEndpoint(url).setTimeout(PATIENCE).build());
+  }
+
+  /** The same events get the same ids. */
+  private record IdsFrom(Random random) implements IdGenerator {
+    @Override
+    public String generateSpanId() {
+      return SpanId.fromLong(random.nextLong());
+    }
+
+    @Override
+    public String generateTraceId() {
+      return TraceId.fromLongs(random.nextLong(), random.nextLong());
+    }
+  }
+
+  private static Service javaSdk(Function<String, SpanExporter> exporterTo) {
     return (url, source, exports) -> {
       // A provider for each: a flush that closely follows another may return without exporting.
       for (List<Event> events : exports) {
-        OtlpHttpSpanExporter exporter = settings.setEndpoint(url).setTimeout(PATIENCE).build();
+        SpanExporter exporter = exporterTo.apply(url);
         try (SdkTracerProvider provider =
             SdkTracerProvider.builder()
                 .setResource(Resource.builder().put("service.instance.id", source).build())
+                .setIdGenerator(new IdsFrom(new Random(events.hashCode())))
                 .addSpanProcessor(
                     BatchSpanProcessor.builder(exporter).setExporterTimeout(PATIENCE).build())
                 .build()) {
@@ -337,13 +417,14 @@ class OpenTelemetryIT {
     }
   }
 
-  private static Service nodeSdk(String encoding) {
+  private static Service nodeSdk(String encoding, Map<String, String> environment) {
     return (url, source, exports) -> {
-      Process process =
+      ProcessBuilder service =
           new ProcessBuilder("node", "service.js", url, encoding, source)
               .directory(NODE_SDK.toFile())
-              .redirectErrorStream(true)
-              .start();
+              .redirectErrorStream(true);
+      service.environment().putAll(environment);
+      Process process = service.start();
       try {
         try (OutputStream input = process.getOutputStream()) {
           for (List<Event> events : exports) {

@@ -2,6 +2,11 @@ package dev.magpie.server.security;
 
 import dev.magpie.protocol.Pem;
 import dev.magpie.server.config.SecurityFiles;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -23,12 +28,21 @@ public record ApiSecurity(SslContext tls, Tokens tokens, AuditLog audit) impleme
           "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
           "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
 
+  /** HTTP/2 serves only gRPC, so it is chosen only for a caller that offers nothing else. */
+  private static final ApplicationProtocolConfig PROTOCOLS =
+      new ApplicationProtocolConfig(
+          Protocol.ALPN,
+          SelectorFailureBehavior.NO_ADVERTISE,
+          SelectedListenerFailureBehavior.ACCEPT,
+          ApplicationProtocolNames.HTTP_1_1,
+          ApplicationProtocolNames.HTTP_2);
+
   public static ApiSecurity open(SecurityFiles files) throws IOException {
     Credentials shown = Credentials.read(files.apiCertificate(), files.apiKey());
     if (!shown.chain().get(0).equals(Pem.certificates(files.certificate()).get(0))) {
       requireNoNode(shown, files);
     }
-    SslContextBuilder server = shown.asServer();
+    SslContextBuilder server = shown.asServer().applicationProtocolConfig(PROTOCOLS);
     SslContext tls = Credentials.resumable(server.protocols("TLSv1.3", "TLSv1.2").ciphers(CIPHERS));
     AuditLog audit = new AuditLog();
     return new ApiSecurity(tls, new Tokens(files.tokens(), audit), audit);

@@ -637,7 +637,7 @@ class TracesTest extends ServedApi {
     return fields.getField(2).getLengthDelimitedList().get(0).toStringUtf8();
   }
 
-  private static byte[] gzip(byte[] bytes) throws Exception {
+  static byte[] gzip(byte[] bytes) throws Exception {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (OutputStream out = new GZIPOutputStream(packed)) {
       out.write(bytes);
@@ -645,14 +645,14 @@ class TracesTest extends ServedApi {
     return packed.toByteArray();
   }
 
-  private static byte[] export(ResourceSpans... resources) {
+  static byte[] export(ResourceSpans... resources) {
     return ExportTraceServiceRequest.newBuilder()
         .addAllResourceSpans(List.of(resources))
         .build()
         .toByteArray();
   }
 
-  private static ResourceSpans resource(String source, String region, Span.Builder... spans) {
+  static ResourceSpans resource(String source, String region, Span.Builder... spans) {
     ScopeSpans.Builder scope = ScopeSpans.newBuilder();
     Arrays.stream(spans).forEach(scope::addSpans);
     return ResourceSpans.newBuilder()
@@ -664,7 +664,7 @@ class TracesTest extends ServedApi {
         .build();
   }
 
-  private static Span.Builder span(int id, String merchant) {
+  static Span.Builder span(int id, String merchant) {
     return Span.newBuilder()
         .setTraceId(ByteString.copyFromUtf8("J".repeat(16)))
         .setSpanId(ByteString.copyFromUtf8("%08d".formatted(id)))

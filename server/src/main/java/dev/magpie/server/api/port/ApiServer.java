@@ -1,5 +1,6 @@
 package dev.magpie.server.api.port;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Frames;
@@ -15,6 +16,7 @@ import dev.magpie.server.net.EventLoops;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.AuditLog;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -34,9 +36,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A node's port for clients and readers. The first byte tells HTTP from the binary protocol. */
+/** A node's port for clients and readers. The first bytes tell which protocol a caller speaks. */
 public final class ApiServer implements AutoCloseable {
   private static final long DRAIN_MS = 2000;
 
@@ -169,6 +172,8 @@ public final class ApiServer implements AutoCloseable {
   private final class ProtocolChooser extends ChannelInboundHandlerAdapter {
     private final Connection connection;
     private final Ticker ticker;
+    // What has come so far, while it is too little to tell HTTP/1 from HTTP/2.
+    private String start = "";
 
     ProtocolChooser(Connection connection, Ticker ticker) {
       this.ticker = ticker;
@@ -178,12 +183,29 @@ public final class ApiServer implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf first = (ByteBuf) message;
+      if (!start.isEmpty()) {
+        first = Unpooled.wrappedBuffer(Unpooled.copiedBuffer(start, ISO_8859_1), first);
+      }
+      int known = Math.min(first.readableBytes(), GrpcSession.START.length());
+      start = first.toString(first.readerIndex(), known, ISO_8859_1);
+      if (GrpcSession.START.startsWith(start) && !GrpcSession.START.equals(start)) {
+        first.release();
+        return;
+      }
       RequestBuffer buffer = new RequestBuffer(arrivingRequests, connection.gate()::caller);
       connection.add(buffer);
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
         BinarySession session = new BinarySession(connection, backend, buffer, ticker);
         connection.readBy(session::readSize);
         connection.sliceBy(session::bytesToNextFrame);
+        context.pipeline().addLast(session);
+      } else if (start.equals(GrpcSession.START)) {
+        Supplier<RequestBuffer> buffers =
+            () -> new RequestBuffer(arrivingRequests, connection.gate()::caller);
+        GrpcSession session = new GrpcSession.Builder(connection, router, buffers).session();
+        connection.readBy(session::readSize);
+        connection.sliceBy(session::readSize);
+        connection.add(session);
         context.pipeline().addLast(session);
       } else {
         HttpSession session =

@@ -10,6 +10,7 @@ import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.Router;
 import dev.magpie.server.api.http.StreamedBody;
+import dev.magpie.server.api.routes.Grpc;
 import dev.magpie.server.api.routes.JsonClaims;
 import dev.magpie.server.api.routes.Traces;
 import dev.magpie.server.credit.Claim;
@@ -228,6 +229,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
     head = request;
     idle = false;
     lastRequest |= !HttpUtil.isKeepAlive(request);
+    Grpc.route(request);
     // Before any of the body is taken, so that strangers cannot use up the room for bodies.
     Request bare = Request.of(request, StreamedBody.END, Grant.ANYONE, caller);
     router.checkCluster(bare);

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** OpenTelemetry's OTLP/HTTP, for traces. */
+/** OpenTelemetry's OTLP, for traces: over HTTP, and through {@link Grpc}. */
 public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
   public static final String PATH = "/v1/traces";
 
@@ -38,7 +38,8 @@ public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
    * Succeeds only when every batch is durable or refused for good. Otherwise the exporter sends all
    * again, and what was saved the first time is recognised.
    */
-  CompletableFuture<Response> export(Request request) {
+  CompletableFuture<Response> export(Request sent) {
+    Request request = Grpc.isCall(sent.headers()) ? Grpc.unframed(sent) : sent;
     Encoding encoding = encodingOf(request.headers());
     if (encoding == null) {
       throw new Refusal(
@@ -102,14 +103,23 @@ public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
 
   /** An exporter is told of any problem in OTLP's form. Other answers stay as they are. */
   public static Response forExporter(HttpRequest head, Response response) {
-    if (!Problems.TYPE.equals(response.headers().get("Content-Type"))
-        || !TARGET.matcher(head.uri()).matches()) {
+    boolean isProblem = Problems.TYPE.equals(response.headers().get("Content-Type"));
+    if (Grpc.isCall(head.headers())) {
+      return isProblem
+          ? Grpc.failure(response.status(), detailOf(response))
+          : Grpc.success(response.bytes());
+    }
+    if (!isProblem || !TARGET.matcher(head.uri()).matches()) {
       return response;
     }
     Encoding encoding = requireNonNullElse(encodingOf(head.headers()), Encoding.JSON);
-    String detail = Json.read(response.bytes(), JsonNode.class).path("detail").asText();
+    String detail = detailOf(response);
     return new Response(response.status(), response.headers(), encoding.failure(detail), null)
         .with("Content-Type", encoding.contentType());
+  }
+
+  private static String detailOf(Response problem) {
+    return Json.read(problem.bytes(), JsonNode.class).path("detail").asText();
   }
 
   private static @Nullable Encoding encodingOf(HttpHeaders headers) {
