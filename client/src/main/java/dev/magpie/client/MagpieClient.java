@@ -338,7 +338,7 @@ public final class MagpieClient implements AutoCloseable {
 
     /** Returns at once, and connects in the background. Each client is a new session. */
     public MagpieClient build() {
-      String session = BatchId.STAMPED + HexFormat.of().toHexDigits(SESSIONS.nextLong());
+      String session = BatchId.RAW + HexFormat.of().toHexDigits(SESSIONS.nextLong());
       Settings settings =
           new Settings(
               source, session, urls, clusterId, discover, batchIntervalMs, minTimeoutMs, listener);

@@ -70,7 +70,7 @@ public final class Batch implements BatchHead {
   private final List<String> regions;
   private final int size;
   private final int eventsOffset;
-  // A Slice of the bytes for each event.
+  // A Slice of the bytes for each name that is spelt out. In rows, that is each event's.
   private final int[] merchants;
   private final EventNumbers numbers;
   // Only for columns.
@@ -97,6 +97,7 @@ public final class Batch implements BatchHead {
     }
     long stampMs = version >= STAMPED_VERSION ? in.signed() : NO_STAMP;
     long watermarkMs = version >= WATERMARKED_VERSION ? in.signed() : NO_WATERMARK;
+    int regionsOffset = in.position();
     int regionCount = in.count();
     if (regionCount > MAX_EVENTS) {
       throw tooLarge();
@@ -126,9 +127,16 @@ public final class Batch implements BatchHead {
       if (bytes.length != paddedLength(in.position(), size)) {
         throw ByteSource.malformed("the padding has the wrong length");
       }
-      merchants = listed.byEvent(size);
-      rowBytes = rowBytesOf(merchants);
-      survey = EventSurvey.of(bytes, merchants, EventArrays.of(numbers, size), regionHashes);
+      merchants = listed.names;
+      // Pieces and replays are rows, so columns may hold no more than those can.
+      rowBytes = listed.checkPlaces(size) + MAX_ROW_OVERHEAD * size;
+      if (rowBytes > MAX_BYTES) {
+        throw tooLarge();
+      }
+      survey =
+          given != null || id.isRaw()
+              ? EventSurvey.withoutDigest(numbers, size, regionCount)
+              : surveyWith(regionHashes);
     } else {
       EventArrays events = EventArrays.withRoomFor(size);
       listed = null;
@@ -139,6 +147,9 @@ public final class Batch implements BatchHead {
     }
     earliestMs = survey.earliestMs();
     latestMs = survey.latestMs();
+    if (given == null && id.isRaw()) {
+      survey = survey.withDigestOf(bytes, regionsOffset, version == COLUMNS_VERSION);
+    }
     label = given != null ? given : labelOf(id, stampMs, watermarkMs, survey);
   }
 
@@ -192,16 +203,9 @@ public final class Batch implements BatchHead {
     return Math.max(length + Bits.PADDING, MIN_EVENT_BYTES * events);
   }
 
-  /** Pieces and replays are rows, so columns may hold no more than those can. */
-  private static int rowBytesOf(int[] merchants) {
-    int bytes = 0;
-    for (int merchant : merchants) {
-      bytes += Slice.length(merchant) + MAX_ROW_OVERHEAD;
-    }
-    if (bytes > MAX_BYTES) {
-      throw tooLarge();
-    }
-    return bytes;
+  private EventSurvey surveyWith(long[] regionHashes) {
+    int[] byEvent = listed == null ? merchants : listed.byEvent(size);
+    return EventSurvey.of(bytes, byEvent, EventArrays.of(numbers, size), regionHashes);
   }
 
   private static BatchLabel labelOf(
@@ -313,8 +317,7 @@ public final class Batch implements BatchHead {
   /** The same batch, with a digest that takes its regions' names by this hash. */
   public Batch digestedWith(ToLongFunction<String> regionHash) {
     long[] hashes = regions.stream().mapToLong(regionHash).toArray();
-    EventSurvey survey = EventSurvey.of(bytes, merchants, EventArrays.of(numbers, size), hashes);
-    return new Batch(this, label.withDigest(survey.digest()), limits, spans);
+    return new Batch(this, label.withDigest(surveyWith(hashes).digest()), limits, spans);
   }
 
   /** The same batch, from a sender that gave its watermark beside the events. */
@@ -366,7 +369,8 @@ public final class Batch implements BatchHead {
 
   /** An upper bound on what this holds on the heap. A name may take twice its bytes as a string. */
   public int heapBytes() {
-    return headHeapBytes() + wireBytes() - eventsOffset + Integer.BYTES * size + numbers.length();
+    int decodedBytes = Integer.BYTES * merchants.length + (listed == null ? numbers.length() : 0);
+    return headHeapBytes() + wireBytes() - eventsOffset + decodedBytes;
   }
 
   /** About what its events take once more, if it is split into pieces. */
@@ -439,7 +443,7 @@ public final class Batch implements BatchHead {
 
   /** A {@link Slice} of the bytes for each merchant that is spelt out. It must not be changed. */
   public int[] listedMerchants() {
-    return listed == null ? merchants : listed.names;
+    return merchants;
   }
 
   /** Gives each event, from this place on, the value that its listed merchant has. */
@@ -488,11 +492,11 @@ public final class Batch implements BatchHead {
 
     /** Where the merchant's name lies in {@link Batch#bytes}. */
     public int merchantOffset() {
-      return Slice.offset(merchants[index]);
+      return Slice.offset(merchants[merchantIndex()]);
     }
 
     public int merchantLength() {
-      return Slice.length(merchants[index]);
+      return Slice.length(merchants[merchantIndex()]);
     }
 
     /** An index into {@link Batch#listedMerchants}. */

@@ -15,6 +15,12 @@ public record BatchId(String source, String session, long sequence) {
    */
   public static final String STAMPED = "stamped:";
 
+  /**
+   * A stamped session whose name begins so sends the very same bytes in each try of a batch. Its
+   * digests are then of those bytes, which costs a node far less than one of each event's values.
+   */
+  public static final String RAW = STAMPED + "raw:";
+
   public BatchId {
     Names.check("source", source);
     Names.check("session", session);
@@ -25,6 +31,10 @@ public record BatchId(String source, String session, long sequence) {
 
   public boolean isTimed() {
     return session.startsWith(TIMED);
+  }
+
+  boolean isRaw() {
+    return session.startsWith(RAW);
   }
 
   public boolean isStamped() {

@@ -1,5 +1,8 @@
 package dev.magpie.protocol;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
 /**
  * What the check of a batch's events finds.
  *
@@ -9,6 +12,8 @@ package dev.magpie.protocol;
  */
 record EventSurvey(long earliestMs, long latestMs, int digest) {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private static final Hasher64 BYTES_HASH = Hashing.komihash5_0();
 
   // Keeps a run of zeros from mixing to zero.
   private static final long OFFSET = 0xE7037ED1A0FF28DBL;
@@ -43,11 +48,47 @@ record EventSurvey(long earliestMs, long latestMs, int digest) {
     return new EventSurvey(earliest, latest, (int) mix(digest, size));
   }
 
+  /** Checks numbers that came in columns, where no latency can be out of range. */
+  static EventSurvey withoutDigest(EventNumbers numbers, int size, int regionCount) {
+    long earliest = Long.MAX_VALUE;
+    long latest = Long.MIN_VALUE;
+    long timeMs = numbers.firstMs();
+    int spareRegions = 0;
+    for (int i = 0; i < size; i++) {
+      timeMs += numbers.stepMs(i);
+      earliest = Math.min(earliest, timeMs);
+      latest = Math.max(latest, timeMs);
+      spareRegions |= regionCount - 1 - numbers.regionIndex(i);
+    }
+    if (size > 0) {
+      Event.checkNumbers(earliest, 0);
+      Event.checkNumbers(latest, 0);
+    }
+    if (spareRegions < 0) {
+      throw unlistedRegion();
+    }
+    long before = -1;
+    for (int i = 0; i < numbers.flaggedCount(); i++) {
+      before = checkFlagged(numbers.flagged(i), before, size);
+    }
+    return new EventSurvey(earliest, latest, 0);
+  }
+
+  /** With a digest of the bytes from this place on, for a {@link BatchId#RAW} session. */
+  EventSurvey withDigestOf(byte[] bytes, int from, boolean inColumns) {
+    long hash = BYTES_HASH.hashBytesToLong(bytes, from, bytes.length - from);
+    return new EventSurvey(earliestMs, latestMs, (int) mix(hash, inColumns ? 1 : 0));
+  }
+
+  private static Refusal unlistedRegion() {
+    return ByteSource.malformed("an event's region is not listed");
+  }
+
   private static void hashNumbers(int[] merchants, EventArrays events, long[] regionHashes) {
     for (int i = 0; i < merchants.length; i++) {
       long region = events.regions[i];
       if (region < 0 || region >= regionHashes.length) {
-        throw ByteSource.malformed("an event's region is not listed");
+        throw unlistedRegion();
       }
       long hash = mix(mix(0, events.timesMs[i]), events.latenciesUs[i]);
       events.spare[i] = mix(mix(hash, regionHashes[(int) region]), Slice.length(merchants[i]));
@@ -81,7 +122,7 @@ record EventSurvey(long earliestMs, long latestMs, int digest) {
     return digest;
   }
 
-  private static void checkNames(byte[] bytes, int[] merchants) {
+  static void checkNames(byte[] bytes, int[] merchants) {
     for (int name : merchants) {
       if (!Names.isValid(bytes, Slice.offset(name), Slice.length(name))) {
         throw Refusal.invalid("merchant", Names.RULE);
@@ -92,15 +133,20 @@ record EventSurvey(long earliestMs, long latestMs, int digest) {
   private static long hashFlags(EventArrays events, int size, long digest) {
     long before = -1;
     for (int i = 0; i < events.flaggedCount; i++) {
-      long index = events.flagged[i] >>> Byte.SIZE;
-      long flags = events.flagged[i] & 0xFF;
-      if (index <= before || index >= size || flags == 0 || (flags & ~EventFlags.ALL) != 0) {
-        throw ByteSource.malformed("the flags are unknown or out of order");
-      }
-      before = index;
+      before = checkFlagged(events.flagged[i], before, size);
       digest = mix(digest, events.flagged[i]);
     }
     return digest;
+  }
+
+  /** Returns the flagged event's index, which must be above the one before. */
+  private static long checkFlagged(long flagged, long before, int size) {
+    long index = flagged >>> Byte.SIZE;
+    long flags = flagged & 0xFF;
+    if (index <= before || index >= size || flags == 0 || (flags & ~EventFlags.ALL) != 0) {
+      throw ByteSource.malformed("the flags are unknown or out of order");
+    }
+    return index;
   }
 
   private static long mix(long hash, long value) {

@@ -11,22 +11,42 @@ final class ListedMerchants {
   private final int placesAt;
   private final int width;
 
-  /** Passes over the merchants of so many events. */
+  /** Passes over the merchants of so many events, and checks their names. */
   ListedMerchants(ByteSource in, byte[] bytes, int size) {
     this.bytes = bytes;
     int count = in.count();
     if (count > size) {
       throw outOfOrder();
     }
-    names = new int[count];
-    for (int i = 0; i < count; i++) {
-      names[i] = Slice.read(in);
-    }
+    names = readNames(in, bytes, count);
     width = widthFor(count);
     placesAt = in.skip(Bits.bytesOf(size, width));
     if (in.position() + Bits.PADDING > bytes.length) {
       throw ByteSource.malformed("a column does not end");
     }
+  }
+
+  private static int[] readNames(ByteSource in, byte[] bytes, int count) {
+    int[] names = new int[count];
+    int from = in.position();
+    int at = from;
+    int read = 0;
+    // The usual name, whose length takes one byte.
+    for (; read < count && at < bytes.length && bytes[at] > 0; at += 1 + bytes[at]) {
+      names[read++] = Slice.of(at + 1, bytes[at]);
+    }
+    if (at > bytes.length) {
+      throw ByteSource.malformed("a length points past the end");
+    }
+    in.skip(at - from);
+    // Such lengths pass for ASCII too, so one look at the whole list checks all names.
+    if (read < count || !Words.isAscii(bytes, from, at - from)) {
+      while (read < count) {
+        names[read++] = Slice.read(in);
+      }
+      EventSurvey.checkNames(bytes, names);
+    }
+    return names;
   }
 
   private static int widthFor(int count) {
@@ -37,9 +57,16 @@ final class ListedMerchants {
     return (int) Bits.get(bytes, placesAt, width, event);
   }
 
-  /** Each event's name. Every name must be some event's, so that to check those checks them all. */
+  /** Each event's name. */
   int[] byEvent(int size) {
     int[] merchants = new int[size];
+    Arrays.setAll(merchants, event -> names[placeOf(event)]);
+    return merchants;
+  }
+
+  /** Checks each event's place in the list. Returns the length of all events' names together. */
+  int checkPlaces(int size) {
+    int nameBytes = 0;
     int mentioned = 0;
     for (int i = 0; i < size; i++) {
       int place = placeOf(i);
@@ -47,12 +74,12 @@ final class ListedMerchants {
         throw outOfOrder();
       }
       mentioned += (mentioned - 1 - place) >>> 31;
-      merchants[i] = names[place];
+      nameBytes += Slice.length(names[place]);
     }
     if (mentioned != names.length) {
       throw outOfOrder();
     }
-    return merchants;
+    return nameBytes;
   }
 
   private static Refusal outOfOrder() {

@@ -152,6 +152,46 @@ class BatchTest {
   }
 
   @Test
+  void columnsOfARawSessionAreCheckedAsStrictlyAndAnyChangeChangesTheirDigest() {
+    BatchBuilder builder = new BatchBuilder();
+    for (int i = 0; i < 16; i++) {
+      long timeMs = Event.TIME_LIMIT_MS - 9 + i % 5;
+      builder.add(new Event(timeMs, "m" + i % 3, "r" + i % 3, 9L * i, i % 8 == 0));
+    }
+    byte[] raw = builder.toColumns(new BatchId("a", "stamped:raw:s", 0), 0, 77, 88);
+    byte[] other = builder.toColumns(new BatchId("a", "stamped:any:s", 0), 0, 77, 88);
+    Batch valid = Batch.parse(raw);
+    for (int at = "?.a.stamped:raw:s".length(); at < raw.length; at++) {
+      byte own = raw[at];
+      for (int value = 0; value < 256; value++) {
+        raw[at] = (byte) value;
+        other[at] = (byte) value;
+        assertThat(contentOf(raw)).isEqualTo(contentOf(other));
+        if (!contentOf(raw).isEmpty()) {
+          Batch changed = Batch.parse(raw.clone());
+          raw[at] = own;
+          if (!changed.events().equals(valid.events())) {
+            assertThat(changed.label().digest()).isNotEqualTo(valid.label().digest());
+          }
+        }
+      }
+      raw[at] = own;
+      other[at] = own;
+    }
+  }
+
+  /** Empty if the bytes are refused. */
+  private static List<Object> contentOf(byte[] bytes) {
+    Batch batch;
+    try {
+      batch = Batch.parse(bytes);
+    } catch (Refusal refusal) {
+      return List.of();
+    }
+    return List.of(batch.events(), batch.earliestMs(), batch.latestMs());
+  }
+
+  @Test
   void columnsHoldNoMoreThanRowsCould() {
     BatchBuilder builder = new BatchBuilder();
     Collections.nCopies(Batch.MAX_BYTES / 128, new Event(0, "x".repeat(128), "r", 0))
