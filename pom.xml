@@ -19,6 +19,7 @@
     <module>summary</module>
     <module>protocol</module>
     <module>client</module>
+    <module>clients/java</module>
     <module>lab/disk</module>
     <module>server</module>
     <module>lab</module>

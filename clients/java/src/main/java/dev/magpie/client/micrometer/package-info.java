@@ -1,0 +1,2 @@
+/** A client's counts as Micrometer metrics. */
+package dev.magpie.client.micrometer;
