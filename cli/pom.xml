@@ -84,7 +84,7 @@
   </build>
 
   <profiles>
-    <!-- Has the tests' broker gathered first, yet keeps it off their class path. -->
+    <!-- Has the tests' broker and the shaded client built first, yet keeps them off the class path. -->
     <profile>
       <id>broker</id>
       <activation>
@@ -96,6 +96,19 @@
         <dependency>
           <groupId>dev.magpie</groupId>
           <artifactId>magpie-test-broker</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
+        <dependency>
+          <groupId>dev.magpie</groupId>
+          <artifactId>magpie-client-shaded</artifactId>
           <version>${project.version}</version>
           <type>pom</type>
           <scope>test</scope>

@@ -43,6 +43,8 @@ Read these first:
 | [otlp-retries](otlp-retries.md) | How is a retried trace export known? | By 80 bits of its hash, for six minutes. Overturned: [each span is known by itself](bug-spans-in-other-company.md). |
 | [spans-that-do-not-count](spans-that-do-not-count.md) | Which spans count, and how is a loss seen? | The outermost server span of a process. A fault stays in its span, and is counted by its reason. |
 | [event-flags](event-flags.md) | How does an event say that it was sampled? | By a byte for each event, which a batch or an entry has only if one is set. |
+| [python-and-node-clients](python-and-node-clients.md) | How do other languages send? | Binary rows on one connection, dated by the cluster's time, with a session for each process. |
+| [shaded-client](shaded-client.md) | How does the Java client fit into any application? | One shaded jar that needs only SLF4J, with a plain servlet filter. |
 | [kafka-bridge](kafka-bridge.md) | How is Kafka fed in exactly once? | Commit a batch's name and offsets first; withdraw it before setting records aside. |
 
 ## Storage and metadata

@@ -1,0 +1,155 @@
+package dev.magpie.cli.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Version;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+
+/**
+ * A client in any language, in a process of its own. Its driver reads commands, one a line with
+ * tabs between the fields, and answers each with a line:
+ *
+ * <pre>
+ * record merchant region latency failed [time]    true or false
+ * stats|flush|close milliseconds                  the {@link Counts}, and then the redated events
+ * </pre>
+ */
+final class ClientProcess implements AutoCloseable {
+  static final Path CLIENTS = Path.of("..", "clients");
+  static final Path SHADED_JAR =
+      CLIENTS.resolve("java/target/magpie-client-shaded-" + Version.NUMBER + ".jar");
+  static final int USUAL_BUFFER = 200_000;
+
+  enum Language {
+    JAVA,
+    PYTHON,
+    NODE;
+
+    boolean isInstalled() {
+      return this == JAVA || Cli.isInstalled(driver().get(0));
+    }
+
+    private List<String> driver() {
+      return switch (this) {
+        case PYTHON -> List.of("python3", "-B", CLIENTS + "/conformance/driver.py");
+        case NODE -> List.of("node", CLIENTS + "/conformance/driver.mjs");
+        case JAVA ->
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-Xlog:disable",
+                "-Dslf4j.internal.verbosity=ERROR",
+                "-cp",
+                String.join(
+                    File.pathSeparator,
+                    SHADED_JAR.toString(),
+                    Logger.class.getProtectionDomain().getCodeSource().getLocation().getPath(),
+                    "target/test-classes"),
+                JavaClientDriver.class.getName());
+      };
+    }
+  }
+
+  record Counts(long saved, long pending, long dropped, long invalid, long refused, long unknown) {
+    static Counts onlySaved(long saved) {
+      return new Counts(saved, 0, 0, 0, 0, 0);
+    }
+  }
+
+  private final Process process;
+
+  ClientProcess(ProcessBuilder command) throws IOException {
+    process = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+  }
+
+  ClientProcess(Language language, String url) throws IOException {
+    this(command(language, url, "", USUAL_BUFFER, 0));
+  }
+
+  /** The source is named as the language. The cluster may be empty. */
+  static ProcessBuilder command(
+      Language language, String urls, String cluster, int bufferEvents, long clockErrorMs) {
+    assumeTrue(language.isInstalled());
+    List<String> words = new ArrayList<>(language.driver());
+    words.addAll(List.of(language.name(), urls, cluster, "" + bufferEvents, "" + clockErrorMs));
+    return withPythonClient(new ProcessBuilder(words));
+  }
+
+  static ProcessBuilder withPythonClient(ProcessBuilder command) {
+    command.environment().put("PYTHONPATH", CLIENTS + "/python/src");
+    return command;
+  }
+
+  /** An event of now. */
+  boolean record(String merchant, String region, long latencyUs, boolean failed)
+      throws IOException {
+    return Boolean.parseBoolean(ask("record", merchant, region, latencyUs, failed, ""));
+  }
+
+  void record(List<Event> events) throws IOException {
+    for (Event e : events) {
+      assertThat(ask("record", e.merchant(), e.region(), e.latencyUs(), e.failed(), e.timeMs()))
+          .isEqualToIgnoringCase("true");
+    }
+  }
+
+  Counts stats() throws IOException {
+    return counts("stats", 0);
+  }
+
+  long redated() throws IOException {
+    return numbers("stats", 0)[6];
+  }
+
+  Counts flush() throws IOException {
+    return counts("flush", Eventually.LIMIT_MS);
+  }
+
+  Counts closeWithin(long timeoutMs) throws IOException {
+    return counts("close", timeoutMs);
+  }
+
+  /** Lets the driver's main program end. */
+  void exit() throws IOException, InterruptedException {
+    process.getOutputStream().close();
+    assertThat(process.waitFor(Eventually.LIMIT_MS, TimeUnit.MILLISECONDS)).isTrue();
+    assertThat(process.exitValue()).isZero();
+  }
+
+  private Counts counts(String command, long timeoutMs) throws IOException {
+    long[] n = numbers(command, timeoutMs);
+    return new Counts(n[0], n[1], n[2], n[3], n[4], n[5]);
+  }
+
+  private long[] numbers(String command, long timeoutMs) throws IOException {
+    return Arrays.stream(ask(command, timeoutMs).split(" ")).mapToLong(Long::parseLong).toArray();
+  }
+
+  private synchronized String ask(Object... fields) throws IOException {
+    String line = Arrays.stream(fields).map(Object::toString).collect(Collectors.joining("\t"));
+    process.outputWriter(UTF_8).append(line).append('\n').flush();
+    String answer = process.inputReader(UTF_8).readLine();
+    if (answer == null) {
+      throw new IllegalStateException("the driver ended at: " + line);
+    }
+    return answer;
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly();
+  }
+}

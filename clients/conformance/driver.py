@@ -1,0 +1,20 @@
+"""Drives the Python client for the conformance suite. ClientProcess.java describes the commands."""
+
+import sys
+import time
+
+from magpie_client import Client
+
+source, urls, cluster, buffer, clock_error_ms = sys.argv[1:]
+true_time_ns = time.time_ns
+time.time_ns = lambda: true_time_ns() + int(clock_error_ms) * 1_000_000
+client = Client(source, urls.split(","), cluster=cluster or None, max_pending=int(buffer))
+
+for line in sys.stdin.buffer:
+    command, *fields = line.decode().rstrip("\n").split("\t")
+    if command == "record":
+        merchant, region, latency_us, failed, time_ms = fields
+        print(client.record(merchant, region, int(latency_us), failed == "true", time_ms=int(time_ms) if time_ms else None), flush=True)
+    else:
+        stats = client.stats() if command == "stats" else getattr(client, command)(int(fields[0]) / 1000)
+        print(stats.saved, stats.pending, stats.dropped, stats.invalid, stats.refused, stats.unknown, stats.redated, flush=True)

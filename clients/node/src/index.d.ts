@@ -1,0 +1,66 @@
+export interface Options {
+  /** The name of this server. */
+  source: string;
+  /** Any nodes that take events. The client learns of the others from them. */
+  urls: string | readonly string[];
+  /** The id of the only cluster to send to, as `magpie status` prints it. By default, the first that greets. */
+  cluster?: string | undefined;
+  /** For https, a PEM file of the authorities to trust. By default MAGPIE_CA, or else Node's own. */
+  ca?: string | undefined;
+  /** For https, a token with the ingest scope. By default MAGPIE_TOKEN. */
+  token?: string | undefined;
+  /** Or a file that holds it, which may be replaced later. By default MAGPIE_TOKEN_FILE. */
+  tokenFile?: string | undefined;
+  /** While so many events have no receipt, new ones are dropped. By default 200,000. */
+  maxPending?: number | undefined;
+  /** The time between batches, by default 500. One also goes at each window's end. */
+  batchIntervalMs?: number | undefined;
+  /** With false, only the given URLs are used, as behind a load balancer. */
+  discoverNodes?: boolean | undefined;
+  /** Hears of losses and delays, each kind at most once in ten seconds. By default the console. */
+  logger?: { warn(message: string): void } | undefined;
+}
+
+/** What became of a client's events. Each call to `record` is in exactly one of the first six counts. */
+export interface Stats {
+  /** Durable in the cluster. */
+  saved: number;
+  /** Buffered, or sent and not yet answered. */
+  pending: number;
+  /** Never sent, because the buffer was full or the client closed. */
+  dropped: number;
+  /** Never sent, because a field broke the rules. */
+  invalid: number;
+  /** Sent, and certainly not saved. */
+  refused: number;
+  /** Sent, and saved once or not at all. */
+  unknown: number;
+  /** The saved events that count in another window than their own. */
+  redated: number;
+  /** The events that will never get a receipt: those dropped, invalid, refused or unknown. */
+  lost: number;
+}
+
+/**
+ * Sends one source's events to a Magpie cluster. It does not keep a process alive, and closes by
+ * itself when the process has nothing else to do. Await `close` before `process.exit`.
+ */
+export class MagpieClient {
+  /** The first event makes it connect. Throws if an option is wrong, or a file cannot be read. */
+  constructor(options: Options);
+
+  /**
+   * Buffers a request that ended just now, or at `timeMs` since 1970. It never waits, and never throws.
+   *
+   * @returns false if the event will not be sent: it is invalid, the buffer is full, or the client is closed
+   */
+  record(merchant: string, region: string, latencyUs: number | bigint, failed?: boolean, timeMs?: number): boolean;
+
+  /** Sends at once, and waits up to `timeoutMs` (10,000) until all earlier events are settled. */
+  flush(timeoutMs?: number): Promise<Stats>;
+
+  stats(): Stats;
+
+  /** Takes no more events, and waits up to `timeoutMs` (10,000) for receipts. What has none by then is `dropped` or `unknown`. */
+  close(timeoutMs?: number): Promise<Stats>;
+}

@@ -1,0 +1,131 @@
+// Holds each event until its fate is known, and counts the fates.
+
+/** @import { Stats } from "./index.js" */
+/** @import { Settings } from "./settings.js" */
+/** @import { Answer, Event } from "./wire.js" */
+
+/**
+ * @typedef {object} Batch
+ * @property {Event[]} events
+ * @property {number} offsetMs
+ * @property {number} position how many events were recorded before the first that it may hold
+ */
+/** @typedef {Batch & {frame: Buffer, attempts: number, inFlight: boolean}} SentBatch */
+
+// With so few, no names can take a batch over the limits on bytes and regions.
+const BATCH_EVENTS = 4000;
+
+/** Events go from `buffer` to `ready` to `sent`. */
+export class Outbox {
+  /** @type {Event[]} */
+  buffer = [];
+  /** @type {Batch[]} */
+  ready = [];
+  /** @type {Map<number, SentBatch>} */
+  sent = new Map();
+  closed = false;
+  accepted = 0;
+  #settings;
+  #counts = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0 };
+
+  /** @param {Settings} settings */
+  constructor(settings) {
+    this.#settings = settings;
+    this.batchEvents = Math.min(BATCH_EVENTS, Math.ceil(settings.maxPending / 2));
+  }
+
+  /** @param {Event} event */
+  add(event) {
+    if (this.closed || this.#counts.pending >= this.#settings.maxPending) {
+      this.#counts.dropped++;
+      this.#settings.warn("drops events", this.closed ? "it is closed" : "its buffer is full");
+      return false;
+    }
+    this.buffer.push(event);
+    this.accepted++;
+    this.#counts.pending++;
+    return true;
+  }
+
+  /** @param {string} fault */
+  countInvalid(fault) {
+    this.#counts.invalid++;
+    this.#settings.warn("drops an event", fault);
+  }
+
+  /** @param {number} offsetMs */
+  cut(offsetMs) {
+    const batch = { position: this.accepted - this.buffer.length, events: this.buffer.splice(0, this.batchEvents), offsetMs };
+    this.ready.push(batch);
+    return batch;
+  }
+
+  /**
+   * Takes a final answer.
+   * @param {SentBatch} batch
+   * @param {Answer} answer
+   */
+  settle(batch, answer) {
+    const [parts, fate] = remainder(batch, answer);
+    const lost = batch.events.length - answer.saved - parts.flat().length;
+    this.ready.push(...parts.map((events) => ({ events, offsetMs: batch.offsetMs, position: batch.position })));
+    this.sent.delete(answer.sequence);
+    this.#counts.saved += answer.saved;
+    this.#counts.redated += answer.redated;
+    this.#counts[fate] += lost;
+    this.#counts.pending -= answer.saved + lost;
+    if (lost > 0) this.#settings.warn(`counts events as ${fate}`, `${lost} of them, since ${answer.detail}`);
+  }
+
+  /** How many events were accepted before the first that is pending. */
+  settled() {
+    const open = [...this.ready, ...this.sent.values()].filter((batch) => batch.events.length > 0);
+    return open.reduce((least, batch) => Math.min(least, batch.position), this.accepted - this.buffer.length);
+  }
+
+  /** Gives up on what is pending. */
+  abandon() {
+    const { pending } = this.#counts;
+    const unanswered = [...this.sent.values()].reduce((sum, batch) => sum + batch.events.length, 0);
+    this.#counts.unknown += unanswered;
+    this.#counts.dropped += pending - unanswered;
+    this.#counts.pending = 0;
+    [this.buffer, this.ready, this.sent, this.closed] = [[], [], new Map(), true];
+    if (pending > 0) this.#settings.warn("has closed", `${pending} events have no receipt`);
+  }
+
+  /** @returns {Stats} */
+  stats() {
+    const counts = this.#counts;
+    return { ...counts, lost: counts.dropped + counts.invalid + counts.refused + counts.unknown };
+  }
+}
+
+/**
+ * The unsaved events that are to go again under new numbers, and the fate of the other unsaved ones.
+ * @param {SentBatch} batch
+ * @param {Answer} answer
+ * @returns {[Event[][], "refused" | "unknown"]}
+ */
+function remainder({ events, attempts }, answer) {
+  if (answer.status === 200 || answer.withdrawn.length > 0) {
+    const withdrawn = answer.withdrawn.flatMap((index) => events[index] ?? []);
+    if (answer.saved + withdrawn.length !== events.length) throw new Error("it sent a receipt that does not fit its batch");
+    return [byRegion(withdrawn), "refused"];
+  }
+  // A node withdraws a batch before it calls it too large, which settles every attempt.
+  if (answer.status === 413 && events.length > 1) return [[events.slice(0, events.length >> 1), events.slice(events.length >> 1)], "refused"];
+  if (answer.field === "withdrawn") return [byRegion(events), "refused"];
+  // Any other refusal speaks for one attempt, and an earlier one may have been saved.
+  if (answer.status === 409 || (attempts > 1 && answer.field !== "withdrawn_regions")) return [[], "unknown"];
+  const regions = byRegion(events);
+  return [answer.status === 400 && regions.length > 1 ? regions : [], "refused"];
+}
+
+/** @param {Event[]} events */
+function byRegion(events) {
+  /** @type {Map<string, Event[]>} */
+  const regions = new Map(events.map((event) => [event.region, []]));
+  for (const event of events) regions.get(event.region)?.push(event);
+  return [...regions.values()];
+}

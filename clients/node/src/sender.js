@@ -1,0 +1,306 @@
+// Sends one session's batches until each is settled. None of its timers or sockets keeps the process alive.
+import { randomBytes, randomInt } from "node:crypto";
+import { nowMs } from "./clock.js";
+import { connect } from "./link.js";
+import { Nodes } from "./nodes.js";
+import { encodeBatch, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK } from "./wire.js";
+
+/** @import { Link } from "./link.js" */
+/** @import { Outbox, SentBatch } from "./outbox.js" */
+/** @import { Settings } from "./settings.js" */
+/** @import { Answer, Greeting } from "./wire.js" */
+
+const MAX_UNSETTLED = 16;
+// A node that holds a batch says so five times a second. Each timeout doubles the next.
+const MIN_TIMEOUT_MS = 400;
+const MAX_CONNECT_TIMEOUT_MS = 3_200;
+const MAX_SILENCE_MS = 12_800;
+// A node that leaves the oldest batch unsettled for this long is left, whatever it says.
+const STUCK_MS = 20_000;
+const MIN_PAUSE_MS = 40;
+const MIN_OVERLOAD_PAUSE_MS = 400;
+const MAX_PAUSE_MS = 2_000;
+// A takeover passes without a warning.
+const QUIET_MS = 3_000;
+// Within the default grace, after which a window waits for nobody.
+const MAX_LAG_MS = 400;
+
+export class Sender {
+  #settings;
+  #outbox;
+  #onProgress;
+  #nodes;
+  #session = `stamped:${randomBytes(8).toString("hex")}`;
+  #sequence = 0;
+  #stopped = false;
+  #woken = false;
+  #wokenAtMs = 0;
+  /** @type {NodeJS.Timeout | undefined} */
+  #timer;
+  /** @type {(() => void) | undefined} while there is a connection */
+  #hangUp;
+  /** @type {Link | undefined} once its node has greeted */
+  #link;
+
+  // Each client has its own phases, so that a fleet does not send all at once.
+  #phase = Math.random();
+  #afterWindowMs = randomInt(10, 31);
+  #cutAtMs = 0;
+  #cutDue = false;
+  #lagMs = 0;
+  #sentWatermarkMs = NO_WATERMARK;
+
+  #connectTimeoutMs = MIN_TIMEOUT_MS;
+  #silenceMs = MIN_TIMEOUT_MS;
+  #heardAtMs = 0;
+  #advancedAtMs = 0;
+  #resumeAtMs = 0;
+  /** @type {number | undefined} */
+  #troubleSinceMs;
+
+  /**
+   * @param {Settings} settings
+   * @param {Outbox} outbox
+   * @param {() => void} onProgress called whenever something may have been settled
+   */
+  constructor(settings, outbox, onProgress) {
+    this.#settings = settings;
+    this.#outbox = outbox;
+    this.#onProgress = onProgress;
+    this.#nodes = new Nodes(settings);
+  }
+
+  /** Does what is due once the event loop has read its sockets. Timeouts go by the time before that, so that a stall of this process is not held against a node. */
+  wake() {
+    if (this.#woken) return;
+    this.#woken = true;
+    this.#wokenAtMs = nowMs();
+    setImmediate(() => {
+      this.#woken = false;
+      if (this.#stopped) return;
+      clearTimeout(this.#timer);
+      try {
+        const dueAtMs = this.#advance();
+        this.#timer = setTimeout(() => this.wake(), Math.max(0, dueAtMs - nowMs())).unref();
+      } catch (failure) {
+        this.#broke(failure);
+      }
+      this.#onProgress();
+    });
+  }
+
+  sendNow() {
+    this.#cutDue = true;
+    if (this.#outbox.accepted > 0) this.wake();
+  }
+
+  /** The last watermark is worth waiting for on a link that works, but not worth a search for one. */
+  isDone() {
+    const hasLeft = this.#sequence === 0 || (this.#sentWatermarkMs === LAST_WATERMARK && this.#outbox.sent.size === 0);
+    return (hasLeft || this.#troubleSinceMs !== undefined) && this.#outbox.stats().pending === 0;
+  }
+
+  stop() {
+    this.#stopped = true;
+    clearTimeout(this.#timer);
+    this.#disconnect();
+  }
+
+  /** Returns when more will be due. */
+  #advance() {
+    if (this.#link?.clock.isStale()) this.#nodes.reconnect();
+    if (this.#link && this.#nodes.wantsToMove() && !this.#awaitsReply()) this.#disconnect();
+    if (this.#link) return this.#serve(this.#link);
+    if (!this.#hangUp) {
+      if (nowMs() < this.#resumeAtMs) return this.#resumeAtMs;
+      this.#connect();
+    } else if (this.#wokenAtMs >= this.#heardAtMs + this.#connectTimeoutMs) {
+      this.#connectTimeoutMs = Math.min(2 * this.#connectTimeoutMs, MAX_CONNECT_TIMEOUT_MS);
+      throw new Error("it did not greet");
+    }
+    return this.#heardAtMs + this.#connectTimeoutMs;
+  }
+
+  #connect() {
+    // A name server gets as long as a node that is stuck, and the steps after it the usual time.
+    this.#heardAtMs = nowMs() + STUCK_MS;
+    this.#hangUp = connect(this.#nodes.pick(), this.#settings.credentials?.(), {
+      stepped: () => this.#heard(),
+      greeted: (greeting, link) => this.#greeted(greeting, link),
+      answered: (answer) => this.#take(answer),
+      broke: (failure) => this.#broke(failure),
+    });
+  }
+
+  #heard() {
+    this.#heardAtMs = nowMs();
+    this.wake();
+  }
+
+  /**
+   * @param {Greeting} greeting
+   * @param {Link} link
+   */
+  #greeted(greeting, link) {
+    this.#nodes.greeted(greeting);
+    this.#heard();
+    if (this.#link) return;
+    this.#link = link;
+    this.#advancedAtMs = this.#cutAtMs = nowMs();
+    if (this.#outbox.sent.size === 0) this.#troubleSinceMs = undefined;
+  }
+
+  #disconnect() {
+    this.#hangUp?.();
+    this.#hangUp = this.#link = undefined;
+    for (const batch of this.#outbox.sent.values()) batch.inFlight = false;
+  }
+
+  /** @param {unknown} failure */
+  #broke(failure) {
+    this.#disconnect();
+    this.#nodes.failed();
+    this.#pause(MIN_PAUSE_MS, String(failure instanceof AggregateError ? failure.errors : failure));
+    this.wake();
+  }
+
+  /**
+   * For a time in proportion to how long the trouble has lasted.
+   * @param {number} leastMs
+   * @param {string} reason
+   */
+  #pause(leastMs, reason) {
+    this.#troubleSinceMs ??= nowMs();
+    const troubledMs = nowMs() - this.#troubleSinceMs;
+    const longestMs = Math.min(Math.max(leastMs, Math.floor(troubledMs / 6)), MAX_PAUSE_MS);
+    this.#resumeAtMs = nowMs() + randomInt(longestMs >> 1, longestMs);
+    if (troubledMs > QUIET_MS) this.#settings.warn("holds its events and keeps trying", `${this.#nodes.current}: ${reason}`);
+  }
+
+  /** @param {Link} link */
+  #serve(link) {
+    const now = nowMs();
+    if (this.#wokenAtMs >= this.#giveUpAtMs(link)) {
+      this.#silenceMs = Math.min(2 * this.#silenceMs, MAX_SILENCE_MS);
+      throw new Error("it gave no receipt");
+    }
+    if (now >= this.#cutAtMs) this.#cutDue = true;
+    if (now >= this.#resumeAtMs) this.#send(link);
+    this.#cutAtMs = this.#nextCutMs(link, now);
+    return Math.min(now < this.#resumeAtMs ? this.#resumeAtMs : this.#cutAtMs, this.#giveUpAtMs(link));
+  }
+
+  #awaitsReply() {
+    return [...this.#outbox.sent.values()].some((batch) => batch.inFlight);
+  }
+
+  /** @param {Link} link */
+  #giveUpAtMs(link) {
+    return this.#awaitsReply() ? Math.min(this.#heardAtMs + this.#silenceMs + link.roundTripMs, this.#advancedAtMs + STUCK_MS) : Infinity;
+  }
+
+  /**
+   * At the interval, or as soon as the watermark can end a window.
+   * @param {Link} link
+   * @param {number} now
+   */
+  #nextCutMs({ windowMs, clock }, now) {
+    const intervalMs = this.#settings.batchIntervalMs;
+    const windowEndsInMs = windowMs - ((now + clock.offsetMs - this.#lagMs - this.#afterWindowMs) % windowMs);
+    return now + Math.min(intervalMs - (Math.floor(now + this.#phase * intervalMs) % intervalMs), windowEndsInMs);
+  }
+
+  /**
+   * Encodes one batch in a turn, so that a backlog does not hold up the application.
+   * @param {Link} link
+   */
+  #send(link) {
+    const outbox = this.#outbox;
+    for (const unanswered of outbox.sent.values()) {
+      if (!unanswered.inFlight && this.#maySend()) this.#transmit(link, unanswered);
+    }
+    const settledBelow = this.#settledBelow();
+    const batch = this.#maySend() && this.#sequence - settledBelow < MAX_UNSETTLED && (outbox.ready[0] ?? this.#cut(link));
+    if (!batch) return;
+    const watermarkMs = outbox.ready.length === 1 ? this.#watermarkMs(link) : NO_WATERMARK;
+    const stampMs = nowMs() + link.clock.offsetMs;
+    const head = { source: this.#settings.source, session: this.#session, sequence: this.#sequence, settledBelow, stampMs, watermarkMs };
+    const sent = { ...batch, frame: encodeBatch(head, batch.events, batch.offsetMs), attempts: 0, inFlight: false };
+    outbox.ready.shift();
+    if (outbox.sent.size === 0) this.#advancedAtMs = nowMs();
+    outbox.sent.set(this.#sequence++, sent);
+    this.#sentWatermarkMs = watermarkMs;
+    this.#transmit(link, sent);
+    this.wake();
+  }
+
+  /** A cluster in trouble gets one batch at a time until it saves again. A link that is to be left gets none. */
+  #maySend() {
+    return !this.#nodes.wantsToMove() && (this.#troubleSinceMs === undefined || !this.#awaitsReply());
+  }
+
+  /** @param {Link} link */
+  #cut(link) {
+    const outbox = this.#outbox;
+    if (outbox.buffer.length < outbox.batchEvents) {
+      if (!this.#cutDue) return undefined;
+      this.#cutDue = false;
+      this.#lagMs = (this.#lagMs * 7) >> 3;
+      const endsWindow = Math.floor(this.#watermarkMs(link) / link.windowMs) > Math.floor(this.#sentWatermarkMs / link.windowMs);
+      if (outbox.buffer.length === 0 && !endsWindow) return undefined;
+    }
+    const batch = outbox.cut(link.clock.offsetMs);
+    for (const { recordedMs, timeMs } of batch.events) {
+      if (timeMs !== undefined) this.#lagMs = Math.min(Math.max(this.#lagMs, recordedMs + batch.offsetMs - timeMs), MAX_LAG_MS);
+    }
+    return batch;
+  }
+
+  /**
+   * It trails by as much as the caller's own times have lately. The last one says that no window need wait again.
+   * @param {Link} link
+   */
+  #watermarkMs(link) {
+    const [oldest] = this.#outbox.buffer;
+    return this.#outbox.closed && !oldest ? LAST_WATERMARK : (oldest?.recordedMs ?? nowMs()) + link.clock.offsetMs - this.#lagMs;
+  }
+
+  #settledBelow() {
+    return this.#outbox.sent.keys().next().value ?? this.#sequence;
+  }
+
+  /**
+   * @param {Link} link
+   * @param {SentBatch} batch
+   */
+  #transmit(link, batch) {
+    batch.attempts++;
+    link.socket.write(batch.frame);
+    if (!this.#awaitsReply()) this.#heardAtMs = nowMs();
+    batch.inFlight = true;
+  }
+
+  /** @param {Answer} answer */
+  #take(answer) {
+    if (answer.sequence === NO_SEQUENCE && answer.status !== 200) throw new Error(answer.detail);
+    this.#heard();
+    if (answer.betterNode) this.#nodes.hinted(answer.betterNode);
+    const batch = this.#outbox.sent.get(answer.sequence);
+    if (!batch?.inFlight) return;
+    if (answer.status === 421 || answer.status === 503) throw new Error(answer.detail);
+    if (answer.status === 429) {
+      // The node works, and moving would only add to the load.
+      batch.inFlight = false;
+      this.#pause(MIN_OVERLOAD_PAUSE_MS, answer.detail);
+      return;
+    }
+    if (answer.sequence === this.#settledBelow()) this.#advancedAtMs = nowMs();
+    this.#outbox.settle(batch, answer);
+    this.#troubleSinceMs = undefined;
+    this.#connectTimeoutMs = MIN_TIMEOUT_MS;
+    this.#silenceMs = Math.max((this.#silenceMs * 3) >> 2, MIN_TIMEOUT_MS);
+    // Its watermark was refused with it.
+    if (answer.status !== 200 && batch.events.length > 0) [this.#sentWatermarkMs, this.#cutDue] = [NO_WATERMARK, true];
+    if (answer.field === "stamp") this.#nodes.reconnect();
+  }
+}

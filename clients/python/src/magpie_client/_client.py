@@ -1,0 +1,165 @@
+"""The public client, and its life across forks and at exit."""
+
+import atexit
+import os
+import sys
+import time
+from collections.abc import Iterable
+
+from ._nodes import ClusterPin
+from ._outbox import Stats
+from ._sender import Sender
+from ._settings import Credentials, FilePath, Settings, parse_url
+from ._wire import LATENCY_LIMIT_US, MAX_NAME_BYTES, TIME_LIMIT_MS
+
+_TIMEOUT = 10.0
+
+_open_clients: "set[Client]" = set()
+
+
+class Client:
+    """Sends one source's events to a Magpie cluster.
+
+    Share it between threads. Each forked process gets a session, a buffer and counts of its own.
+    A process that exits normally first closes its clients.
+
+    Args:
+        source: The name of this server.
+        urls: Any nodes that take events. The client learns of the others from them.
+        cluster: The id of the only cluster to send to, as `magpie status` prints it. By default, the first that greets.
+        ca: For https, a PEM file of the authorities to trust. By default MAGPIE_CA, or else the system's.
+        token: For https, a token with the ingest scope. By default MAGPIE_TOKEN.
+        token_file: Or a file that holds it, which may be replaced later. By default MAGPIE_TOKEN_FILE.
+        max_pending: While so many events have no receipt, new ones are dropped.
+        batch_interval: The seconds between batches. One also goes at each window's end.
+        discover_nodes: With False, only the given URLs are used, as behind a load balancer.
+
+    Raises:
+        ValueError: If a setting is wrong, or a file cannot be read.
+    """
+
+    def __init__(
+        self,
+        source: str,
+        urls: str | Iterable[str],
+        *,
+        cluster: str | None = None,
+        ca: FilePath | None = None,
+        token: str | None = None,
+        token_file: FilePath | None = None,
+        max_pending: int = 200_000,
+        batch_interval: float = 0.5,
+        discover_nodes: bool = True,
+    ) -> None:
+        _name("source", source)
+        nodes = [parse_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        if len({node.scheme for node in nodes}) != 1:
+            raise ValueError("a client needs the URL of at least one node, and all must be http or all https")
+        if not isinstance(max_pending, int) or max_pending < 1:
+            raise ValueError("max_pending must be a whole number above zero")
+        if not isinstance(batch_interval, (int, float)) or not 0.001 <= batch_interval <= 86_400:
+            raise ValueError("batch_interval must be 0.001 to 86400 seconds")
+        credentials = Credentials(ca, token, token_file) if nodes[0].scheme == "https" else None
+        self._settings = Settings(source, nodes, credentials, max_pending, round(batch_interval * 1000), discover_nodes)
+        self._pin = ClusterPin(cluster)
+        self._closed = False
+        # By process id, since servers such as uWSGI fork without telling Python.
+        self._senders: dict[int, Sender] = {}
+        _open_clients.add(self)
+
+    def record(self, merchant: str, region: str, latency_us: float, failed: bool = False, *, time_ms: float | None = None) -> bool:
+        """Buffers a request that ended just now, or at `time_ms` since 1970. It never waits for the network or for room, and never raises.
+
+        Returns False if the event will not be sent: it is invalid, the buffer is full, or the client is closed.
+        """
+        sender = self._senders.get(os.getpid()) or self._sender()
+        try:
+            event = (
+                time.monotonic_ns() // 1_000_000,
+                None if time_ms is None else _number("time_ms", time_ms, 1 - TIME_LIMIT_MS, TIME_LIMIT_MS),
+                _name("merchant", merchant),
+                _name("region", region),
+                _number("latency_us", latency_us, 0, LATENCY_LIMIT_US),
+                bool(failed))
+        except Exception as fault:
+            sender.outbox.count("invalid")
+            sender.log.warn("drops an event: %s", fault)
+            return False
+        return sender.add(event)
+
+    def flush(self, timeout: float | None = _TIMEOUT) -> Stats:
+        """Sends at once, and waits up to `timeout` seconds until all earlier events are settled."""
+        sender = self._sender()
+        sender.send_now()
+        sender.outbox.await_settled(timeout)
+        return self.stats()
+
+    def stats(self) -> Stats:
+        return self._sender().outbox.stats()
+
+    def close(self, timeout: float | None = _TIMEOUT) -> Stats:
+        """Takes no more events, and waits up to `timeout` seconds for receipts. What has none by then is `dropped` or `unknown`."""
+        self._closed = True
+        sender = self._sender()
+        sender.begin_close()
+        sender.finish_close(timeout)
+        _open_clients.discard(self)
+        return self.stats()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *failure: object) -> None:
+        self.close()
+
+    def _sender(self) -> Sender:
+        """This process's own. What it has inherited is for the parent to send."""
+        pid = os.getpid()
+        if pid not in self._senders:
+            sender = Sender(self._settings, self._pin)
+            sender.outbox.closed = self._closed
+            self._senders.setdefault(pid, sender)
+            # The children of multiprocessing end without running atexit.
+            if "multiprocessing.util" in sys.modules and sys.modules["multiprocessing"].parent_process():
+                sys.modules["multiprocessing.util"].Finalize(None, _close_all, exitpriority=0)
+        return self._senders[pid]
+
+
+def _name(field: str, name: str) -> bytes:
+    try:
+        encoded = str.encode(name)
+        if 0 < len(encoded) <= MAX_NAME_BYTES:
+            return encoded
+    except (TypeError, UnicodeError):
+        pass
+    raise ValueError(f"{field} must be a str with 1 to {MAX_NAME_BYTES} bytes of UTF-8")
+
+
+def _number(field: str, number: float, least: int, limit: int) -> int:
+    try:
+        whole = number if type(number) is int else int(round(number))
+        if least <= whole < limit:
+            return whole
+    except (TypeError, ValueError, OverflowError):
+        pass
+    raise ValueError(f"{field} must be a number in [{least}, {limit})")
+
+
+def _close_all() -> None:
+    clients = list(_open_clients)
+    for client in clients:
+        client._sender().begin_close()
+    deadline = time.monotonic() + _TIMEOUT
+    for client in clients:
+        client.close(max(0, deadline - time.monotonic()))
+
+
+def _forget_inherited_senders() -> None:
+    """A later descendant may get the id of a process that has ended."""
+    for client in list(_open_clients):
+        client._senders = {}
+
+
+atexit.register(_close_all)
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_forget_inherited_senders)

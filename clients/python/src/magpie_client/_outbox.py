@@ -1,0 +1,168 @@
+"""Holds each event until its fate is known, and counts the fates."""
+
+import threading
+from collections import Counter, deque
+from dataclasses import dataclass
+
+from ._log import Log
+from ._wire import Answer, Event
+
+# With so few, no names can take a batch over the limits on bytes and regions.
+_BATCH_EVENTS = 4000
+
+
+@dataclass(frozen=True)
+class Stats:
+    """What became of this process's events. Each call to `record` is in exactly one of the first six counts."""
+
+    saved: int = 0
+    """Durable in the cluster."""
+    pending: int = 0
+    """Buffered, or sent and not yet answered."""
+    dropped: int = 0
+    """Never sent, because the buffer was full or the client closed."""
+    invalid: int = 0
+    """Never sent, because a field broke the rules."""
+    refused: int = 0
+    """Sent, and certainly not saved."""
+    unknown: int = 0
+    """Sent, and saved once or not at all."""
+    redated: int = 0
+    """The saved events that count in another window than their own."""
+
+    @property
+    def lost(self) -> int:
+        """The events that will never get a receipt."""
+        return self.dropped + self.invalid + self.refused + self.unknown
+
+
+@dataclass
+class Batch:
+    events: list[Event]
+    offset_ms: int
+    position: int  # how many events were recorded before the first that it may hold
+    frame: bytes = b""
+    attempts: int = 0
+    in_flight: bool = False
+
+
+class Outbox:
+    """Events go from `buffer` to `ready` to `sent`. Only the sending thread moves them.
+
+    Adding is one atomic append, without a lock. So it cannot wait for the sender, deadlock in a
+    signal handler, or be left half done by a KeyboardInterrupt.
+    """
+
+    def __init__(self, max_pending: int, log: Log) -> None:
+        self.buffer: list[Event] = []
+        self.ready: deque[Batch] = deque()
+        self.sent: dict[int, Batch] = {}
+        self.batch_events = min(_BATCH_EVENTS, (max_pending + 1) // 2)
+        self.closed = False
+        self.abandoned = False
+        self._max_pending = max_pending
+        self._log = log
+        self._cut_events = 0
+        self._batched_events = 0
+        self._counts: Counter[str] = Counter()
+        self._changed = threading.Condition()
+
+    def add(self, event: Event) -> bool:
+        if self.closed or len(self.buffer) + self._batched_events >= self._max_pending:
+            self.count("dropped")
+            self._log.warn("drops events: %s", "it is closed" if self.closed else "its buffer is full")
+            return False
+        self.buffer.append(event)
+        return True
+
+    def count(self, fate: str) -> None:
+        with self._changed:
+            self._counts[fate] += 1
+
+    def cut(self, offset_ms: int) -> Batch:
+        with self._changed:
+            batch = Batch(self.buffer[:self.batch_events], offset_ms, self._cut_events)
+            size = len(batch.events)
+            self.ready.append(batch)
+            del self.buffer[:size]
+            self._batched_events += size
+            self._cut_events += size
+            return batch
+
+    def number(self, sequence: int) -> bool:
+        """Moves the first ready batch to `sent`, unless it has been reported as dropped."""
+        with self._changed:
+            if not self.abandoned:
+                self.sent[sequence] = self.ready.popleft()
+            return not self.abandoned
+
+    def settle(self, answer: Answer) -> None:
+        """Takes a final answer."""
+        batch = self.sent[answer.sequence]
+        parts, fate = _remainder(batch, answer)
+        lost = len(batch.events) - answer.saved - sum(map(len, parts))
+        with self._changed:
+            if self.abandoned:
+                return
+            self.ready.extend([Batch(part, batch.offset_ms, batch.position) for part in parts])
+            del self.sent[answer.sequence]
+            self._counts.update({"saved": answer.saved, "redated": answer.redated, fate: lost})
+            self._batched_events -= answer.saved + lost
+            self._changed.notify_all()
+        if lost:
+            self._log.warn("counts %d events as %s: %s", lost, fate, answer.detail)
+
+    def await_settled(self, timeout: float | None) -> None:
+        """Waits for the events that are here now."""
+        with self._changed:
+            end = self._cut_events + len(self.buffer)
+            self._changed.wait_for(lambda: self.abandoned or self._settled_events() >= end, timeout)
+
+    def abandon(self) -> None:
+        """Gives up on what is pending. The counts are then final, even if the sending thread is stuck."""
+        with self._changed:
+            pending = self.stats().pending
+            self.closed = self.abandoned = True
+            self._changed.notify_all()
+        if pending:
+            self._log.warn("closed with %d events that have no receipt", pending)
+
+    def stats(self) -> Stats:
+        with self._changed:
+            counts = self._counts.copy()
+            pending = len(self.buffer) + self._batched_events
+            if self.abandoned:
+                unanswered = sum(len(batch.events) for batch in self.sent.values())
+                counts.update(unknown=unanswered, dropped=pending - unanswered)
+            else:
+                counts.update(pending=pending)
+        return Stats(**counts)
+
+    def _settled_events(self) -> int:
+        return min((batch.position for batch in (*self.ready, *self.sent.values()) if batch.events), default=self._cut_events)
+
+
+def _remainder(batch: Batch, answer: Answer) -> tuple[list[list[Event]], str]:
+    """The unsaved events that are to go again under new numbers, and the fate of the other unsaved ones."""
+    events = batch.events
+    if answer.status == 200 or answer.withdrawn:
+        if answer.saved + len(answer.withdrawn) != len(events):
+            raise ConnectionError("it sent a receipt that does not fit its batch")
+        return _by_region([events[index] for index in answer.withdrawn]), "refused"
+    # A node withdraws a batch before it calls it too large, which settles every attempt.
+    if answer.status == 413 and len(events) > 1:
+        return [events[:len(events) // 2], events[len(events) // 2:]], "refused"
+    if answer.field == "withdrawn":
+        return _by_region(events), "refused"
+    # Any other refusal speaks for one attempt, and an earlier one may have been saved.
+    if answer.status == 409 or (batch.attempts > 1 and answer.field != "withdrawn_regions"):
+        return [], "unknown"
+    regions = _by_region(events)
+    return regions if answer.status == 400 and len(regions) > 1 else [], "refused"
+
+
+def _by_region(events: list[Event]) -> list[list[Event]]:
+    regions: dict[bytes, list[Event]] = {}
+    for event in events:
+        regions.setdefault(event[3], []).append(event)
+    return list(regions.values())

@@ -1,0 +1,277 @@
+"""The thread that sends one session's batches until each is settled."""
+
+import random
+import secrets
+import threading
+
+from . import _wire
+from ._clock import now_ms
+from ._link import Link, Waiter
+from ._log import Log
+from ._nodes import ClusterPin, Nodes
+from ._outbox import Batch, Outbox
+from ._settings import Settings
+
+_MAX_UNSETTLED = 16
+# A node that holds a batch says so five times a second. Each timeout doubles the next.
+_MIN_TIMEOUT_MS = 400
+_MAX_CONNECT_TIMEOUT_MS = 3_200
+_MAX_SILENCE_MS = 12_800
+# A node that leaves the oldest batch unsettled for this long is left, whatever it says.
+_STUCK_MS = 20_000
+_MIN_PAUSE_MS = 40
+_MIN_OVERLOAD_PAUSE_MS = 400
+_MAX_PAUSE_MS = 2_000
+# A takeover passes without a warning.
+_QUIET_MS = 3_000
+# Within the default grace, after which a window waits for nobody.
+_MAX_LAG_MS = 400
+
+# The application may seed the shared generator, and forked workers would draw alike.
+_RANDOM = random.SystemRandom()
+
+
+class Sender:
+    """Other threads use only `outbox`, `log` and the public methods."""
+
+    def __init__(self, settings: Settings, pin: ClusterPin) -> None:
+        self.log = Log(settings.source)
+        self.outbox = Outbox(settings.max_pending, self.log)
+        self._settings = settings
+        self._pin = pin
+        self._nodes = Nodes(settings)
+        self._session = b"stamped:" + secrets.token_hex(8).encode()
+        self._starting = threading.Lock()
+        self._stopped = threading.Event()
+        self._waiter: Waiter | None = None
+        self._link: Link | None = None
+        self._sequence = 0
+
+        # Each client has its own phases, so that a fleet does not send all at once.
+        self._phase_ms = _RANDOM.randrange(settings.batch_interval_ms)
+        self._after_window_ms = _RANDOM.randint(10, 30)
+        self._cut_at_ms = 0
+        self._cut_due = False
+        self._lag_ms = 0
+        self._sent_watermark_ms = _wire.NO_WATERMARK
+
+        self._connect_timeout_ms = self._silence_ms = _MIN_TIMEOUT_MS
+        self._heard_at_ms = self._advanced_at_ms = self._resume_at_ms = now_ms()
+        self._trouble_since_ms: int | None = None
+
+    def add(self, event: _wire.Event) -> bool:
+        outbox = self.outbox
+        if not outbox.add(event):
+            return False
+        if self._waiter is None or len(outbox.buffer) == outbox.batch_events:
+            self._wake()
+        return True
+
+    def send_now(self) -> None:
+        self._cut_due = True
+        if self._waiter or self.outbox.buffer:
+            self._wake()
+
+    def begin_close(self) -> None:
+        self.outbox.closed = True
+        self.send_now()
+
+    def finish_close(self, timeout: float | None) -> None:
+        if self._starting.locked() and not self.outbox.abandoned:
+            self._stopped.wait(timeout)
+        self.outbox.abandon()
+        if self._waiter:
+            self._waiter.wake()
+
+    def _wake(self) -> None:
+        """The first call starts the thread, so a process that only forks workers has none."""
+        if self._waiter:
+            self._waiter.wake()
+        elif self._starting.acquire(blocking=False):
+            try:
+                self._waiter = Waiter()
+                threading.Thread(target=self._run, args=(self._waiter,), name="magpie-client", daemon=True).start()
+            except (OSError, RuntimeError) as failure:
+                self._waiter = None
+                self._starting.release()
+                self.log.warn("holds its events, since it cannot start its thread: %s", failure)
+
+    def _run(self, waiter: Waiter) -> None:
+        try:
+            while not self._is_done():
+                try:
+                    if self._link:
+                        self._serve(self._link, waiter)
+                    elif now_ms() < self._resume_at_ms:
+                        waiter.wait(self._resume_at_ms, None)
+                    else:
+                        self._connect()
+                except Exception as failure:
+                    self._disconnect()
+                    self._nodes.failed()
+                    self._pause(_MIN_PAUSE_MS, failure)
+        finally:
+            self._disconnect()
+            waiter.close()
+            self._stopped.set()
+
+    def _is_done(self) -> bool:
+        """The last watermark is worth waiting for on a link that works, but not worth a search for one."""
+        outbox = self.outbox
+        has_left = self._sent_watermark_ms == _wire.LAST_WATERMARK and not outbox.sent
+        return outbox.abandoned or (outbox.closed and (has_left or self._trouble_since_ms is not None) and not outbox.stats().pending)
+
+    def _connect(self) -> None:
+        try:
+            self._link = Link(self._nodes.pick(), self._settings.credentials, self._connect_timeout_ms)
+        except TimeoutError:
+            self._connect_timeout_ms = min(2 * self._connect_timeout_ms, _MAX_CONNECT_TIMEOUT_MS)
+            raise
+        self._pin.check(self._link.greeting)
+        self._nodes.greeted(self._link.greeting.nodes)
+        self._advanced_at_ms = self._cut_at_ms = now_ms()
+        if not self.outbox.sent:
+            self._trouble_since_ms = None
+
+    def _disconnect(self) -> None:
+        if self._link:
+            self._link.close()
+        self._link = None
+        for batch in self.outbox.sent.values():
+            batch.in_flight = False
+
+    def _pause(self, least_ms: int, reason: object) -> None:
+        """For a time in proportion to how long the trouble has lasted."""
+        now = now_ms()
+        if self._trouble_since_ms is None:
+            self._trouble_since_ms = now
+        troubled_ms = now - self._trouble_since_ms
+        longest_ms = min(max(least_ms, troubled_ms // 6), _MAX_PAUSE_MS)
+        self._resume_at_ms = now + _RANDOM.randint(longest_ms // 2, longest_ms)
+        if troubled_ms > _QUIET_MS:
+            self.log.warn("holds its events and keeps trying. %s: %s", self._nodes.current, reason)
+
+    def _serve(self, link: Link, waiter: Waiter) -> None:
+        """Sends what is due, sleeps until there is more to do, and takes the replies."""
+        if link.clock.is_stale():
+            self._nodes.reconnect()
+        if self._nodes.wants_to_move() and not self._awaits_reply():
+            self._disconnect()
+            return
+        now = now_ms()
+        if now >= self._cut_at_ms:
+            self._cut_due = True
+        if now >= self._resume_at_ms:
+            self._send(link)
+        link.write()
+        self._cut_at_ms = self._next_cut_ms(link, now)
+        wake_at_ms = self._resume_at_ms if now < self._resume_at_ms else self._cut_at_ms
+        waiter.wait(min(wake_at_ms, self._give_up_at_ms(link)) if self._awaits_reply() else wake_at_ms, link)
+
+        # The clock is read first, so that a stall of this process is not held against the node.
+        now = now_ms()
+        for reply in link.replies():
+            if isinstance(reply, _wire.Greeting):
+                self._pin.check(reply)
+            else:
+                self._take(reply)
+        if self._awaits_reply() and now >= self._give_up_at_ms(link):
+            self._silence_ms = min(2 * self._silence_ms, _MAX_SILENCE_MS)
+            raise TimeoutError("it gave no receipt")
+
+    def _awaits_reply(self) -> bool:
+        return any(batch.in_flight for batch in self.outbox.sent.values())
+
+    def _give_up_at_ms(self, link: Link) -> int:
+        return min(self._heard_at_ms + self._silence_ms + link.round_trip_ms, self._advanced_at_ms + _STUCK_MS)
+
+    def _next_cut_ms(self, link: Link, now: int) -> int:
+        """At the interval, or as soon as the watermark can end a window."""
+        interval_ms, window_ms = self._settings.batch_interval_ms, link.greeting.window_ms
+        window_ends_in_ms = window_ms - (now + link.clock.offset_ms - self._lag_ms - self._after_window_ms) % window_ms
+        return now + min(interval_ms - (now - self._phase_ms) % interval_ms, window_ends_in_ms)
+
+    def _send(self, link: Link) -> None:
+        outbox = self.outbox
+        for unanswered in outbox.sent.values():
+            if not unanswered.in_flight and self._may_send():
+                self._transmit(link, unanswered)
+        while self._may_send() and self._sequence - self._settled_below() < _MAX_UNSETTLED and (batch := self._next_batch(link)):
+            rows = _wire.encode_rows(batch.events, batch.offset_ms)
+            watermark_ms = self._watermark_ms(link) if len(outbox.ready) == 1 else _wire.NO_WATERMARK
+            batch.frame = _wire.encode_batch(
+                self._settings.source.encode(), self._session, self._sequence, self._settled_below(), now_ms() + link.clock.offset_ms, watermark_ms, rows)
+            if not outbox.number(self._sequence):
+                return
+            if len(outbox.sent) == 1:
+                self._advanced_at_ms = now_ms()
+            self._sequence += 1
+            self._sent_watermark_ms = watermark_ms
+            self._transmit(link, batch)
+
+    def _may_send(self) -> bool:
+        """A cluster in trouble gets one batch at a time until it saves again. A link that is to be left gets none."""
+        return not self._nodes.wants_to_move() and (self._trouble_since_ms is None or not self._awaits_reply())
+
+    def _next_batch(self, link: Link) -> Batch | None:
+        outbox = self.outbox
+        if outbox.ready:
+            return outbox.ready[0]
+        if len(outbox.buffer) < outbox.batch_events:
+            if not self._cut_due:
+                return None
+            self._cut_due = False
+            self._lag_ms = self._lag_ms * 7 // 8
+            window_ms = link.greeting.window_ms
+            if not outbox.buffer and self._watermark_ms(link) // window_ms <= self._sent_watermark_ms // window_ms:
+                return None
+        batch = outbox.cut(link.clock.offset_ms)
+        lags_ms = [event[0] + batch.offset_ms - event[1] for event in batch.events if event[1] is not None]
+        self._lag_ms = min(max([self._lag_ms, *lags_ms]), _MAX_LAG_MS)
+        return batch
+
+    def _watermark_ms(self, link: Link) -> int:
+        """It trails by as much as the caller's own times have lately. The last one says that no window need wait again."""
+        now, closed, buffer = now_ms(), self.outbox.closed, self.outbox.buffer
+        if closed and not buffer:
+            return _wire.LAST_WATERMARK
+        return (buffer[0][0] if buffer else now) + link.clock.offset_ms - self._lag_ms
+
+    def _settled_below(self) -> int:
+        return next(iter(self.outbox.sent), self._sequence)
+
+    def _transmit(self, link: Link, batch: Batch) -> None:
+        batch.attempts += 1
+        link.unwritten.append(memoryview(batch.frame))
+        link.write()
+        if not self._awaits_reply():
+            self._heard_at_ms = now_ms()
+        batch.in_flight = True
+
+    def _take(self, answer: _wire.Answer) -> None:
+        if answer.sequence == _wire.NO_SEQUENCE and answer.status != 200:
+            raise ConnectionError(answer.detail)
+        self._heard_at_ms = now_ms()
+        if answer.better_node:
+            self._nodes.hinted(answer.better_node)
+        batch = self.outbox.sent.get(answer.sequence)
+        if batch is None:
+            return
+        if answer.status in (421, 503):
+            raise ConnectionError(answer.detail)
+        if answer.status == 429:
+            # The node works, and moving would only add to the load.
+            batch.in_flight = False
+            self._pause(_MIN_OVERLOAD_PAUSE_MS, answer.detail)
+            return
+        if answer.sequence == self._settled_below():
+            self._advanced_at_ms = now_ms()
+        self.outbox.settle(answer)
+        self._trouble_since_ms = None
+        self._connect_timeout_ms = _MIN_TIMEOUT_MS
+        self._silence_ms = max(self._silence_ms * 3 // 4, _MIN_TIMEOUT_MS)
+        if answer.status != 200 and batch.events:
+            # Its watermark was refused with it.
+            self._sent_watermark_ms, self._cut_due = _wire.NO_WATERMARK, True
+        if answer.field == "stamp":
+            self._nodes.reconnect()

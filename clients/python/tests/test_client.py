@@ -1,0 +1,64 @@
+"""What is Python's own. The conformance suite tests all that needs a node."""
+
+import socket
+import tempfile
+import unittest
+from decimal import Decimal
+from pathlib import Path
+
+from magpie_client import Client, Stats
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self):
+        # A port that is ours, and refuses every connection.
+        port = socket.socket()
+        self.addCleanup(port.close)
+        port.bind(("127.0.0.1", 0))
+        self.url = f"http://127.0.0.1:{port.getsockname()[1]}"
+
+    def test_values_of_the_wrong_type_are_counted_and_logged_once(self):
+        client = Client("api-17", self.url)
+        names = [None, 7, b"acct", "\ud800"]
+        numbers = [None, "7", float("nan"), float("inf"), 1 << 53]
+        with self.assertLogs("magpie_client") as logs:
+            for name in names:
+                self.assertFalse(client.record(name, "eu", 1))
+                self.assertFalse(client.record("acct", name, 1))
+            for number in numbers:
+                self.assertFalse(client.record("acct", "eu", number))
+            for number in numbers[1:]:
+                self.assertFalse(client.record("acct", "eu", 1, time_ms=number))
+        self.assertEqual(client.close(), Stats(invalid=17))
+        self.assertEqual(len(logs.output), 1)
+        self.assertIn("merchant must be a str", logs.output[0])
+
+    def test_close_without_a_cluster_reports_what_was_never_sent(self):
+        client = Client("api-17", self.url)
+        for latency_us in 1, 2.5, Decimal("3.5"):
+            self.assertTrue(client.record("acct", "eu", latency_us))
+        self.assertEqual(client.flush(0), Stats(pending=3))
+        with self.assertLogs("magpie_client") as logs:
+            self.assertEqual(client.close(0), Stats(dropped=3))
+        self.assertIn("closed with 3 events", "".join(logs.output))
+        self.assertEqual(client.close(None).lost, 3)
+
+    def test_a_wrong_setting_is_named(self):
+        secure = self.url.replace("http", "https")
+        with tempfile.TemporaryDirectory() as folder:
+            prose = Path(folder, "prose")
+            prose.write_text("two words")
+            for message, settings in [
+                ("source must be", {"source": ""}),
+                ("at least one node", {"urls": []}),
+                ("all https", {"urls": [self.url, secure]}),
+                ("not a URL like", {"urls": "127.0.0.1:7401"}),
+                ("not a URL like", {"urls": self.url + "/magpie"}),
+                ("max_pending", {"max_pending": 0}),
+                ("batch_interval", {"batch_interval": "1"}),
+                ("prose cannot be read", {"urls": secure, "ca": prose}),
+                ("prose is not a token", {"urls": secure, "token_file": prose}),
+                ("absent cannot be read", {"urls": secure, "token_file": Path(folder, "absent")}),
+            ]:
+                with self.subTest(settings), self.assertRaisesRegex(ValueError, message):
+                    Client(**{"source": "api-17", "urls": self.url, **settings})
