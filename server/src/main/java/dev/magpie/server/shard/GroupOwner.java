@@ -20,13 +20,10 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Refused;
 import dev.magpie.server.runtime.SharedQuestion;
 import dev.magpie.server.runtime.Throttle;
-import dev.magpie.server.shard.ClosingRule.State;
-import dev.magpie.server.shard.ClosingRule.Verdict;
 import dev.magpie.server.shard.Inbox.Letter;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.session.Arbitration;
-import dev.magpie.server.shard.session.Awaited;
 import dev.magpie.server.shard.session.NewSpans;
 import dev.magpie.server.shard.session.SessionUsage;
 import dev.magpie.server.shard.session.Sessions;
@@ -61,14 +58,6 @@ final class GroupOwner {
    * on a full processor it would seem to hang, and all its groups would lose their logs.
    */
   private static final int SPANS_PER_STEP = 2048;
-
-  /**
-   * The watermarks come just after a window's end. For so long the group saves and looks at them in
-   * these short steps, and not only on the beat.
-   */
-  private static final long TURN_MS = 100;
-
-  private static final long TURN_STEP_MS = 10;
 
   /** A log's next owner takes a shorter silence for no more than a short pause. */
   private static final long QUIET_MS = 500;
@@ -363,6 +352,7 @@ final class GroupOwner {
     private final Admission admission;
     private final ClosingRule rule;
     private final TroubleWatch trouble;
+    private final WindowJudge judge;
     private final Shortfalls shortfalls;
     private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
     private final Deque<CompletableFuture<Arbitrate.Outcome>> arbitrations = new ArrayDeque<>();
@@ -375,8 +365,6 @@ final class GroupOwner {
     private final Ration ration;
     // Since when its node has been seen not to know the time.
     private long behindSinceMs = Long.MAX_VALUE;
-    // Whether a sender without watermarks was live at the last look.
-    private boolean unmarked;
     private long trimmedAtMs;
     private CompletableFuture<Void> trim = CompletableFuture.completedFuture(null);
 
@@ -388,6 +376,7 @@ final class GroupOwner {
       this.rule = new ClosingRule(context.settingsInForce());
       Interruptions interruptions = new Interruptions(layout, context.timeMs());
       this.trouble = new TroubleWatch(context, loop, state, rule, interruptions, rollCall);
+      this.judge = new WindowJudge(context, state, rule, trouble, marksAreUsed);
       this.shortfalls = new Shortfalls(context, state, rule, interruptions, rollCall, marksAreUsed);
       this.served = new ServedTime(loop, context.clock(), state.stamp());
       this.ration =
@@ -431,11 +420,9 @@ final class GroupOwner {
       trouble.lookForBackpressure(refusedSample);
       trouble.lookForMoves();
       shortfalls.look(hasRoomForEvents());
-      long waitMs = TICK_MS;
-      long sinceEndMs = context.timeMs() - layout.endOf(state.oldestOpen());
-      if (sinceEndMs >= 0) {
+      long waitMs = judge.pauseMs();
+      if (context.currentWindow() > state.oldestOpen()) {
         saveWaiting();
-        waitMs = sinceEndMs < TURN_MS && !unmarked ? TURN_STEP_MS : waitMs;
       }
       long untilSealMs = sealWhatIsDue() - context.timeMs();
       tenure.schedule(Math.max(1, Math.min(waitMs, untilSealMs)), this::tick);
@@ -444,42 +431,13 @@ final class GroupOwner {
     /** Returns when to look again. */
     private long sealWhatIsDue() {
       if (!sealing || awaitsTheTime() || !taken.isEmpty()) {
-        return context.timeMs() + TURN_STEP_MS;
+        return context.timeMs() + WindowJudge.STEP_MS;
       }
-      long nowMs = context.timeMs();
-      trouble.lookForPause();
-      trouble.lookForStall(progressMs);
-      long window = Math.max(state.oldestOpen(), oldestAllowed());
-      Verdict verdict = judge(window, nowMs);
-      while (verdict.state() == State.CLOSED) {
-        verdict = judge(++window, nowMs);
+      WindowJudge.FirstOpen first = judge.firstOpen(progressMs);
+      if (first.window() > state.oldestOpen() && ration.take()) {
+        sealBelow(first.window());
       }
-      if (window > state.oldestOpen() && ration.take()) {
-        sealBelow(window);
-      }
-      return verdict.closesMs();
-    }
-
-    private Verdict judge(long window, long nowMs) {
-      if (nowMs < layout.endOf(window)) {
-        return new Verdict(State.OPEN, layout.endOf(window));
-      }
-      Awaited awaited = state.sessions().awaited(window);
-      unmarked = awaited.unmarked();
-      boolean awaitsNodes = trouble.lookElsewhere(window, awaited);
-      Verdict verdict =
-          rule.judge(window, awaited, !awaited.established() && marksAreUsed.getAsBoolean(), nowMs);
-      if (verdict.state() != State.CLOSED) {
-        return verdict;
-      }
-      if (awaited.heldUp() && awaited.owedShare() >= ClosingRule.NEGLIGIBLE_SHARE) {
-        if (awaitsNodes) {
-          return new Verdict(State.HELD, nowMs + TURN_STEP_MS);
-        }
-        state.sessions().giveUpOnSilent(window);
-      }
-      rule.noteClosed(window, nowMs);
-      return verdict;
+      return first.closesMs();
     }
 
     /**
@@ -757,6 +715,7 @@ final class GroupOwner {
       while (!entries.isEmpty()) {
         tenure.append(entries.remove().toBytes(), () -> {});
       }
+      parts.foldAhead(state.oldestOpen());
       long checkpoint = state.checkpoint();
       sessionUsage = state.sessions().usage();
       long below = state.oldestOpen();

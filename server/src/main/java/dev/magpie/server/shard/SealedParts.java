@@ -1,5 +1,7 @@
 package dev.magpie.server.shard;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.runtime.Loop;
@@ -57,6 +59,9 @@ final class SealedParts {
 
   private record Rebuilt(WindowPart part, Gap emptyAfter) {}
 
+  private record Folding(
+      WindowRecorder recorder, long charge, CompletableFuture<WindowPart> part) {}
+
   private record Tables(long window, CompletableFuture<List<ShardTable>> whenSealed) {}
 
   private final Context context;
@@ -77,6 +82,8 @@ final class SealedParts {
   private @Nullable Tables tables;
   // The size of each part that is done, and the charges of the windows that are being folded.
   private final NavigableMap<Long, Long> sizes = new TreeMap<>();
+  // That of the window at sealedBelow, while its seal is being written.
+  private @Nullable Folding ahead;
   private long cachedBytes;
   private long lastPartBytes = Integer.MAX_VALUE;
   private long sealingBytes;
@@ -123,14 +130,38 @@ final class SealedParts {
     return sealingBytes + cachedBytes + tableBytes;
   }
 
+  /**
+   * Notes a seal that is being written. If it is that of the next window, which somebody awaits,
+   * the fold begins meanwhile. Nobody gets the part before the seal is durable.
+   */
+  void foldAhead(long below) {
+    if (below == sealedBelow + 1
+        && ahead == null
+        && state.lostBelow() <= sealedBelow
+        && parts.containsKey(sealedBelow)) {
+      ahead = beginFold(sealedBelow);
+    }
+  }
+
+  private Folding beginFold(long window) {
+    WindowRecorder recorder = state.release(window);
+    long charge = recorder.charge().bytes();
+    sealingBytes += charge;
+    return new Folding(recorder, charge, fold(recorder));
+  }
+
   /** Notes a durable seal. */
   void sealBelow(long window, long end) {
     // Their rebuilds fail at the lost entries, so they are published as missing.
     long from = Math.max(sealedBelow, Math.min(window, state.lostBelow()));
     List<Long> lost = List.copyOf(parts.subMap(sealedBelow, from).keySet());
     for (long next = from; next < Math.min(window, sealedBelow + KEPT); next++) {
-      if (parts.containsKey(next) || parts.size() < KEPT || hasRoomToSpare()) {
-        seal(next, state.release(next));
+      if (ahead != null) {
+        checkState(ahead.recorder().window() == next, "the window folded ahead was skipped");
+        seal(next, ahead);
+        ahead = null;
+      } else if (parts.containsKey(next) || parts.size() < KEPT || hasRoomToSpare()) {
+        seal(next, beginFold(next));
       }
     }
     long skippedFrom = Math.min(window, Math.max(from, sealedBelow + KEPT));
@@ -141,12 +172,11 @@ final class SealedParts {
     parts.subMap(skippedFrom, window).keySet().forEach(this::rebuild);
   }
 
-  private void seal(long window, WindowRecorder recorder) {
-    long charge = recorder.charge().bytes();
-    sealingBytes += charge;
-    CompletableFuture<WindowPart> sealed = fold(recorder);
-    finish(window, sealed);
-    CompletableFuture<List<ShardTable>> whole = sealed.thenApply(part -> recorder.tables());
+  private void seal(long window, Folding folding) {
+    long charge = folding.charge();
+    finish(window, folding.part());
+    CompletableFuture<List<ShardTable>> whole =
+        folding.part().thenApply(part -> folding.recorder().tables());
     if (context.settings().secondRound()) {
       tables = new Tables(window, whole);
       tableBytes = 0;

@@ -53,7 +53,7 @@ final class Session {
   /**
    * If it is live but there was no room for its progress, the window in which it was last heard.
    */
-  long untrackedWindow = Sessions.NOT_LIVE;
+  long untrackedWindow = LiveSessions.NOT_LIVE;
 
   Session(Account.Source source, long floor, long knownFromMs) {
     this.source = source;
@@ -133,7 +133,7 @@ final class Session {
     if (progress != null) {
       return progress.isDoneWith(window) ? null : progress.asLaggard(source.name);
     }
-    return untrackedWindow == Sessions.NOT_LIVE ? null : Laggard.untracked(source.name);
+    return untrackedWindow == LiveSessions.NOT_LIVE ? null : Laggard.untracked(source.name);
   }
 
   void noteRetry() {
@@ -177,7 +177,7 @@ final class Session {
     }
     if (progress != null) {
       progress.writeTo(out.unsigned(TRACKED), this);
-    } else if (untrackedWindow != Sessions.NOT_LIVE) {
+    } else if (untrackedWindow != LiveSessions.NOT_LIVE) {
       out.unsigned(UNTRACKED).signed(untrackedWindow);
     } else {
       out.unsigned(SILENT);
@@ -198,7 +198,7 @@ final class Session {
     }
     long liveness = in.unsigned();
     session.progress = liveness == TRACKED ? Progress.readFrom(in, session) : null;
-    session.untrackedWindow = liveness == UNTRACKED ? in.signed() : Sessions.NOT_LIVE;
+    session.untrackedWindow = liveness == UNTRACKED ? in.signed() : LiveSessions.NOT_LIVE;
     return session;
   }
 

@@ -16,7 +16,6 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.cluster.AttributeSchedule;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -57,8 +56,6 @@ public final class Sessions {
   private static final double SHARE_OF_EACH = 0.7;
   private static final double SHARE_OF_BOTH = 0.8;
 
-  private static final double SHARE_OF_PROGRESS = 0.08;
-
   // Dynamic thresholds: each may hold this multiple of what is free, and so always leaves some.
   private static final double SOURCE_PER_FREE = 1.0 / 3;
   private static final double EXPORTER_PER_FREE = 2;
@@ -71,7 +68,6 @@ public final class Sessions {
   private static final double LITTLE_FREE = 1.0 / 8;
 
   private static final long UNCOUNTED = -1;
-  static final long NOT_LIVE = Long.MIN_VALUE;
 
   // Objects with compressed pointers. A map's entry is the larger kind that colliding names get.
   private static final int MAP_ENTRY_BYTES = 56 + 11;
@@ -104,6 +100,7 @@ public final class Sessions {
   private final Map<Key, Session> sessions = new HashMap<>();
   private final Map<String, Account> accounts = new TreeMap<>();
   private final Datings datings = new Datings();
+  private final LiveSessions live;
   private final Tombstones tombstones;
   private final SpanMemory spanMemory;
   private long budgetBytes;
@@ -112,10 +109,6 @@ public final class Sessions {
   private long historyBytes;
   // Those whose time is far ahead. They are counted when first needed after a seal.
   private long lastingSessions = UNCOUNTED;
-  private long liveSessions;
-  // The last window in which a live sender was heard whose progress is not known: an exporter, or a
-  // session for whose progress there was no room.
-  private long untrackedWindow = NOT_LIVE;
 
   // Batches that were made before this time may have been saved in entries that are lost.
   private long lostBelowMs;
@@ -126,6 +119,7 @@ public final class Sessions {
   public Sessions(ClusterSettings settings, long budgetBytes) {
     this.layout = settings.layout();
     setBudget(budgetBytes);
+    live = new LiveSessions(layout, sessions.values(), datings);
     spanMemory = new SpanMemory(layout.windowMs(), budgetBytes);
     tombstones = new Tombstones(budgetBytes);
     liveWindows = 1 + settings.graceMs() / layout.windowMs();
@@ -445,8 +439,8 @@ public final class Sessions {
       String source = batch.id().source();
       Account account = accountOf(batch.label().token());
       spanMemory.add(batch.id(), batch.spans(), account, layout.endOf(open.newest()));
-      untrackedWindow = open.newest() - 1;
-      spanMemory.noteLive(source, untrackedWindow, account);
+      live.noteUntracked(open.newest() - 1);
+      spanMemory.noteLive(source, open.newest() - 1, account);
     } else {
       dating = datingFor(batch, open);
       Session session = sessionOf(batch);
@@ -460,25 +454,10 @@ public final class Sessions {
         countAsLasting(session);
       }
       session.noteTime(madeMs);
-      noteProgress(session, batch, open, dating.equals(open));
+      live.add(session, batch, open.newest() - 1, dating.equals(open), budgetBytes);
     }
     shortenHistoriesToFit();
     return dating;
-  }
-
-  private void noteProgress(Session session, BatchHead batch, OpenWindows open, boolean redated) {
-    long window = open.newest() - 1;
-    if (session.progress == null) {
-      if ((liveSessions + 1) * Progress.BYTES > SHARE_OF_PROGRESS * budgetBytes) {
-        untrackedWindow = window;
-        session.untrackedWindow = window;
-        return;
-      }
-      liveSessions++;
-      session.progress = new Progress();
-      session.untrackedWindow = NOT_LIVE;
-    }
-    session.progress.add(batch, redated, window, session, datings, layout);
   }
 
   private OpenWindows datingFor(BatchHead batch, OpenWindows open) {
@@ -524,8 +503,7 @@ public final class Sessions {
   /** Histories keep their share even if the log came from a node with a larger budget. */
   private long freeForHistories() {
     long excess = sessionBytes + spanMemory.bytes() - (long) (SHARE_OF_BOTH * budgetBytes);
-    long progressExcess = liveSessions * Progress.BYTES - (long) (SHARE_OF_PROGRESS * budgetBytes);
-    return budgetBytes + Math.max(0, excess) + Math.max(0, progressExcess) - heapBytes();
+    return budgetBytes + Math.max(0, excess) + live.excessBytes(budgetBytes) - heapBytes();
   }
 
   private void keepLatest(Session session, int batches) {
@@ -541,39 +519,12 @@ public final class Sessions {
   }
 
   public boolean hasLiveSenders() {
-    return liveSessions > 0 || untrackedWindow != NOT_LIVE;
+    return !live.isEmpty();
   }
 
   /** What the live senders still owe to an open window. */
   public Awaited awaited(long window) {
-    boolean established = false;
-    boolean unmarked = untrackedWindow != NOT_LIVE;
-    boolean late = false;
-    boolean heldUp = false;
-    boolean quiet = false;
-    boolean overtaken = false;
-    double usual = 0;
-    double owed = 0;
-    for (Session session : sessions.values()) {
-      Progress progress = session.progress;
-      if (progress != null) {
-        established |= progress.isEstablished();
-        unmarked |= !progress.sendsWatermarks();
-        quiet |=
-            !progress.sendsWatermarks()
-                && progress.wasPunctual()
-                && progress.heardWindow() <= window;
-        usual += progress.usualEvents();
-        if (progress.sendsWatermarks() && !progress.isDoneWith(window)) {
-          late = true;
-          overtaken |= progress.lacksBatchOf(session);
-          heldUp |= progress.wasPunctual() && !progress.hasMarked(layout.endOf(window));
-          owed += progress.owedEvents(window, session, layout);
-        }
-      }
-    }
-    return new Awaited(
-        established, unmarked, late, heldUp, quiet, overtaken, usual == 0 ? 1 : owed / usual);
+    return live.awaited(window);
   }
 
   /** Whether the batch's session is live, and its watermarks show what it still owes. */
@@ -592,13 +543,7 @@ public final class Sessions {
    * The live sessions that are not done with the window, and the live exporters, which never are.
    */
   public List<Laggard> laggardsAt(long window) {
-    List<Laggard> laggards = new ArrayList<>();
-    for (Session session : sessions.values()) {
-      Laggard laggard = session.laggardAt(window);
-      if (laggard != null) {
-        laggards.add(laggard);
-      }
-    }
+    List<Laggard> laggards = live.laggardsAt(window);
     spanMemory.liveSources().forEach(source -> laggards.add(Laggard.untracked(source)));
     return laggards;
   }
@@ -608,9 +553,9 @@ public final class Sessions {
    * found their window open meanwhile, so neither this seal nor the next makes anyone punctual.
    */
   public void ageAfterWaiting(long oldestOpen) {
-    doubtAll();
+    live.doubtAll();
     age(oldestOpen);
-    doubtAll();
+    live.doubtAll();
   }
 
   /**
@@ -618,43 +563,19 @@ public final class Sessions {
    * gets no entry, so a new owner may wait for them once more.
    */
   public void giveUpOnSilent(long window) {
-    for (Session session : sessions.values()) {
-      Progress progress = session.progress;
-      if (progress != null
-          && progress.sendsWatermarks()
-          && !progress.isDoneWith(window)
-          && progress.heardWindow() <= window) {
-        progress.giveUp();
-      }
-    }
-  }
-
-  private void doubtAll() {
-    for (Session session : sessions.values()) {
-      if (session.progress != null) {
-        session.progress.doubt();
-      }
-    }
+    live.giveUpOnSilent(window);
   }
 
   /** To be called at each seal that is on time, before its checkpoint. */
   public void age(long oldestOpen) {
     long liveFrom = oldestOpen - liveWindows;
-    untrackedWindow = untrackedWindow < liveFrom ? NOT_LIVE : untrackedWindow;
+    live.noteSeal(oldestOpen - 1, liveFrom);
     spanMemory.age(layout.startOf(oldestOpen), liveFrom);
     lastingSessions = UNCOUNTED;
     for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, Session> named = all.next();
       Key key = named.getKey();
       Session session = named.getValue();
-      if (session.progress != null && session.progress.heardWindow() >= liveFrom) {
-        session.progress.noteSeal(oldestOpen - 1);
-      } else if (session.progress != null) {
-        liveSessions--;
-        session.progress = null;
-      }
-      session.untrackedWindow =
-          session.untrackedWindow < liveFrom ? NOT_LIVE : session.untrackedWindow;
       long idleSeals = session.age();
       // A timed session sends one batch at a time, so only its last can be in doubt.
       int keptWhenIdle = key.session.startsWith(BatchId.TIMED) ? 1 : 0;
@@ -664,7 +585,7 @@ public final class Sessions {
         OpenWindows dating = last == Session.ABSENT ? null : datings.get(session.datingAt(last));
         tombstones.add(key.source, key.session, session, dating);
         chargeSession(session.source, key.session, -1);
-        liveSessions -= session.progress == null ? 0 : 1;
+        live.count(session, -1);
         all.remove();
       }
     }
@@ -689,9 +610,7 @@ public final class Sessions {
     if (!spanAttributes.equals(AttributeSchedule.NONE)) {
       spanAttributes.writeTo(checkpoint.begin(Checkpoint.Item.ATTRIBUTES));
     }
-    if (untrackedWindow != NOT_LIVE) {
-      checkpoint.begin(Checkpoint.Item.UNTRACKED).signed(untrackedWindow);
-    }
+    live.writeTo(checkpoint);
     for (Account account : accounts.values()) {
       checkpoint.begin(Checkpoint.Item.ACCOUNT).text(account.token).unsigned(account.depth);
     }
@@ -712,7 +631,7 @@ public final class Sessions {
         case FORGOTTEN_SESSIONS -> tombstones.loadForgotten(in);
         case LOSS -> noteLoss(in.unsigned());
         case ATTRIBUTES -> spanAttributes = AttributeSchedule.readFrom(in);
-        case UNTRACKED -> untrackedWindow = in.signed();
+        case UNTRACKED -> live.noteUntracked(in.signed());
         case TOMBSTONE -> tombstones.load(in);
         case ACCOUNT -> accountOf(in.text()).depth = (int) in.unsigned();
         case SESSION -> {
@@ -745,7 +664,7 @@ public final class Sessions {
   public long heapBytes() {
     return sessionBytes
         + historyBytes
-        + liveSessions * Progress.BYTES
+        + live.bytes()
         + datings.bytes()
         + tombstones.bytes()
         + spanMemory.bytes()
@@ -765,7 +684,7 @@ public final class Sessions {
     // With the source's own copy of its name, which all its sessions share.
     sessions.put(new Key(session.source.name, name), session);
     chargeSession(session.source, name, 1);
-    liveSessions += session.progress == null ? 0 : 1;
+    live.count(session, 1);
     chargeHistory(session, 0);
   }
 
