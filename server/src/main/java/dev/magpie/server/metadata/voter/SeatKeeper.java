@@ -148,7 +148,7 @@ public final class SeatKeeper implements AutoCloseable {
     Voter now = voter;
     if (now == null && metadata == null && seating.wasUnseatedByNote()) {
       return List.of(
-          "%s has passed its seat on, as %s says, so it looks for today's voters, or waits for an operator; see \"Former voters\" in docs/design/metadata.md"
+          "%s has passed its seat on, as %s says, so it looks for today's voters, or waits for an operator; see \"Former voters\" in docs/reference/recovery.md"
               .formatted(config.id(), Retirement.fileOf(config)));
     }
     List<String> reasons = now == null ? List.of() : now.waitingFor();

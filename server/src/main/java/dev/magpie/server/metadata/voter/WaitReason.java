@@ -47,7 +47,7 @@ final class WaitReason {
 
   void doubtsHandover(Set<String> doubted) {
     waitBecause(
-        "waits because only %s says that a seat has passed on; see \"Histories that conflict\" in docs/design/metadata.md"
+        "waits because only %s says that a seat has passed on; see \"Histories that conflict\" in docs/reference/recovery.md"
             .formatted(String.join(", ", doubted)));
   }
 
@@ -56,7 +56,7 @@ final class WaitReason {
     text =
         rivals.isEmpty()
             ? ELECTING
-            : "has other writes than %s at the same positions, and waits for more voters to settle that; see \"Two versions of the log\" in docs/design/metadata.md"
+            : "has other writes than %s at the same positions, and waits for more voters to settle that; see \"Two versions of the log\" in docs/reference/recovery.md"
                 .formatted(String.join(", ", rivals));
   }
 
@@ -80,7 +80,7 @@ final class WaitReason {
                   : "waits because more than one voter has a bad disk ("
                       + String.join(", ", behind)
                       + " went back in time or stayed away after give-up), or else another has a disk from a copy of the cluster;")
-              + " see \"Histories that conflict\" in docs/design/metadata.md");
+              + " see \"Histories that conflict\" in docs/reference/recovery.md");
       return;
     }
     String others = (needed - heard.size()) + " more of the voters " + missing;
@@ -113,7 +113,7 @@ final class WaitReason {
       waitBecause(
           "keeps its data and waits, because its history conflicts with that of "
               + String.join(", ", voters)
-              + "; see \"Histories that conflict\" in docs/design/metadata.md");
+              + "; see \"Histories that conflict\" in docs/reference/recovery.md");
     }
     return !voters.isEmpty();
   }
