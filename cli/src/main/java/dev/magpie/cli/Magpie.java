@@ -19,6 +19,7 @@ import dev.magpie.cli.lab.ShapesCommand;
 import dev.magpie.cli.lab.TortureCommand;
 import dev.magpie.cli.read.QueryCommand;
 import dev.magpie.cli.read.ReplayCommand;
+import dev.magpie.cli.read.ReportCommand;
 import dev.magpie.cli.read.RollupCommand;
 import dev.magpie.cli.read.StatusCommand;
 import dev.magpie.cli.read.TopCommand;
@@ -67,6 +68,7 @@ public final class Magpie {
           TopCommand.class,
           RollupCommand.class,
           QueryCommand.class,
+          ReportCommand.class,
           ReplayCommand.class,
           VerifyCommand.class,
           RegionsCommand.class,

@@ -107,11 +107,16 @@ public final class ReplayRows {
   }
 
   private static byte[] fieldOf(String name) {
+    return (quoted(name) + ',').getBytes(UTF_8);
+  }
+
+  /** In quotes, if CSV needs them. */
+  static String quoted(String name) {
     boolean quoted = Names.isPadded(name);
     for (int i = 0; i < name.length(); i++) {
       char next = name.charAt(i);
       quoted |= next == ',' || next == '"' || next == '\n' || next == '\r';
     }
-    return (quoted ? '"' + name.replace("\"", "\"\"") + "\"," : name + ',').getBytes(UTF_8);
+    return quoted ? '"' + name.replace("\"", "\"\"") + '"' : name;
   }
 }

@@ -43,6 +43,9 @@ public record Context(
 
   public static final String BLOCKS_LOG = "blocks";
 
+  /** And this one, for hours and days, once the cluster's first hour has ended. */
+  public static final String HISTORY_LOG = "history";
+
   /** And this one, for the rare result that is too large for its own entry. */
   public static final String OVERFLOW_LOG = "overflow";
 
@@ -60,7 +63,8 @@ public record Context(
   /** Those, and the logs that the owner of the results log writes beside it. */
   public static List<String> allLogsOf(Layout layout) {
     return Stream.concat(
-            logsOf(layout).stream(), Stream.of(SUMMARIES_LOG, BLOCKS_LOG, OVERFLOW_LOG))
+            logsOf(layout).stream(),
+            Stream.of(SUMMARIES_LOG, BLOCKS_LOG, OVERFLOW_LOG, HISTORY_LOG))
         .toList();
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * The counts and latencies of consecutive windows. Immutable.
@@ -291,6 +292,14 @@ public final class RangeSummary {
     return counters().countOf(merchant, column);
   }
 
+  /** The same for many merchants at once. */
+  public List<KeyCount> countsOf(List<byte[]> merchants, ToIntFunction<byte[]> columnOf) {
+    CounterSummary decoded = counters();
+    return merchants.stream()
+        .map(name -> decoded.countOf(name, columnOf.applyAsInt(name)))
+        .toList();
+  }
+
   public List<Answer.Region> regions(double... quantiles) {
     return latencies().answer(quantiles);
   }
@@ -398,7 +407,8 @@ public final class RangeSummary {
         .get();
   }
 
-  private static RangeSummary empty(FoldSettings settings, Gap gap) {
+  /** Stands in for windows that lack all their shards, or a summary. */
+  public static RangeSummary empty(FoldSettings settings, Gap gap) {
     Contribution none = new ShardRecorder(settings, 0).seal(gap.from);
     return encode(
         gap.from,

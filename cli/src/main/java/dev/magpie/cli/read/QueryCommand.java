@@ -37,7 +37,7 @@ public final class QueryCommand implements Callable<Integer> {
     range.check();
     String asked = filters.filter().toParameters() + shown.parameters();
     ClusterApi cluster = url.discover();
-    String path = "/v1/query?" + range.parameters(cluster, "5m") + asked;
+    String path = "/v1/query?" + range.ofEvents(cluster, "5m") + asked;
     byte[] answer;
     try (Activity activity = new Activity("Scanning the saved events")) {
       answer = cluster.read(node -> node.patient().get(path));

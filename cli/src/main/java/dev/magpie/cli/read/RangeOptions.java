@@ -2,14 +2,22 @@ package dev.magpie.cli.read;
 
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.publish.SummaryWriter;
 import java.io.IOException;
+import java.time.YearMonth;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The range that a rollup, a query or a report is about. */
 final class RangeOptions {
+  private static final long HOUR_MS = 3_600_000;
+
   @Option(names = "--from", paramLabel = "W", description = "The first window.")
   private @Nullable String from;
 
@@ -35,8 +43,44 @@ final class RangeOptions {
     WindowOptions.parse(from, to);
   }
 
+  void setMonth(YearMonth month) {
+    if (from != null || to != null || last != null) {
+      throw new IllegalArgumentException("--month does not go with --from, --to or --last");
+    }
+    from = month.atDay(1) + "T00:00:00Z";
+    to = month.atEndOfMonth() + "T23:59:59.999Z";
+  }
+
   /** For a URL's query. */
-  String parameters(ClusterApi cluster, String usualLength)
+  String ofEvents(ClusterApi cluster, String usualLength) throws IOException, InterruptedException {
+    return parametersOf(resolve(cluster, usualLength));
+  }
+
+  /** The same, but an end that is so old that only its hour is kept moves out to a whole hour. */
+  String ofSummaries(ClusterApi cluster, String usualLength)
+      throws IOException, InterruptedException {
+    Rollup.Windows asked = resolve(cluster, usualLength);
+    ClusterStatus status = cluster.read(NodeApi::joinedStatus);
+    Layout layout = Objects.requireNonNull(status.settings()).layout();
+    Long latest = status.latestWindow();
+    return parametersOf(latest == null ? asked : widened(asked, layout, latest));
+  }
+
+  /** An end that is on the hour stays there, as someone means it who asks for 9:00 to 10:00. */
+  static Rollup.Windows widened(Rollup.Windows asked, Layout layout, long latest) {
+    long oldest = latest - SummaryWriter.RETENTION_MS / layout.windowMs();
+    long firstHour = Math.floorDiv(layout.startOf(asked.from()), HOUR_MS);
+    long lastHour = Math.max(firstHour, Math.floorDiv(layout.startOf(asked.to()) - 1, HOUR_MS));
+    return new Rollup.Windows(
+        asked.from() < oldest ? layout.windowOf(firstHour * HOUR_MS - 1) + 1 : asked.from(),
+        asked.to() < oldest ? layout.windowOf((lastHour + 1) * HOUR_MS - 1) : asked.to());
+  }
+
+  private String parametersOf(Rollup.Windows range) {
+    return "from=" + range.from() + "&to=" + range.to() + "&complete_only=" + completeOnly;
+  }
+
+  private Rollup.Windows resolve(ClusterApi cluster, String usualLength)
       throws IOException, InterruptedException {
     WindowOptions.Windows windows = WindowOptions.parse(from, to).resolve(cluster);
     long end =
@@ -51,6 +95,6 @@ final class RangeOptions {
       long lastMs = Durations.parseMs(last == null ? usualLength : last);
       start = end - Math.max(0, lastMs - 1) / cluster.read(NodeApi::settings).layout().windowMs();
     }
-    return "from=" + start + "&to=" + end + "&complete_only=" + completeOnly;
+    return new Rollup.Windows(start, end);
   }
 }

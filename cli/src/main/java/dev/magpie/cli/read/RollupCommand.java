@@ -21,7 +21,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "rollup",
     description = {
-      "Shows one bounded answer for a range of the last 24 hours (the last hour).",
+      "Shows one bounded answer for a range of up to 400 days (the last hour).",
+      "An end that is over 25 hours ago moves out to a whole UTC hour.",
       WindowOptions.HELP
     },
     footer = {
@@ -41,9 +42,9 @@ public final class RollupCommand implements Callable<Integer> {
 
   @Option(
       names = "--step",
-      paramLabel = "N",
-      description = "With --merchant: the least windows in a row; rounded up to a power of 8.")
-  private long step = 1;
+      paramLabel = "STEP",
+      description = "With --merchant: 1h, 6h, 1d, or the least windows in a row.")
+  private String step = "1";
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -54,7 +55,7 @@ public final class RollupCommand implements Callable<Integer> {
           "--q and --under are about regions, and do not go with --merchant");
     }
     ClusterApi cluster = url.discover();
-    String query = range.parameters(cluster, "1h") + latencies;
+    String query = range.ofSummaries(cluster, "1h") + latencies;
     byte[] answer =
         read(
             cluster,
@@ -63,7 +64,7 @@ public final class RollupCommand implements Callable<Integer> {
                 : "/v1/merchants?name="
                     + URLEncoder.encode(merchant, UTF_8)
                     + "&step="
-                    + step
+                    + URLEncoder.encode(step, UTF_8)
                     + "&"
                     + query);
     shown.print(

@@ -123,6 +123,9 @@ class OpenApiIT {
             "/v1/rollup?",
             "/v1/query?under_us=9&",
             "/v1/series?step=8&",
+            "/v1/series?step=1h&",
+            "/v1/report?",
+            "/v1/report?format=json&",
             "/v1/merchants/m?",
             "/v1/merchants?name=m&")) {
       assertThat(caller.until(200, "GET", path + range)).contains("before_first");

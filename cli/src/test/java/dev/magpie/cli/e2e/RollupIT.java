@@ -159,7 +159,7 @@ class RollupIT {
     assertRefused(readers, "/v1/merchants/m" + unfinished, 409, "complete_only");
     assertRefused(
         readers, "/v1/rollup" + range(first, last) + "&complete_only=1", 400, "complete_only");
-    assertRefused(readers, "/v1/rollup" + range(first - 100_000, last), 400, "to");
+    assertRefused(readers, "/v1/rollup" + range(first - 401 * 86_400, last), 400, "to");
     assertRefused(readers, "/v1/rollup" + range(Long.MAX_VALUE, Long.MAX_VALUE), 400, "from");
     assertRefused(readers, "/v1/series" + range(first, last) + "&step=0", 400, "step");
     assertRefused(readers, "/v1/merchants" + range(first, last), 400, "name");

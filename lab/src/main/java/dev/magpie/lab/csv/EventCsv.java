@@ -52,7 +52,7 @@ public final class EventCsv {
       Stream.concat(COLUMNS.stream(), Stream.of("shard", "window", FAILED)).toList();
 
   /** A spreadsheet takes a cell that begins with this for text, whatever follows. */
-  static final String TEXT_MARK = "'";
+  public static final String TEXT_MARK = "'";
 
   /** An event and the source that sent it. */
   public record Row(String source, Event event) {}

@@ -73,6 +73,10 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
 
   /** Logs are trimmed by whole segments, so this is how long data may outlive its retention. */
   private static Duration segmentAge(NodeConfig config, String log) {
+    if (log.equals(Context.HISTORY_LOG)) {
+      // It gets an entry an hour, and keeps them for over a year.
+      return Duration.ofDays(1);
+    }
     long retentionMs =
         List.of(
                     Context.RESULTS_LOG,

@@ -169,7 +169,7 @@ public final class ResultFeed {
    * The results below this window may be deleted. Unlike {@link #oldestKept} it does not rest on
    * what other nodes have said, since a deletion cannot be undone.
    */
-  long resultsTrimmableBelow() {
+  public long resultsTrimmableBelow() {
     return Objects.requireNonNull(logged.get()).resultsBelow();
   }
 
@@ -184,7 +184,7 @@ public final class ResultFeed {
   }
 
   /** For results: the longest that any member has been told. */
-  long retentionMs() {
+  public long retentionMs() {
     return SharedSettings.longest(
         context.directory().view(), SharedSettings::resultsRetentionMs, retentionMs);
   }

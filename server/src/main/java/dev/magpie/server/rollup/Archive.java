@@ -23,16 +23,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 
 /**
- * The stored summaries of windows and blocks, as one node reads them. All that it caches is
- * immutable, but for lost windows, which a node that was given up may bring back. Nothing is kept
- * on its disk. Belongs to its loop, and its futures complete there.
+ * The stored summaries of windows, blocks and periods, as one node reads them. All that it caches
+ * is immutable, but for lost windows, which a node that was given up may bring back. Nothing is
+ * kept on its disk. Belongs to its loop, and its futures complete there.
  */
 final class Archive {
-  /** Asks how many blocks are known to be durable. */
+  /** Asks how many blocks and periods are known to be durable. */
   @Peers.Named("rollup.count-blocks")
   record CountBlocks() implements Peers.Request<BlockCount> {}
 
-  record BlockCount(long durable) {}
+  record BlockCount(long durable, long periods) {}
 
   static final long PATIENCE_MS = 2500;
   private static final long COUNT_TIMEOUT_MS = 300;
@@ -40,7 +40,8 @@ final class Archive {
   private final Context context;
   private final Loop loop;
   private final ResultFeed feed;
-  private final Cache<Block, RangeSummary> cache;
+  private final Cache<FixedRange, RangeSummary> cache;
+  private final HistoryLog history;
   private final LossChecks losses;
   private final AtomicLong durableBlocks = new AtomicLong();
 
@@ -48,6 +49,7 @@ final class Archive {
     this.context = context;
     this.loop = loop;
     this.feed = feed;
+    this.history = new HistoryLog(context, feed);
     this.cache = cacheOf(context.heap().rollups(), RangeSummary::heapBytes);
     this.losses =
         new LossChecks(
@@ -57,7 +59,9 @@ final class Archive {
             (from, end) -> context.logs().read(Context.SUMMARIES_LOG, from, end));
     context
         .peers()
-        .serve(CountBlocks.class, query -> completedFuture(new BlockCount(durableBlocks.get())));
+        .serve(
+            CountBlocks.class,
+            query -> completedFuture(new BlockCount(durableBlocks.get(), history.durable())));
   }
 
   /**
@@ -72,6 +76,11 @@ final class Archive {
   }
 
   /** Thread-safe. */
+  HistoryLog history() {
+    return history;
+  }
+
+  /** Thread-safe. */
   long oldestKept() {
     return feed.oldestSummaryKept();
   }
@@ -82,22 +91,30 @@ final class Archive {
   }
 
   /** Asks the publisher if some of these blocks may be stored without this node knowing. */
-  CompletableFuture<Void> lookOutFor(List<Block> blocks) {
+  CompletableFuture<Void> lookOutFor(List<? extends FixedRange> blocks) {
     if (blocks.stream().allMatch(block -> isDurable(block) || cache.getIfPresent(block) != null)) {
       return completedFuture(null);
     }
     return context
         .askOwner(Context.RESULTS_LOG, new CountBlocks(), COUNT_TIMEOUT_MS)
-        .exceptionally(failure -> new BlockCount(0))
-        .thenAcceptAsync(count -> noteDurable(count.durable()), loop);
+        .exceptionally(failure -> new BlockCount(0, 0))
+        .thenAcceptAsync(
+            count -> {
+              noteDurable(count.durable());
+              history.noteDurable(count.periods());
+            },
+            loop);
   }
 
   /**
    * The summaries of those of the blocks that are at hand or stored, which a single window always
    * is. All their windows must be published.
    */
-  CompletableFuture<List<Optional<RangeSummary>>> find(List<Block> blocks) {
-    return Futures.valuesOf(blocks.stream().map(this::find).toList())
+  CompletableFuture<List<Optional<RangeSummary>>> find(List<? extends FixedRange> blocks) {
+    return Futures.valuesOf(
+            blocks.stream()
+                .map(one -> one instanceof Block block ? find(block) : find((Period) one))
+                .toList())
         .thenApplyAsync(found -> found, loop);
   }
 
@@ -108,7 +125,7 @@ final class Archive {
   }
 
   /** The one way in which a block is made, by the publisher and by readers alike. */
-  RangeSummary make(Block block, List<RangeSummary> children) {
+  RangeSummary make(FixedRange block, List<RangeSummary> children) {
     return keep(block, SummaryWriter.fit(RangeMerger.fold(children, context)));
   }
 
@@ -120,6 +137,14 @@ final class Archive {
                 block.level() > 0 && found.filter(Archive::hasLoss).isPresent()
                     ? isLossUnchanged(found.get()).thenApply(same -> found.filter(any -> same))
                     : completedFuture(found));
+  }
+
+  private CompletableFuture<Optional<RangeSummary>> find(Period period) {
+    RangeSummary cached = cache.getIfPresent(period);
+    return cached != null && !hasLoss(cached)
+        ? completedFuture(Optional.of(cached))
+        : Retry.within(PATIENCE_MS, loop, () -> history.read(period))
+            .thenApply(found -> found.map(summary -> keep(period, summary)));
   }
 
   private CompletableFuture<Boolean> isLossUnchanged(RangeSummary block) {
@@ -155,8 +180,14 @@ final class Archive {
             : RangeSummary.lost(context.foldSettings(), window).toBytes());
   }
 
-  private boolean isDurable(Block block) {
-    return block.level() == 0 || block.index() < durableBlocks.get();
+  private boolean isDurable(FixedRange range) {
+    return range instanceof Period period
+        ? history.isDurable(period)
+        : isWindow(range) || range.index() < durableBlocks.get();
+  }
+
+  private static boolean isWindow(FixedRange range) {
+    return range instanceof Block block && block.level() == 0;
   }
 
   /** No bytes stand for a summary that was not stored. */
@@ -187,12 +218,12 @@ final class Archive {
             RangeSummary.unknown(context.foldSettings(), context.firstWindow() + block.start()));
   }
 
-  private RangeSummary keep(Block block, RangeSummary summary) {
+  private RangeSummary keep(FixedRange block, RangeSummary summary) {
     long first = context.firstWindow();
     if (summary.from() != first + block.start() || summary.to() != first + block.end() - 1) {
       throw new IllegalStateException(summary + " are stored in the place of " + block);
     }
-    if (block.level() > 0 || !hasLoss(summary)) {
+    if (!isWindow(block) || !hasLoss(summary)) {
       cache.put(block, summary);
     } else {
       losses.forget(summary.from(), summary.to() + 1);

@@ -39,7 +39,7 @@ final class ArchiveWalk {
   }
 
   /** Gives each block's summary in turn. One that is not stored is folded from its children. */
-  CompletableFuture<Void> forEach(List<Block> blocks, Consumer<RangeSummary> sink) {
+  CompletableFuture<Void> forEach(List<? extends FixedRange> blocks, Consumer<RangeSummary> sink) {
     return archive.lookOutFor(blocks).thenCompose(known -> walk(blocks, sink));
   }
 
@@ -47,11 +47,12 @@ final class ArchiveWalk {
     return archive.resultOf(window);
   }
 
-  private CompletableFuture<Void> walk(List<Block> blocks, Consumer<RangeSummary> sink) {
+  private CompletableFuture<Void> walk(
+      List<? extends FixedRange> blocks, Consumer<RangeSummary> sink) {
     if (blocks.isEmpty()) {
       return completedFuture(null);
     }
-    List<Block> batch = blocks.subList(0, Math.min(blocks.size(), Block.CHILDREN));
+    List<? extends FixedRange> batch = blocks.subList(0, Math.min(blocks.size(), Block.CHILDREN));
     reads += batch.size();
     if (reads > MAX_READS || loop.nowMs() > deadlineMs) {
       throw tooSlow();
@@ -63,10 +64,12 @@ final class ArchiveWalk {
   }
 
   private CompletableFuture<Void> deliver(
-      List<Block> batch, List<Optional<RangeSummary>> found, Consumer<RangeSummary> sink) {
+      List<? extends FixedRange> batch,
+      List<Optional<RangeSummary>> found,
+      Consumer<RangeSummary> sink) {
     CompletableFuture<Void> done = completedFuture(null);
     for (int i = 0; i < batch.size(); i++) {
-      Block block = batch.get(i);
+      FixedRange block = batch.get(i);
       Optional<RangeSummary> stored = found.get(i);
       done =
           done.thenCompose(
@@ -77,7 +80,7 @@ final class ArchiveWalk {
     return done;
   }
 
-  private CompletableFuture<RangeSummary> make(Block block) {
+  private CompletableFuture<RangeSummary> make(FixedRange block) {
     List<RangeSummary> children = new ArrayList<>();
     return walk(block.children(), children::add).thenApply(done -> archive.make(block, children));
   }

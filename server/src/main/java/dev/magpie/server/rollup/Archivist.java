@@ -11,15 +11,22 @@ import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.ShardSet;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the publisher on its node, folds published windows into blocks, and trims what has
- * expired. Blocks only save readers work, so nothing waits for it. Belongs to the tenure's loop.
+ * Follows the publisher on its node, folds published windows into blocks and periods, and trims
+ * what has expired. Blocks only save readers work, and an hour can be folded for a day after its
+ * end, so nothing waits for it. Belongs to the tenure's loop.
  *
  * <p>Invariant: entry {@code i} of the blocks log is {@code Block.at(i)}, or is empty if that block
  * had expired or was too large.
@@ -37,12 +44,16 @@ final class Archivist {
   private final Archive archive;
   private final Loop archiveLoop;
   private final SideLog log;
-  private boolean making;
+  private final Hours hours;
+  private @Nullable SideLog historyLog;
+  // The logs whose next entry is being made.
+  private final Set<SideLog> making = new HashSet<>();
 
   Archivist(Context context, Tenure tenure, ResultFeed feed, Archive archive, Loop archiveLoop) {
     this.context = context;
     this.tenure = tenure;
     this.feed = feed;
+    this.hours = Hours.of(context);
     this.archive = archive;
     this.archiveLoop = archiveLoop;
     // A block has a fixed index, and may be made again.
@@ -56,23 +67,40 @@ final class Archivist {
 
   private void advance() {
     archive.noteDurable(log.end());
-    Block next = Block.at(log.end());
-    if (making || context.firstWindow() + next.end() - 1 > feed.latest() || !log.isReady()) {
+    Block block = Block.at(log.end());
+    store(log, block, this::entryOf);
+
+    long periods = historyLog == null ? 0 : historyLog.end();
+    archive.history().noteDurable(periods);
+    // An hour waits for its blocks, or it would be folded from single windows.
+    long folded = Math.min(feed.latest() + 1, context.firstWindow() + block.end() - 1);
+    if (periods < Period.countBefore(hours, hours.hourOf(folded)) && archive.history().isKept()) {
+      if (historyLog == null) {
+        historyLog = new SideLog(context, tenure, Context.HISTORY_LOG, lost -> lost + 1);
+      }
+      store(historyLog, Period.at(hours, periods), this::entryOf);
+    }
+  }
+
+  private <R extends FixedRange> void store(
+      SideLog into, R next, Function<R, CompletableFuture<byte[]>> make) {
+    if (context.firstWindow() + next.end() - 1 > feed.latest()
+        || !into.isReady()
+        || !making.add(into)) {
       return;
     }
-    making = true;
     tenure
         .loop()
         .after(
-            completedFuture(next).thenComposeAsync(this::entryOf, archiveLoop),
+            completedFuture(next).thenComposeAsync(make, archiveLoop),
             entry -> {
-              making = false;
-              if (log.isReady() && log.end() == next.index()) {
-                log.append(entry, index -> advance(), () -> {});
+              making.remove(into);
+              if (into.isReady() && into.end() == next.index()) {
+                into.append(entry, index -> advance(), () -> {});
               }
             },
             failure -> {
-              making = false;
+              making.remove(into);
               LOG.debug("Cannot fold {} for now: {}", next, Retry.reasonOf(failure));
             });
   }
@@ -81,20 +109,45 @@ final class Archivist {
     if (context.firstWindow() + block.start() < archive.oldestKept()) {
       return completedFuture(NOT_STORED);
     }
+    return foldChildren(block);
+  }
+
+  /** An hour has a gap for the windows that have expired, as after an upgrade from 0.3. */
+  private CompletableFuture<byte[]> entryOf(Period period) {
+    if (period.level() > 0) {
+      return foldChildren(period);
+    }
+    long keptFrom = Math.max(period.from(), Math.min(archive.oldestKept(), period.to() + 1));
+    List<RangeSummary> parts = new ArrayList<>();
+    if (keptFrom > period.from()) {
+      parts.add(
+          RangeSummary.empty(
+              context.foldSettings(),
+              new RangeSummary.Gap(period.from(), keptFrom - 1, ShardSet.of())));
+    }
+    return new ArchiveWalk(archive, archiveLoop)
+        .forEach(
+            Block.cover(keptFrom - context.firstWindow(), period.end(), Block.MAX_LEVEL),
+            parts::add)
+        .thenApply(done -> fold(period, parts));
+  }
+
+  private CompletableFuture<byte[]> foldChildren(FixedRange range) {
     return archive
-        .find(block.children())
+        .find(range.children())
         .thenApply(
             found -> {
               List<RangeSummary> children = found.stream().flatMap(Optional::stream).toList();
-              if (children.size() < found.size()) {
-                return NOT_STORED;
-              }
-              try {
-                return storedFormOf(archive.make(block, children));
-              } catch (Refusal tooLarge) {
-                return NOT_STORED;
-              }
+              return children.size() < found.size() ? NOT_STORED : fold(range, children);
             });
+  }
+
+  private byte[] fold(FixedRange range, List<RangeSummary> parts) {
+    try {
+      return storedFormOf(archive.make(range, parts));
+    } catch (Refusal tooLarge) {
+      return NOT_STORED;
+    }
   }
 
   /**
@@ -108,6 +161,14 @@ final class Archivist {
 
   /** If it fails, the next one makes up for it. */
   private void trim() {
+    if (historyLog != null) {
+      long hour = hours.hourOf(archive.history().oldestKept(feed.resultsTrimmableBelow()));
+      if (hour > hours.first()) {
+        context
+            .logs()
+            .trim(Context.HISTORY_LOG, Math.min(Period.countBefore(hours, hour), historyLog.end()));
+      }
+    }
     long oldest = feed.summariesTrimmableBelow();
     if (oldest > context.firstWindow()) {
       long expiredBlocks = Block.countWithin(oldest - context.firstWindow());

@@ -8,7 +8,7 @@ import java.util.List;
  * the same few blocks, and a block is always the fold of its eight children. So an answer does not
  * depend on which blocks happen to be stored or cached.
  */
-record Block(long start, int level) {
+record Block(long start, int level) implements FixedRange {
   static final int CHILDREN = 8;
   static final int MAX_LEVEL = 20;
 
@@ -49,15 +49,18 @@ record Block(long start, int level) {
   }
 
   /** Its entry in the blocks log, which is in the order in which blocks can be made. */
-  long index() {
+  @Override
+  public long index() {
     return countWithin(end() - 1) + level - 1;
   }
 
-  long end() {
+  @Override
+  public long end() {
     return start + lengthAt(level);
   }
 
-  List<Block> children() {
+  @Override
+  public List<Block> children() {
     return cover(start, end(), level - 1);
   }
 }

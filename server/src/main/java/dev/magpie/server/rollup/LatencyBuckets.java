@@ -24,7 +24,7 @@ public record LatencyBuckets(Map<String, List<Long>> byRegion) {
     public CompletableFuture<LatencyBuckets> answer(Context context, ArchiveWalk walk) {
       LatencyBuckets sum = new LatencyBuckets(new TreeMap<>());
       return walk.forEach(
-              span.blocks(context.firstWindow(), Block.MAX_LEVEL),
+              span.parts(Hours.of(context)),
               part ->
                   part.forEachRegion((region, latencies) -> sum.add(region, countsOf(latencies))))
           .thenApply(done -> sum);

@@ -18,36 +18,37 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One merchant's count over time. A point is a block, or at the ends of the range a part of one.
- * Bounds of disjoint windows add, so no summaries are merged here.
+ * One merchant's count over time. Bounds of disjoint windows add, so no summaries are merged here.
  */
-record MerchantQuestion(Span span, String merchant, long leastStep)
+record MerchantQuestion(Span span, String merchant, Step leastStep)
     implements Question<MerchantHistory> {
   @Override
   public CompletableFuture<MerchantHistory> answer(Context context, ArchiveWalk walk) {
     Layout layout = context.layout();
-    long first = context.firstWindow();
-    int level = span.levelOfPoints(first, leastStep);
-    long step = Block.lengthAt(level);
+    Grid grid = Grid.of(span, leastStep, Hours.of(context));
     byte[] name = merchant.getBytes(UTF_8);
     int column = layout.columnOf(name, 0, name.length);
     Map<Long, Point> points = new TreeMap<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
     List<RangeSummary.Run> cutShort = new ArrayList<>();
     return walk.forEach(
-            span.blocks(first, level),
+            grid.parts(),
             part -> {
               RangeSummary.extend(gaps, part.gaps());
               RangeSummary.extendRuns(cutShort, part.cutShort());
               points.merge(
-                  (part.from() - first) / step,
+                  grid.pointAt(part.from()),
                   pointOf(layout, part, part.countOf(name, column)),
                   MerchantQuestion::join);
             })
         .thenApply(
             done ->
                 historyOf(
-                    layout, step, List.copyOf(points.values()), span.missing(gaps), cutShort));
+                    layout,
+                    grid.step(),
+                    List.copyOf(points.values()),
+                    span.missing(gaps),
+                    cutShort));
   }
 
   @Override

@@ -17,7 +17,7 @@ record RangeQuestion(Span span, LatencyQuestion latencies) implements Question<R
   @Override
   public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk) {
     RangeMerger merger = new RangeMerger(context);
-    return walk.forEach(span.blocks(context.firstWindow(), Block.MAX_LEVEL), merger::add)
+    return walk.forEach(span.parts(Hours.of(context)), merger::add)
         .thenCompose(
             done -> {
               boolean empty = merger.isEmpty();

@@ -9,7 +9,6 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
-import dev.magpie.server.publish.SummaryWriter;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.Tenure;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -30,6 +30,10 @@ public final class Rollups {
   /** Two, so that one can fold while the other waits for storage. */
   private static final int MAX_RUNNING = 2;
 
+  /** A summary lists hardly more merchants. */
+  private static final int MAX_REPORTED = 4000;
+
+  private static final int MAX_DAYS = 400;
   private static final int MAX_WAITING = 32;
   private static final long ANSWER_CACHE_BYTES = 4 << 20;
 
@@ -73,15 +77,13 @@ public final class Rollups {
     return ask(from, to, span -> new RangeQuestion(span, latencies));
   }
 
-  /** Each point has at least {@code leastStep} windows, apart from the first and the last. */
-  public CompletableFuture<Answer> history(String merchant, long from, long to, long leastStep) {
-    checkStep(leastStep);
+  /** Each point is at least as long as the step, apart from the first and the last. */
+  public CompletableFuture<Answer> history(String merchant, long from, long to, Step leastStep) {
     return ask(from, to, span -> new MerchantQuestion(span, merchant, leastStep));
   }
 
   public CompletableFuture<Answer> series(
-      long from, long to, long leastStep, LatencyQuestion latencies) {
-    checkStep(leastStep);
+      long from, long to, Step leastStep, LatencyQuestion latencies) {
     return ask(from, to, span -> new SeriesQuestion(span, leastStep, latencies));
   }
 
@@ -90,22 +92,22 @@ public final class Rollups {
         .thenApply(answer -> Json.read(answer.json(), LatencyBuckets.class));
   }
 
-  private static void checkStep(long leastStep) {
-    if (leastStep < 1 || leastStep > Integer.MAX_VALUE) {
-      throw Refusal.invalid("step", "must be 1 to " + Integer.MAX_VALUE + " windows");
+  public CompletableFuture<Answer> report(long from, long to, Step step, long merchants) {
+    if (merchants < 1 || merchants > MAX_REPORTED) {
+      throw Refusal.invalid("top", "must be 1 to " + MAX_REPORTED);
     }
+    return ask(from, to, span -> new ReportQuestion(span, step, (int) merchants));
   }
 
-  /** A day, and room for a chart to round both its ends outwards. */
   private long longestRange() {
-    return SummaryWriter.RETENTION_MS / context.layout().windowMs() + 1;
+    return TimeUnit.DAYS.toMillis(MAX_DAYS) / context.layout().windowMs() + 1;
   }
 
   private <A> CompletableFuture<Answer> ask(long from, long to, Function<Span, Question<A>> about) {
     Span.checkStart(from, context.layout());
     if (to < from || to - from >= longestRange()) {
       throw Refusal.invalid(
-          "to", "must end a range of 1 to " + longestRange() + " windows: 25 hours");
+          "to", "must end a range of 1 to " + longestRange() + " windows: " + MAX_DAYS + " days");
     }
     // "Not published" is never said from a view that may lag.
     return (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
@@ -125,7 +127,11 @@ public final class Rollups {
   }
 
   private Span spanOf(long from, long to) {
-    return Span.of(from, to, context.firstWindow(), archive.oldestKept(), feed.latest());
+    Span span = Span.of(from, to, context.firstWindow(), archive.oldestKept(), feed.latest());
+    HistoryLog history = archive.history();
+    return history.isKept()
+        ? span.withHistory(Hours.of(context), history.oldestKept(feed.oldestKept()))
+        : span;
   }
 
   private <A> CompletableFuture<Answer> share(Question<A> question) {

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Each region's percentiles over time. A point says what a rollup of its windows would. */
-record SeriesQuestion(Span span, long leastStep, LatencyQuestion latencies)
+record SeriesQuestion(Span span, Step leastStep, LatencyQuestion latencies)
     implements Question<Series> {
   /** Regions in all points together: some 5 MB of JSON. */
   private static final int MAX_REGIONS = 20_000;
@@ -29,21 +29,19 @@ record SeriesQuestion(Span span, long leastStep, LatencyQuestion latencies)
   @Override
   public CompletableFuture<Series> answer(Context context, ArchiveWalk walk) {
     Layout layout = context.layout();
-    long first = context.firstWindow();
-    int level = span.levelOfPoints(first, leastStep);
-    long step = Block.lengthAt(level);
+    Grid grid = Grid.of(span, leastStep, Hours.of(context));
     List<Series.Point> points = new ArrayList<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
     List<RangeSummary.Run> cutShort = new ArrayList<>();
     RangeMerger merger = new RangeMerger(context);
     return walk.forEach(
-            span.blocks(first, level),
+            grid.parts(),
             part -> {
               RangeSummary.extend(gaps, part.gaps());
               RangeSummary.extendRuns(cutShort, part.cutShort());
               merger.add(part);
               long next = part.to() + 1;
-              if ((next - first) % step == 0 || next == span.keptEnd()) {
+              if (grid.pointAt(next) != grid.pointAt(part.to()) || next == span.keptEnd()) {
                 points.add(pointOf(layout, merger.fold()));
               }
               if (regionsIn(points) > MAX_REGIONS) {
@@ -62,7 +60,7 @@ record SeriesQuestion(Span span, long leastStep, LatencyQuestion latencies)
                   span.windowsWithout(missing),
                   missing,
                   Span.windowsOf(cutShort),
-                  step,
+                  grid.step(),
                   List.copyOf(points),
                   regionEventsOf(points));
             });

@@ -11,17 +11,42 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The windows that were asked for, {@code [from, end)}, cut into four runs, of which any may be
- * empty: before the cluster's first, expired, kept, and not yet published.
+ * The windows that were asked for, {@code [from, end)}, cut into runs, of which any may be empty:
+ * before the cluster's first, expired, kept, expired again, and not yet published.
+ *
+ * @param needsHistory some of those that are kept are so only as whole hours. Only then can the
+ *     range end within an hour whose windows have expired
  */
-public record Span(long from, long expiredFrom, long keptFrom, long keptEnd, long end) {
-  private static final int MAX_POINTS = 400;
-
+public record Span(
+    long from,
+    long expiredFrom,
+    long keptFrom,
+    long keptEnd,
+    long publishedEnd,
+    long end,
+    boolean needsHistory) {
   public static Span of(long from, long to, long firstWindow, long oldestKept, long latest) {
     long end = to + 1;
     long expiredFrom = clamp(firstWindow, from, end);
     long keptFrom = clamp(oldestKept, expiredFrom, end);
-    return new Span(from, expiredFrom, keptFrom, clamp(latest + 1, keptFrom, end), end);
+    long keptEnd = clamp(latest + 1, keptFrom, end);
+    return new Span(from, expiredFrom, keptFrom, keptEnd, keptEnd, end, false);
+  }
+
+  /** Also keeps the whole hours from this window on. */
+  Span withHistory(Hours hours, long oldest) {
+    long hoursFrom = hours.startOf(hours.firstFrom(Math.max(expiredFrom, oldest)));
+    long hoursEnd = hours.startOf(hours.hourOf(keptEnd));
+    return hoursFrom >= Math.min(keptFrom, hoursEnd)
+        ? this
+        : new Span(
+            from,
+            expiredFrom,
+            hoursFrom,
+            hoursEnd < keptFrom ? hoursEnd : keptEnd,
+            publishedEnd,
+            end,
+            true);
   }
 
   /** Refuses a window so far out that its time could overflow. */
@@ -40,16 +65,25 @@ public record Span(long from, long expiredFrom, long keptFrom, long keptEnd, lon
     return Block.cover(keptFrom - firstWindow, keptEnd - firstWindow, maxLevel);
   }
 
-  /** The lowest level whose blocks have so many windows, and cut the range into few enough. */
-  int levelOfPoints(long firstWindow, long leastStep) {
-    int level = 0;
-    for (long step = 1;
-        step < leastStep
-            || (keptEnd - 1 - firstWindow) / step - (keptFrom - firstWindow) / step >= MAX_POINTS;
-        step *= Block.CHILDREN) {
-      level++;
-    }
-    return level;
+  /** The parts of which a rollup is folded. */
+  List<? extends FixedRange> parts(Hours hours) {
+    return needsHistory
+        ? periods(hours, Period.MAX_LEVEL)
+        : blocks(hours.firstWindow(), Block.MAX_LEVEL);
+  }
+
+  /** Periods for the whole hours, and blocks for the windows before and after those. */
+  List<FixedRange> periods(Hours hours, int maxLevel) {
+    long first = hours.firstWindow();
+    long firstHour = hours.firstFrom(keptFrom);
+    long endHour = hours.hourOf(keptEnd);
+    long headEnd = clamp(hours.startOf(firstHour), keptFrom, keptEnd);
+    long tailFrom = clamp(hours.startOf(endHour), headEnd, keptEnd);
+    List<FixedRange> parts =
+        new ArrayList<>(Block.cover(keptFrom - first, headEnd - first, Block.MAX_LEVEL));
+    parts.addAll(Period.cover(hours, firstHour, endHour, maxLevel));
+    parts.addAll(Block.cover(tailFrom - first, keptEnd - first, Block.MAX_LEVEL));
+    return parts;
   }
 
   /** How many of the windows are not left out whole. */
@@ -68,7 +102,8 @@ public record Span(long from, long expiredFrom, long keptFrom, long keptEnd, lon
       List<Integer> shards = gap.shards().stream().boxed().toList();
       missing.add(new Missing(gap.from(), gap.to(), reasonOf(gap), shards));
     }
-    missing.add(new Missing(keptEnd, to(), Missing.NOT_PUBLISHED, List.of()));
+    missing.add(new Missing(keptEnd, publishedEnd - 1, Missing.EXPIRED, List.of()));
+    missing.add(new Missing(publishedEnd, to(), Missing.NOT_PUBLISHED, List.of()));
     return missing.stream().filter(run -> run.from() <= run.to()).toList();
   }
 

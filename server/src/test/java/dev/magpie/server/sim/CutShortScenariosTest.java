@@ -19,6 +19,7 @@ import dev.magpie.server.credit.Credit;
 import dev.magpie.server.credit.Credits;
 import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
+import dev.magpie.server.rollup.Step;
 import dev.magpie.server.sim.Model.Published;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -250,7 +251,8 @@ class CutShortScenariosTest {
     long to = results.get(results.size() - 1).window();
     Rollups rollups = requireNonNull(world.hosts.get(1).core()).rollups();
     CompletableFuture<Rollups.Answer> whole = rollups.rollup(from, to, LatencyQuestion.USUAL);
-    CompletableFuture<Rollups.Answer> overTime = rollups.series(from, to, 1, LatencyQuestion.USUAL);
+    CompletableFuture<Rollups.Answer> overTime =
+        rollups.series(from, to, Step.ofWindows(1), LatencyQuestion.USUAL);
     world.scheduler.runFor(1000);
 
     Rollup rollup = Json.read(whole.getNow(null).json(), Rollup.class);

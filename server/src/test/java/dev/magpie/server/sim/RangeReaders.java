@@ -10,6 +10,7 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
+import dev.magpie.server.rollup.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -63,7 +64,9 @@ final class RangeReaders {
     long shownBefore = shown.getAsLong();
     calls.askAny(
         core ->
-            core.rollups().series(from, to, scheduler.upTo(70), ASKED).thenApply(as(Series.class)),
+            core.rollups()
+                .series(from, to, Step.ofWindows(scheduler.upTo(70)), ASKED)
+                .thenApply(as(Series.class)),
         series -> {
           checkMissing(from, to, series.missing(), shownBefore);
           long events = series.points().stream().mapToLong(Series.Point::events).sum();
@@ -130,7 +133,7 @@ final class RangeReaders {
     calls.askAny(
         core ->
             core.rollups()
-                .history(merchant, from, to, scheduler.chance(0.5) ? 1 : step)
+                .history(merchant, from, to, Step.ofWindows(scheduler.chance(0.5) ? 1 : step))
                 .thenApply(as(MerchantHistory.class)),
         history -> {
           checkMissing(from, to, history.missing(), shownBefore);

@@ -1,9 +1,11 @@
 package dev.magpie.server.api.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Lacks;
+import dev.magpie.protocol.MerchantReport;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Refusal;
@@ -14,7 +16,9 @@ import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.routes.WindowParameters.Range;
 import dev.magpie.server.rollup.Rollups;
+import dev.magpie.server.rollup.Step;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -63,6 +67,24 @@ final class RangeReads {
         Response.streamed(Response.JSON, new AwaitedBody(json, () -> asked.cancel(false))));
   }
 
+  CompletableFuture<Response> report(Request request, Executor workers) {
+    Range range = new WindowParameters(backend).range(request);
+    Step step = Step.parse(Objects.requireNonNullElse(request.parameter("step"), "1d"));
+    long top = Request.number("top", Objects.requireNonNullElse(request.parameter("top"), "100"));
+    String format = Objects.requireNonNullElse(request.parameter("format"), "csv");
+    if (!List.of("csv", "json").contains(format)) {
+      throw Refusal.invalid("format", "must be csv or json");
+    }
+    return respond(
+            isCompleteOnly(request), backend.rollups().report(range.from(), range.to(), step, top))
+        .thenApplyAsync(json -> format.equals("json") ? json : asCsv(json), workers);
+  }
+
+  private static Response asCsv(Response json) {
+    String csv = Json.read(json.bytes(), MerchantReport.class).toCsv(name -> name);
+    return Response.of(200, "text/csv; charset=utf-8; header=present", csv.getBytes(UTF_8));
+  }
+
   /** The name may come in the query, since browsers rewrite a path that ends in dots. */
   CompletableFuture<Response> merchant(Request request, String inPath) {
     Range range = new WindowParameters(backend).range(request);
@@ -108,9 +130,8 @@ final class RangeReads {
     }
   }
 
-  private static long stepOf(Request request) {
-    String step = request.parameter("step");
-    return step == null ? 1 : Request.number("step", step);
+  private static Step stepOf(Request request) {
+    return Step.parse(Objects.requireNonNullElse(request.parameter("step"), "1"));
   }
 
   private static boolean isCompleteOnly(Request request) {
