@@ -11,8 +11,11 @@ import dev.magpie.server.runtime.HeapShares;
  * @param bufferedBytes for requests that had to be read whole before they could wait
  */
 public record Capacity(long nodeBytes, long groupBytes, long bufferedBytes) {
-  /** About 200,000 ordinary events. More would only lengthen the queues in which all wait. */
-  private static final long BYTES_PER_THREAD = 6 << 20;
+  /**
+   * About 500,000 ordinary events. A batch holds its credit for a beat and a sync, however idle the
+   * thread is, so less would cap the rate. More would only lengthen the queues in which all wait.
+   */
+  private static final long BYTES_PER_THREAD = 12 << 20;
 
   /** So many busy groups keep a node's threads at work. */
   private static final int BUSY_GROUPS = 3;

@@ -34,6 +34,8 @@ public final class Credit {
   long grantedMs;
   boolean sent;
   int events;
+  // Its place among those that are not counted for their sources, or -1.
+  int uncountedIndex = -1;
 
   Credit(
       Credits credits,
@@ -72,14 +74,8 @@ public final class Credit {
     credits.cover(this, Backlog.weightOf(heapBytes, eventCount), eventCount);
   }
 
-  /** Whether any request waits for this one's group. */
-  public boolean groupIsCongested() {
-    return queue.waiting() > 0;
-  }
-
-  /** Whether this request's group has stopped answering, so that another node may do better. */
-  public boolean groupHasStalled() {
-    return credits.hasStalled(queue);
+  public GroupLoad group() {
+    return queue;
   }
 
   /** Gives it back because the request is answered, with this failure if any. */

@@ -97,7 +97,7 @@ public final class Credits {
     this.windows = windows;
     this.queues =
         IntStream.range(0, layout.groups())
-            .mapToObj(group -> new GroupQueue(group, capacity.groupBytes()))
+            .mapToObj(group -> new GroupQueue(group, capacity.groupBytes(), loop::nowMs))
             .toList();
   }
 
@@ -127,6 +127,7 @@ public final class Credits {
           new Credit(this, claim, queue, window, order, askedMs, nowMs + patienceMs, bufferedBytes);
       buffered.add(claim.token(), claim.source(), bufferedBytes);
       if (queue.grantsAtOnce() && hasMemoryFor(queue)) {
+        queue.admitUncounted(credit);
         grant(credit);
         credit.granted().complete(credit);
       } else {
@@ -154,10 +155,6 @@ public final class Credits {
     if (!(Loop.cause(failure) instanceof Refusal refusal) || refusal.retryable()) {
       windows.noteRefused(claim, events < 0 ? 1 + claim.bytes() / BYTES_PER_EVENT : events);
     }
-  }
-
-  boolean hasStalled(GroupQueue queue) {
-    return queue.hasStalled(loop.nowMs(), GroupQueue.SLOW_MS);
   }
 
   /** How many requests wait for credit. */

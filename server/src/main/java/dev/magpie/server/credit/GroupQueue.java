@@ -13,13 +13,14 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One group's credit on this node: how much there is, who holds it, and who is next. It is guarded
  * by the lock of the {@link Credits}, except where it says.
  */
-final class GroupQueue {
+final class GroupQueue implements GroupLoad {
   /** However slow the group, it gets this much: the delay may not be the load's fault. */
   static final long LEAST_LIMIT_BYTES = 512 << 10;
 
@@ -57,6 +58,10 @@ final class GroupQueue {
 
   private final long mostLimitBytes;
   private final Map<String, Token> tokens = new LinkedHashMap<>();
+  // Who holds how much matters only while some request waits. So credit that was granted at once is
+  // counted for its token and source only then. Invariant: it is empty while any request waits.
+  private final List<Credit> uncounted = new ArrayList<>();
+  private final LongSupplier clockMs;
   private final AtomicInteger waiting = new AtomicInteger();
   private final AtomicInteger unanswered = new AtomicInteger();
   private long limitBytes;
@@ -65,7 +70,8 @@ final class GroupQueue {
   private long countedBytes;
   private volatile long owedSinceMs = NOTHING_OWED;
 
-  GroupQueue(int group, long mostLimitBytes) {
+  GroupQueue(int group, long mostLimitBytes, LongSupplier clockMs) {
+    this.clockMs = clockMs;
     this.group = group;
     this.mostLimitBytes = mostLimitBytes;
     this.limitBytes = mostLimitBytes;
@@ -74,6 +80,16 @@ final class GroupQueue {
   /** Needs no lock. */
   int waiting() {
     return waiting.get();
+  }
+
+  @Override
+  public boolean isCongested() {
+    return waiting() > 0;
+  }
+
+  @Override
+  public boolean hasStalled() {
+    return hasStalled(clockMs.getAsLong(), SLOW_MS);
   }
 
   /** Whether the group has owed an answer for so long, and given none. Needs no lock. */
@@ -97,7 +113,28 @@ final class GroupQueue {
     return source == null ? null : source.byBatch.get(claim.id());
   }
 
+  /** For a request that is about to be granted without waiting. */
+  void admitUncounted(Credit credit) {
+    checkState(waiting() == 0, "a request has passed the line");
+    credit.uncountedIndex = uncounted.size();
+    uncounted.add(credit);
+  }
+
+  private void forgetUncounted(Credit credit) {
+    Credit last = uncounted.remove(uncounted.size() - 1);
+    if (credit.uncountedIndex < uncounted.size()) {
+      last.uncountedIndex = credit.uncountedIndex;
+      uncounted.set(last.uncountedIndex, last);
+    }
+    credit.uncountedIndex = -1;
+  }
+
   void enqueue(Credit credit) {
+    for (Credit granted : uncounted) {
+      granted.uncountedIndex = -1;
+      update(granted, false, granted.bytes);
+    }
+    uncounted.clear();
     update(credit, true, 0);
   }
 
@@ -144,7 +181,11 @@ final class GroupQueue {
     long counted = Math.min(bytes, limitBytes / 4);
     countedBytes += counted - credit.countedBytes;
     heldBytes += bytes - credit.bytes;
-    update(credit, false, bytes - credit.bytes);
+    if (credit.uncountedIndex < 0) {
+      update(credit, false, bytes - credit.bytes);
+    } else if (bytes == 0) {
+      forgetUncounted(credit);
+    }
     credit.countedBytes = counted;
     credit.bytes = bytes;
     checkState(0 <= countedBytes && countedBytes <= heldBytes, "credit was given back twice");

@@ -306,7 +306,7 @@ class CreditsTest {
     Credit credit = ask(newSource(0), BATCH);
     pass(100);
     assertThat(credits.heldAgoMs()).isGreaterThan(60_000);
-    assertThat(credit.groupHasStalled()).isFalse();
+    assertThat(credit.group().hasStalled()).isFalse();
 
     pass(900);
     assertThat(credits.heldAgoMs()).isZero();
@@ -314,7 +314,7 @@ class CreditsTest {
     pass(2000);
 
     assertThat(credits.heldAgoMs()).isEqualTo(2000);
-    assertThat(credit.groupHasStalled()).as("until the group itself answers").isTrue();
+    assertThat(credit.group().hasStalled()).as("until the group itself answers").isTrue();
   }
 
   @Test

@@ -49,7 +49,8 @@ public final class ApiServer implements AutoCloseable {
       HeldBytes held,
       Handshakes handshakes,
       Turns turns,
-      Ticker ticker) {}
+      Ticker ticker,
+      DirectWriter direct) {}
 
   private final Backend backend;
   private final Limits limits;
@@ -108,7 +109,12 @@ public final class ApiServer implements AutoCloseable {
       byLoop.put(
           loop,
           new OnLoop(
-              new HashSet<>(), held, new Handshakes(loop), new Turns(loop), new Ticker(loop)));
+              new HashSet<>(),
+              held,
+              new Handshakes(loop),
+              new Turns(loop),
+              new Ticker(loop),
+              new DirectWriter()));
     }
     listener = loops.listen(listen, this::accept);
     long tickMs = limits.patienceMs() / 20;
@@ -162,6 +168,7 @@ public final class ApiServer implements AutoCloseable {
             strangersAnswers,
             own.held,
             own.turns,
+            own.direct,
             refusals);
     own.connections.add(connection);
     channels.add(channel);
@@ -196,15 +203,13 @@ public final class ApiServer implements AutoCloseable {
       connection.add(buffer);
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
         BinarySession session = new BinarySession(connection, backend, buffer, ticker);
-        connection.readBy(session::readSize);
-        connection.sliceBy(session::bytesToNextFrame);
+        connection.readWith(session);
         context.pipeline().addLast(session);
       } else if (start.equals(GrpcSession.START)) {
         Supplier<RequestBuffer> buffers =
             () -> new RequestBuffer(arrivingRequests, connection.gate()::caller);
         GrpcSession session = new GrpcSession.Builder(connection, router, buffers).session();
-        connection.readBy(session::readSize);
-        connection.sliceBy(session::readSize);
+        connection.readWith(connection.inSlices(session::readSize, session::readSize));
         connection.add(session);
         context.pipeline().addLast(session);
       } else {
@@ -216,12 +221,11 @@ public final class ApiServer implements AutoCloseable {
                 body -> new SlicedBody(body, largeAnswers),
                 resume -> new CreditGate(connection.channel(), backend, buffer, ticker, resume),
                 limits.creditPatienceMs());
-        connection.readBy(session::readSize);
-        connection.sliceBy(session::sliceBytes);
+        connection.readWith(connection.inSlices(session::readSize, session::sliceBytes));
         connection.add(session);
         context.pipeline().addLast(session.decoder(), session.encoder(), session);
       }
-      context.fireChannelRead(first);
+      connection.unread(first);
       context.pipeline().remove(this);
     }
 

@@ -11,14 +11,18 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one caller within its {@link Limits}, whatever protocol it speaks. Only TLS stands before
@@ -32,6 +36,18 @@ final class Connection extends ChannelDuplexHandler {
     REVOKED
   }
 
+  /** How a protocol takes its input. */
+  interface Reader {
+    /** How much to take from the socket, in which it leaves what it cannot take yet. */
+    int readSize();
+
+    /**
+     * Reads a little of the input, unless it holds or finishes the connection. It does not release
+     * the input, and is given the rest of it again.
+     */
+    void read(ByteBuf input);
+  }
+
   /** Input is passed on in slices, so that a hold takes effect within a few requests. */
   static final int SLICE_BYTES = 4096;
 
@@ -42,6 +58,10 @@ final class Connection extends ChannelDuplexHandler {
   private static final int WORTHWHILE_REQUEST_BYTES = 512;
 
   private static final int LINGER_SECONDS = 5;
+  private static final int FIRST_READ_BYTES = 2048;
+
+  /** Enough to tell the protocols apart. */
+  private static final int FIRST_SLICE_BYTES = 4;
 
   private final Channel channel;
   private final Gate gate;
@@ -50,11 +70,15 @@ final class Connection extends ChannelDuplexHandler {
   private final RefusalCounts refusals;
   private final HeldBytes heldOnLoop;
   private final Turns turns;
+  private final DirectWriter direct;
+  // Null if all output must go through the pipeline.
+  private final @Nullable Socket plainSocket;
+  // Whether the channel may have output in its queue, which nothing may overtake.
+  private boolean hasQueuedOutput;
   private final List<HeldBytes.Holder> holders = new ArrayList<>(4);
-  private final Queue<ByteBuf> backlog = new ArrayDeque<>(2);
-  private final SizedReads reads = new SizedReads();
+  private final Deque<ByteBuf> backlog = new ArrayDeque<>(2);
   private final CompletableFuture<Void> ended;
-  private IntSupplier bytesToNextRequest = () -> SLICE_BYTES;
+  private Reader reader = inSlices(() -> FIRST_READ_BYTES, () -> FIRST_SLICE_BYTES);
   private int requestsInTurn;
   private long bytesInTurn;
   private boolean awaitingTurn;
@@ -79,8 +103,14 @@ final class Connection extends ChannelDuplexHandler {
       Budget strangersAnswers,
       HeldBytes heldOnLoop,
       Turns turns,
+      DirectWriter direct,
       RefusalCounts refusals) {
     this.turns = turns;
+    this.direct = direct;
+    plainSocket =
+        !gate.isSecured() && channel instanceof UnixChannel unix && unix.fd() instanceof Socket own
+            ? own
+            : null;
     this.heldOnLoop = heldOnLoop;
     holders.add(gate);
     this.refusals = refusals;
@@ -90,7 +120,7 @@ final class Connection extends ChannelDuplexHandler {
     this.unreadAnswers = unreadAnswers;
     charged = strangersAnswers;
     this.ended = ended;
-    channel.config().setRecvByteBufAllocator(reads);
+    channel.config().setRecvByteBufAllocator(new SizedReads(this));
     channel.closeFuture().addListener(gone -> endIfDone());
   }
 
@@ -152,14 +182,33 @@ final class Connection extends ChannelDuplexHandler {
     }
   }
 
-  /** For a protocol that knows where its requests end, so that a slice completes at most one. */
-  void sliceBy(IntSupplier bytesToNextRequest) {
-    this.bytesToNextRequest = bytesToNextRequest;
+  void readWith(Reader protocol) {
+    reader = protocol;
   }
 
-  /** For a protocol that leaves in the socket what it cannot take yet. */
-  void readBy(IntSupplier bytes) {
-    reads.sizeBy(bytes);
+  int readSize() {
+    return reader.readSize();
+  }
+
+  /** For a protocol whose decoder is the next handler of the pipeline. */
+  Reader inSlices(IntSupplier readSize, IntSupplier sliceSize) {
+    return new Reader() {
+      @Override
+      public int readSize() {
+        return readSize.getAsInt();
+      }
+
+      @Override
+      public void read(ByteBuf input) {
+        int bytes = Math.min(input.readableBytes(), sliceSize.getAsInt());
+        channel.pipeline().context(Connection.this).fireChannelRead(input.readRetainedSlice(bytes));
+      }
+    };
+  }
+
+  /** Puts input back, so that it is read next. */
+  void unread(ByteBuf input) {
+    backlog.addFirst(input);
   }
 
   /** A request has arrived whole. */
@@ -293,10 +342,12 @@ final class Connection extends ChannelDuplexHandler {
       progressed(true);
     }
     ByteBuf first = backlog.element();
-    int most = bytesToNextRequest.getAsInt();
-    ByteBuf slice = first.readableBytes() > most ? first.readRetainedSlice(most) : backlog.remove();
-    bytesInTurn += slice.readableBytes();
-    channel.pipeline().context(this).fireChannelRead(slice);
+    int from = first.readerIndex();
+    reader.read(first);
+    bytesInTurn += first.readerIndex() - from;
+    while (!backlog.isEmpty() && !backlog.element().isReadable()) {
+      backlog.remove().release();
+    }
   }
 
   /** A decoder asks for more whenever a read gave it nothing, which would undo a hold. */
@@ -307,9 +358,25 @@ final class Connection extends ChannelDuplexHandler {
     }
   }
 
+  /** Writes and flushes, past the pipeline if the socket takes it all at once. */
+  void sendNow(byte[] bytes) {
+    int sent = plainSocket == null || hasQueuedOutput ? 0 : direct.write(plainSocket, bytes);
+    if (sent < bytes.length) {
+      channel.writeAndFlush(Unpooled.wrappedBuffer(bytes, sent, bytes.length - sent));
+    }
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    hasQueuedOutput = true;
+    context.write(message, promise);
+  }
+
   @Override
   public void flush(ChannelHandlerContext context) {
     context.flush();
+    hasQueuedOutput =
+        channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
     chargeForUnread();
     countHeld();
   }

@@ -5,6 +5,7 @@ import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.credit.Claim;
 import dev.magpie.server.credit.Credit;
+import dev.magpie.server.credit.GroupLoad;
 import io.netty.channel.Channel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,8 @@ final class CreditGate implements Ticker.Listener {
   private boolean waiting;
   // How much had come at the last tick, or -1 if there has been none since the grant.
   private int tickedBytes;
-  // The latest that it asked for. A connection usually keeps to one source, and so to one group.
-  private @Nullable Credit latest;
+  // Of the latest request. A connection usually keeps to one source, and so to one group.
+  private @Nullable GroupLoad group;
 
   /**
    * @param resume hears that a wait has ended, or that the request is refused and cannot go on
@@ -64,7 +65,7 @@ final class CreditGate implements Ticker.Listener {
   void ask(Claim claim, int requestBytes, long patienceMs) {
     Credit asked = backend.credits().ask(claim, buffer.chargedBytes(), patienceMs);
     credit = asked;
-    latest = asked;
+    group = asked.group();
     length = requestBytes;
     waiting = !asked.granted().isDone() || asked.granted().isCompletedExceptionally();
     if (waiting) {
@@ -132,7 +133,7 @@ final class CreditGate implements Ticker.Listener {
 
   /** Whether the group of the latest request is answering this node. */
   boolean groupAnswers() {
-    return latest != null && !latest.groupHasStalled();
+    return group != null && !group.hasStalled();
   }
 
   /**
@@ -147,7 +148,7 @@ final class CreditGate implements Ticker.Listener {
     if (buffer.size() > HEAD_BYTES && !waiting) {
       return LARGE_READ_BYTES;
     }
-    boolean mayWait = latest == null ? expectsEvents : latest.groupIsCongested();
+    boolean mayWait = group == null ? expectsEvents : group.isCongested();
     return mayWait ? SMALL_READ_BYTES : USUAL_READ_BYTES;
   }
 

@@ -165,6 +165,10 @@ final class Gate implements HeldBytes.Holder {
     return refused ? BatchLabel.NO_TOKEN : grant().token();
   }
 
+  boolean isSecured() {
+    return tokens != null;
+  }
+
   /** Whether the caller has yet to show the token that this port asks for. */
   boolean isStranger() {
     return tokens != null && pass == null;

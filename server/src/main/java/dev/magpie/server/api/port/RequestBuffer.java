@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestBuffer implements HeldBytes.Holder {
   /** Counted as held instead, so that large requests cannot shut out ordinary ones. */
-  private static final int FREE_BYTES = 16 << 10;
+  static final int FREE_BYTES = 16 << 10;
 
   private static final byte[] NONE = {};
 
