@@ -1,15 +1,18 @@
 package dev.magpie.protocol;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time and the {@link Fingerprint} of each span in a batch of an OpenTelemetry export, in the
  * order of its events. They travel beside the batch and lie in the log, so that a group knows a
- * span again in any company. Each may be followed by {@link Mark}s. Immutable.
+ * span again in any company. Each may be followed by {@link Mark}s. A span or a mark is a record.
+ * Immutable.
  */
 @SuppressWarnings("EnumOrdinal")
 public final class SpanIds {
@@ -21,35 +24,53 @@ public final class SpanIds {
 
   private static final int TIME_BITS = 44;
 
+  /** All keys of a range that is sought begin with the same so many bytes. */
+  public static final int PREFIX_BYTES = 6;
+
   /** The head of a record that ends the others. An arbiter's winners follow it. */
   private static final long END = 15L << TIME_BITS;
 
-  private static final List<Use> USES = List.of(Use.values());
+  private static final Use[] USES = Use.values();
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   public static final int BYTES_EACH = TIME_BYTES + Fingerprint.BYTES;
 
   /** For every batch that is not part of an export. */
   public static final SpanIds NONE = new SpanIds(new byte[0]);
 
-  /** What a group does with a mark. The log has only the first two. The order is stored. */
+  /** What a group does with a mark. The log has only those that keep it. The order is stored. */
   public enum Use {
     /** If the span counts, remember the mark for as long as the span. */
     KEEP,
-    /** If the span counts, remember the mark for a shorter time. */
+    /** If the span counts, remember the mark. Where it takes memory, a shorter time will do. */
     KEEP_BRIEFLY,
-    /** If the mark is remembered, the span's request has been counted. */
-    SEEK,
-    /** Remember the mark if a {@link #SEEK} has found one. */
+    /** The same, for a mark that a {@link #SEEK_INNER} may seek. */
+    KEEP_INNER_BRIEFLY,
+    /** If an outer span has left this mark, the span's request has been counted. */
+    SEEK_OUTER,
+    /** The same for an inner span. */
+    SEEK_INNER,
+    /** Remember the mark if one of the last two has found one. */
     PASS_ON,
-    /** As {@link #SEEK}, for all keys from this one up to that of the next mark. */
+    /** Seeks all keys from this one up to that of the next mark, among the same spans as those. */
     SEEK_FROM,
-    SEEK_TO
+    SEEK_TO;
+
+    public boolean keeps() {
+      return this == KEEP || this == KEEP_BRIEFLY || this == KEEP_INNER_BRIEFLY;
+    }
+
+    public boolean seeks() {
+      return this == SEEK_OUTER || this == SEEK_INNER || this == SEEK_FROM;
+    }
   }
 
   /**
    * A key by which a group finds that two server spans tell of one request, though they came apart.
    *
-   * @param timeMs if not 0, a search is in doubt once a later mark of its source is forgotten
+   * @param timeMs for one that seeks a single key, the earliest end of a span that can have left
+   *     it. Otherwise its span's end, or 0 if no doubt arises once such a mark is forgotten
    * @param key as long as a fingerprint
    */
   @SuppressWarnings("ArrayRecordComponent") // Marks are never compared.
@@ -63,16 +84,35 @@ public final class SpanIds {
   private final int records;
   // Which of the records are spans.
   private final int[] spans;
+  private final long earliestMs;
+  private final long latestMs;
+  private final boolean hasInnerMarks;
 
   /** Takes what {@link #write} and the marks wrote. The array must not change afterwards. */
   public SpanIds(byte[] bytes) {
     this.bytes = bytes;
-    int end = 0;
-    while (end < bytes.length / BYTES_EACH && headOf(end) != END) {
-      end++;
+    int[] places = new int[bytes.length / BYTES_EACH];
+    int size = 0;
+    int record = 0;
+    long fromMs = Long.MAX_VALUE;
+    long toMs = 0;
+    boolean inner = false;
+    for (; record < places.length && headOf(record) != END; record++) {
+      Use use = useOf(record);
+      if (use == null) {
+        places[size++] = record;
+      }
+      if (use == null || timeOf(record) > 0) {
+        fromMs = Math.min(fromMs, timeOf(record));
+        toMs = Math.max(toMs, timeOf(record));
+      }
+      inner |= use == Use.KEEP || use == Use.KEEP_INNER_BRIEFLY;
     }
-    this.records = end;
-    this.spans = IntStream.range(0, records()).filter(i -> headOf(i) >>> TIME_BITS == 0).toArray();
+    this.records = record;
+    this.spans = Arrays.copyOf(places, size);
+    this.earliestMs = Math.min(fromMs, toMs);
+    this.latestMs = toMs;
+    this.hasInnerMarks = inner;
   }
 
   /** What a group logs when it has settled which spans count, though others are to save them. */
@@ -90,8 +130,11 @@ public final class SpanIds {
 
   /** Takes the first {@link Fingerprint#BYTES} of a cryptographic digest. */
   public static void write(ByteSink out, long timeMs, byte[] digest) {
-    byte[] time = ByteBuffer.allocate(Long.BYTES).putLong(timeMs).array();
-    out.raw(time, Long.BYTES - TIME_BYTES, TIME_BYTES).raw(digest, 0, Fingerprint.BYTES);
+    int at = out.size();
+    // The long is two bytes too long, which the key then replaces.
+    LONGS.set(out.raw(digest, 0, Long.BYTES).array(), at, timeMs << Short.SIZE);
+    out.truncate(at + TIME_BYTES);
+    out.raw(digest, 0, Fingerprint.BYTES);
   }
 
   /** With its marks. */
@@ -103,9 +146,22 @@ public final class SpanIds {
     return spans.length;
   }
 
-  /** The number of spans and marks. */
   public int records() {
     return records;
+  }
+
+  /** Of its spans, and of those that were ignored and have left only a mark. */
+  public long earliestMs() {
+    return earliestMs;
+  }
+
+  public long latestMs() {
+    return latestMs;
+  }
+
+  /** Whether it keeps any mark that a {@link Use#SEEK_INNER} may seek. */
+  public boolean hasInnerMarks() {
+    return hasInnerMarks;
   }
 
   public long timeMs(int span) {
@@ -116,38 +172,65 @@ public final class SpanIds {
     return keyOf(spans[span]);
   }
 
+  /** Its marks are the records that follow. */
+  public int recordOf(int span) {
+    return spans[span];
+  }
+
+  /** A new list. */
   public List<Mark> marksOf(int span) {
     return marksAmong(spans[span], endOf(span));
   }
 
   /** In the log, a mark may belong to no span. */
   public List<Mark> marks() {
-    return marksAmong(0, records());
+    return marksAmong(0, records);
   }
 
   private List<Mark> marksAmong(int from, int to) {
-    List<Mark> marks = new ArrayList<>();
+    List<Mark> marks = new ArrayList<>(to - from);
     for (int record = from; record < to; record++) {
-      long head = headOf(record);
-      int use = (int) (head >>> TIME_BITS);
-      if (use > 0) {
-        marks.add(new Mark(USES.get(use - 1), head & ((1L << TIME_BITS) - 1), keyOf(record)));
+      Use use = useOf(record);
+      if (use != null) {
+        marks.add(new Mark(use, timeOf(record), keyOf(record)));
       }
     }
     return marks;
   }
 
   private int endOf(int span) {
-    return span + 1 < spans.length ? spans[span + 1] : records();
+    return span + 1 < spans.length ? spans[span + 1] : records;
   }
 
   private long headOf(int record) {
-    long word = ByteBuffer.wrap(bytes).getLong(record * BYTES_EACH);
-    return word >>> (Byte.SIZE * (Long.BYTES - TIME_BYTES));
+    return sixBytesAt(bytes, record * BYTES_EACH);
   }
 
-  private byte[] keyOf(int record) {
+  private static long sixBytesAt(byte[] bytes, int offset) {
+    return (long) LONGS.get(bytes, offset) >>> Short.SIZE;
+  }
+
+  /** Null for a span. */
+  public @Nullable Use useOf(int record) {
+    int use = (int) (headOf(record) >>> TIME_BITS);
+    return use == 0 ? null : USES[use - 1];
+  }
+
+  public long timeOf(int record) {
+    return headOf(record) & ((1L << TIME_BITS) - 1);
+  }
+
+  public byte[] keyOf(int record) {
     return Arrays.copyOfRange(bytes, record * BYTES_EACH + TIME_BYTES, (record + 1) * BYTES_EACH);
+  }
+
+  /** The first {@link #PREFIX_BYTES} of the record's key. */
+  public long prefixOf(int record) {
+    return sixBytesAt(bytes, record * BYTES_EACH + TIME_BYTES);
+  }
+
+  public static long prefixOf(byte[] key) {
+    return sixBytesAt(key, 0);
   }
 
   /** The encoded form itself, not a copy. */

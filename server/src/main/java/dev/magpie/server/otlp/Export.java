@@ -1,7 +1,6 @@
 package dev.magpie.server.otlp;
 
 import com.google.common.base.Utf8;
-import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
@@ -83,6 +82,7 @@ public final class Export {
   private final List<Batch> batches = new ArrayList<>();
   private final Set<String> sources = new HashSet<>();
   private final ExportReport report = new ExportReport();
+  private final Hasher hasher = new Hasher();
   private long bytes;
 
   private Export(AttributeSchedule attributes) {
@@ -157,7 +157,7 @@ public final class Export {
     }
     String source = resource.source(keys.source());
     if (span.hasId()) {
-      byte[] digest = digestOf(describe(span, event, new ByteSink(128).text(source)));
+      byte[] digest = hasher.digestOf(describe(span, event, hasher.content().text(source)));
       boolean named = !source.equals(Resource.UNNAMED);
       draftFor(named ? source : sharedSourceOf(span, digest), event.region())
           .add(source, resource, span, event, digest);
@@ -171,9 +171,9 @@ public final class Export {
   }
 
   /** By its trace, so that the nested spans of one request meet in one group. */
-  private static String sharedSourceOf(Span span, byte[] digest) {
+  private String sharedSourceOf(Span span, byte[] digest) {
     boolean byTrace = span.sourceByTrace && span.traceId.length > 0;
-    return sharedSourceOf(byTrace ? digestOf(new ByteSink(32).sized(span.traceId)) : digest);
+    return sharedSourceOf(byTrace ? hasher.digestOf(hasher.content().sized(span.traceId)) : digest);
   }
 
   private static String sharedSourceOf(byte[] digest) {
@@ -191,10 +191,6 @@ public final class Export {
   private static ByteSink describe(Span span, Event event, ByteSink out) {
     out.sized(span.traceId).sized(span.spanId).unsigned(span.startNanos).unsigned(span.endNanos);
     return out.text(event.merchant()).text(event.region());
-  }
-
-  private static byte[] digestOf(ByteSink content) {
-    return Hashing.sha256().hashBytes(content.array(), 0, content.size()).asBytes();
   }
 
   private SpanAttributes keysOf(Resource resource, Span span) throws Unusable {
@@ -276,7 +272,7 @@ public final class Export {
       events.flagLast(span.eventFlags());
       SpanIds.write(ids, event.timeMs(), digest);
       int before = ids.size();
-      NestingMarks.write(ownSource, resource, span, ids);
+      NestingMarks.write(ownSource, resource, span, hasher, ids);
       bytes += ids.size() - before;
       if (events.size() == EVENTS_PER_BATCH || ids.size() >= ID_BYTES_PER_BATCH) {
         finish();
@@ -318,12 +314,12 @@ public final class Export {
       if (events.size() == 0) {
         return;
       }
-      byte[] ofAll = digestOf(content.text(source).unsigned(earlierBatches++));
+      byte[] ofAll = hasher.digestOf(content.text(source).unsigned(earlierBatches++));
       String name = source.equals(Resource.UNNAMED) ? sharedSourceOf(ofAll) : source;
       Batch batch = Batch.parse(events.toBytes(Fingerprint.toId(name, ofAll), 0));
       ByteSink ids = new ByteSink(batch.size() * SpanIds.BYTES_EACH);
       for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-        byte[] digest = digestOf(new ByteSink(48).sized(ofAll).unsigned(event.index()));
+        byte[] digest = hasher.digestOf(hasher.content().sized(ofAll).unsigned(event.index()));
         SpanIds.write(ids, event.timeMs(), digest);
       }
       batches.add(batch.withSpans(new SpanIds(ids.toBytes())));

@@ -1,7 +1,7 @@
 package dev.magpie.server.otlp;
 
-import com.google.common.hash.Hashing;
 import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
 import java.nio.ByteBuffer;
@@ -23,26 +23,33 @@ final class NestingMarks {
   /** A key by time ends with so many bytes of it, so that a group can search a range of times. */
   private static final int TIME_BYTES = 3;
 
-  private static final int TIME_OFFSET = 6;
   private static final int TIME_BITS = TIME_BYTES * Byte.SIZE;
   private static final long TIME_MASK = (1L << TIME_BITS) - 1;
 
   /** No mark is remembered for this long, so spans that end further apart cannot be paired. */
   private static final long MAX_GAP_MS = 3_600_000;
 
-  // What a mark says. Marks are stored, so these texts must not change.
-  private static final String COUNTED_BELOW = "counted below this id";
-  private static final String COUNTED_ABOVE = "counted at or above this id";
-  private static final String INNER_ENDED = "an inner span ended";
-  private static final String ROOT_ENDED = "a local root ended";
+  /** Some SDKs round a start to the millisecond, and read the end from another clock. */
+  private static final long CLOCK_SLACK_MS = 100;
 
+  // What a mark says. Marks are stored, so these numbers must not change.
+  private static final int COUNTED_BELOW = 0;
+  private static final int COUNTED_ABOVE = 1;
+  private static final int INNER_ENDED = 2;
+  private static final int ROOT_ENDED = 3;
+
+  private final Hasher hasher;
   private final String source;
   private final String process;
   private final Span span;
+  // The other span of its request ends no sooner than this.
+  private final long partnerFromMs;
   private final long endMs;
   private final ByteSink out;
 
-  private NestingMarks(String source, Resource resource, Span span, ByteSink out) {
+  private NestingMarks(String source, Resource resource, Span span, Hasher hasher, ByteSink out) {
+    this.hasher = hasher;
+    this.partnerFromMs = Math.max(0, span.startNanos / 1_000_000 - CLOCK_SLACK_MS);
     this.source = source;
     this.process = source.equals(Resource.UNNAMED) ? "\n" + resource.hash() : source;
     this.span = span;
@@ -51,8 +58,8 @@ final class NestingMarks {
   }
 
   /** Takes a span that no other server span of its export surrounds. */
-  static void write(String source, Resource resource, Span span, ByteSink out) {
-    NestingMarks marks = new NestingMarks(source, resource, span, out);
+  static void write(String source, Resource resource, Span span, Hasher hasher, ByteSink out) {
+    NestingMarks marks = new NestingMarks(source, resource, span, hasher, out);
     marks.writeAsOuter();
     if (span.top.mayHaveLocalParent()) {
       marks.writeAsInner();
@@ -61,8 +68,9 @@ final class NestingMarks {
 
   /** Every request leaves such a mark, and it is needed only if exports overtake each other. */
   private void writeAsOuter() {
-    addForAnyInner(Use.SEEK, 0, COUNTED_BELOW, span.spanId);
-    span.below.forEach(each -> addForAnyInner(Use.SEEK, 0, COUNTED_BELOW, each.spanId));
+    addForAnyInner(Use.SEEK_INNER, partnerFromMs, COUNTED_BELOW, span.spanId);
+    span.below.forEach(
+        each -> addForAnyInner(Use.SEEK_INNER, partnerFromMs, COUNTED_BELOW, each.spanId));
     boolean isRoot = !span.mayHaveLocalParent();
     // One that has its inner span with it must not take that of a concurrent request for its own.
     boolean byTime = isRoot && !span.surroundsServer;
@@ -90,10 +98,10 @@ final class NestingMarks {
     byte[] missing = span.top.parentId;
     String scope = span.top.hasLocalParent() ? source : process;
     byte[] countedBelow = keyOf(COUNTED_BELOW, scope, missing);
-    add(Use.SEEK, 0, keyOf(COUNTED_ABOVE, scope, missing));
+    add(Use.SEEK_OUTER, partnerFromMs, keyOf(COUNTED_ABOVE, scope, missing));
     add(Use.PASS_ON, 0, countedBelow);
     addForAnyInner(Use.PASS_ON, 0, COUNTED_ABOVE, span.spanId);
-    add(span.top.hasLocalParent() ? Use.KEEP : Use.KEEP_BRIEFLY, 0, countedBelow);
+    add(span.top.hasLocalParent() ? Use.KEEP : Use.KEEP_INNER_BRIEFLY, 0, countedBelow);
     if (span.top.hasLocalParent()) {
       // An inner span may also outlast its root.
       seek(ROOT_ENDED, Math.min(span.startNanos / 1_000_000 + 1, endMs), endMs + MAX_GAP_MS, endMs);
@@ -101,15 +109,16 @@ final class NestingMarks {
     }
   }
 
-  private void seek(String meaning, long fromMs, long toMs, long doubtMs) {
+  private void seek(int meaning, long fromMs, long toMs, long doubtMs) {
     for (long atMs = fromMs; atMs <= toMs; atMs = (atMs | TIME_MASK) + 1) {
-      add(Use.SEEK_FROM, doubtMs, keyOf(meaning, atMs));
-      add(Use.SEEK_TO, 0, keyOf(meaning, Math.min(toMs, atMs | TIME_MASK)));
+      byte[] key = keyOf(meaning, atMs);
+      add(Use.SEEK_FROM, doubtMs, key);
+      add(Use.SEEK_TO, 0, endingWith(Math.min(toMs, atMs | TIME_MASK), key));
     }
   }
 
   /** An outer span cannot tell whether an inner one will state that its parent is local. */
-  private void addForAnyInner(Use use, long timeMs, String meaning, byte[] id) {
+  private void addForAnyInner(Use use, long timeMs, int meaning, byte[] id) {
     add(use, timeMs, keyOf(meaning, source, id));
     if (!process.equals(source)) {
       add(use, timeMs, keyOf(meaning, process, id));
@@ -120,16 +129,23 @@ final class NestingMarks {
     new Mark(use, timeMs, key).writeTo(out);
   }
 
-  private byte[] keyOf(String meaning, long timeMs) {
-    byte[] key = keyOf(meaning, process, new ByteSink(8).unsigned(timeMs >>> TIME_BITS).toBytes());
+  private byte[] keyOf(int meaning, long timeMs) {
+    ByteSink content = contentOf(meaning, process).unsigned(timeMs >>> TIME_BITS);
+    return endingWith(timeMs, hasher.digestOf(content));
+  }
+
+  private static byte[] endingWith(long timeMs, byte[] key) {
     // A group sorts keys by signed bytes.
     int sortable = (int) timeMs ^ 0x808080;
-    ByteBuffer.wrap(key).putInt(TIME_OFFSET, sortable << (Integer.SIZE - TIME_BITS));
+    ByteBuffer.wrap(key).putInt(SpanIds.PREFIX_BYTES, sortable << (Integer.SIZE - TIME_BITS));
     return key;
   }
 
-  private byte[] keyOf(String meaning, String scope, byte[] subject) {
-    ByteSink all = new ByteSink(128).text(meaning).text(scope).sized(span.traceId).sized(subject);
-    return Hashing.sha256().hashBytes(all.array(), 0, all.size()).asBytes();
+  private byte[] keyOf(int meaning, String scope, byte[] subject) {
+    return hasher.digestOf(contentOf(meaning, scope).sized(subject));
+  }
+
+  private ByteSink contentOf(int meaning, String scope) {
+    return hasher.content().unsigned(meaning).text(scope).sized(span.traceId);
   }
 }

@@ -1,5 +1,6 @@
 package dev.magpie.server.shard;
 
+import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.log.LogStore;
@@ -75,6 +76,21 @@ final class GroupLog {
             });
   }
 
+  /** The heads of a durable entry's batches, or nothing if the entry is given up or trimmed. */
+  CompletableFuture<Optional<List<BatchHead>>> batchesAt(long index) {
+    return logs.read(name, index, index + 1)
+        .thenApplyAsync(read -> GroupEntry.parse(read.get(0)).columns().heads(), compute)
+        .thenApply(heads -> Optional.of(List.<BatchHead>copyOf(heads)))
+        .exceptionallyCompose(
+            failure ->
+                firstIndex()
+                    .thenCompose(
+                        first ->
+                            index < first || LostEntries.in(failure) != null
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : CompletableFuture.failedFuture(failure)));
+  }
+
   CompletableFuture<Long> firstIndex() {
     return logs.firstIndex(name);
   }
@@ -105,8 +121,9 @@ final class GroupLog {
    * Deletes what only expired windows need, but nothing from the checkpoint on.
    *
    * @param stamp that of a durable seal, no older than the checkpoint
+   * @param keptFrom nor anything from this entry on
    */
-  CompletableFuture<Void> trim(long checkpoint, Stamp stamp) {
+  CompletableFuture<Void> trim(long checkpoint, Stamp stamp, long keptFrom) {
     return logs.firstIndex(name)
         .thenCompose(
             first ->
@@ -121,7 +138,8 @@ final class GroupLog {
             window ->
                 window <= firstWindow
                     ? CompletableFuture.completedFuture(null)
-                    : startOf(window, checkpoint).thenCompose(start -> logs.trim(name, start - 1)));
+                    : startOf(window, checkpoint)
+                        .thenCompose(start -> logs.trim(name, Math.min(keptFrom, start - 1))));
   }
 
   /** Starts to read at an index. */

@@ -26,13 +26,15 @@ import dev.magpie.server.shard.entry.GroupEntry;
 import dev.magpie.server.shard.session.Arbitration;
 import dev.magpie.server.shard.session.NewSpans;
 import dev.magpie.server.shard.session.SessionUsage;
-import dev.magpie.server.shard.session.Sessions;
+import dev.magpie.server.shard.session.SpanSearch;
 import dev.magpie.server.takeover.Tenure;
 import dev.magpie.summary.ShardTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -233,21 +235,25 @@ final class GroupOwner {
     return whenServing(
         savedQuestions,
         group -> {
+          if (Fingerprint.namesSpans(query.id())) {
+            CompletableFuture<Boolean> known = new CompletableFuture<>();
+            group.lookUp(new SpanSearch(query.id().source(), new SpanIds(query.spans())), known);
+            return known.thenCompose(this::confirm);
+          }
           try {
-            Sessions sessions = group.state.sessions();
-            boolean saved =
-                Fingerprint.namesSpans(query.id())
-                    ? sessions.hasSaved(query.id(), new SpanIds(query.spans()))
-                    : sessions.hasSaved(query.id(), query.label());
-            return saved
-                ? whenDurable().thenApply(durable -> true)
-                : confirmOwnership().thenApply(confirmed -> false);
+            return confirm(group.state.sessions().hasSaved(query.id(), query.label()));
           } catch (Refusal refusal) {
             // A deposed owner may refuse on the strength of an entry that never becomes durable.
             return confirmOwnership()
                 .thenCompose(confirmed -> CompletableFuture.failedFuture(refusal));
           }
         });
+  }
+
+  private CompletableFuture<Boolean> confirm(boolean saved) {
+    return saved
+        ? whenDurable().thenApply(durable -> true)
+        : confirmOwnership().thenApply(confirmed -> false);
   }
 
   /** Answers once the decision is durable. The caller bounds how many wait. */
@@ -349,6 +355,9 @@ final class GroupOwner {
   private final class Serving {
     private final GroupState state;
     private final SealedParts parts;
+    private final SpanLookups lookups;
+    // Those of the letters of spans that are not judged yet.
+    private final IdentityHashMap<Letter, SpanSearch> searches = new IdentityHashMap<>();
     private final Admission admission;
     private final ClosingRule rule;
     private final TroubleWatch trouble;
@@ -358,6 +367,8 @@ final class GroupOwner {
     private final Deque<CompletableFuture<Arbitrate.Outcome>> arbitrations = new ArrayDeque<>();
     // The letters that were taken from the inbox, and are left for a further step.
     private final Deque<Letter> taken = new ArrayDeque<>();
+    // Those that were put aside for a search, and now wait for the next beat.
+    private final List<Letter> searched = new ArrayList<>();
     private boolean stepScheduled;
     // When it last appended batches. A retry or a refusal leaves no entry.
     private long lastEventsMs = loop.nowMs();
@@ -372,7 +383,11 @@ final class GroupOwner {
       this.state = state;
       this.parts =
           new SealedParts(context, tenure, log, state, memory, () -> rebuiltMs = loop.nowMs());
-      this.admission = new Admission(memory, lease, state, parts::heapBytes);
+      this.lookups =
+          new SpanLookups(
+              tenure, log, state.sessions(), memory::allowance);
+      this.admission =
+          new Admission(memory, lease, state, () -> parts.heapBytes() + lookups.heapBytes());
       this.rule = new ClosingRule(context.settingsInForce());
       Interruptions interruptions = new Interruptions(layout, context.timeMs());
       this.trouble = new TroubleWatch(context, loop, state, rule, interruptions, rollCall);
@@ -395,6 +410,8 @@ final class GroupOwner {
       shortfalls.look(hasRoomForEvents());
       tenure.atEnd(() -> unanswered.forEach(GroupOwner.this::refuse));
       tenure.atEnd(() -> refuse(List.copyOf(taken)));
+      tenure.atEnd(() -> refuse(searched));
+      tenure.atEnd(() -> lookups.refuseAll(moved()));
       tenure.atEnd(() -> arbitrations.forEach(answer -> answer.completeExceptionally(moved())));
       // Every log begins with a checkpoint, and a new one may spare the next owner this replay.
       if (ration.take() || state.lostBelow() > state.oldestOpen()) {
@@ -414,6 +431,7 @@ final class GroupOwner {
       stamp();
       rule.setWaits(context.graceMs(), context.maxWaitMs(), context.partialAfterMs());
       parts.dropThrough(published.getAsLong());
+      lookups.trimCache();
       admission.settle();
       tenure.setDueIn(rule.dueMs(parts.sealedBelow()) - context.timeMs());
       tenure.afterAppends(() -> progressMs = loop.nowMs());
@@ -434,6 +452,9 @@ final class GroupOwner {
         return context.timeMs() + WindowJudge.STEP_MS;
       }
       WindowJudge.FirstOpen first = judge.firstOpen(progressMs);
+      if (first.window() > state.oldestOpen() && lookups.holdsUp(state.oldestOpen(), !searched.isEmpty())) {
+        return context.timeMs() + WindowJudge.STEP_MS;
+      }
       if (first.window() > state.oldestOpen() && ration.take()) {
         sealBelow(first.window());
       }
@@ -582,12 +603,17 @@ final class GroupOwner {
 
     private List<Letter> nextLetters() {
       if (taken.isEmpty()) {
+        taken.addAll(searched);
+        searched.clear();
         taken.addAll(inbox.takeAll());
       }
       List<Letter> letters = new ArrayList<>(taken.size());
       for (int spans = 0; spans < SPANS_PER_STEP && !taken.isEmpty(); ) {
-        spans += taken.element().batch().spans().size();
-        letters.add(taken.remove());
+        Letter letter = taken.remove();
+        spans += letter.batch().spans().size();
+        if (!Fingerprint.namesSpans(letter.batch().id()) || isSearched(letter)) {
+          letters.add(letter);
+        }
       }
       if (!taken.isEmpty() && !stepScheduled) {
         stepScheduled = true;
@@ -596,11 +622,42 @@ final class GroupOwner {
       return letters;
     }
 
+    /** If not, the letter is put aside, and taken again when its search is complete. */
+    private boolean isSearched(Letter letter) {
+      Batch batch = letter.batch();
+      SpanSearch search =
+          searches.computeIfAbsent(
+              letter, first -> new SpanSearch(batch.id().source(), batch.spans()));
+      if (lookups.tryComplete(search)) {
+        return true;
+      }
+      lookups.await(
+          search,
+          () -> {
+            searched.add(letter);
+            scheduleSave();
+          },
+          refusal -> {
+            searches.remove(letter);
+            inbox.answered(List.of(letter));
+            letter.answer().completeExceptionally(refusal);
+          });
+      return false;
+    }
+
+    void lookUp(SpanSearch search, CompletableFuture<Boolean> saved) {
+      if (lookups.tryComplete(search)) {
+        saved.complete(state.sessions().hasSaved(search));
+      } else {
+        lookups.await(search, () -> lookUp(search, saved), saved::completeExceptionally);
+      }
+    }
+
     private void step() {
       stepScheduled = false;
       saveWaiting();
       sealWhatIsDue();
-      if (inbox.waiting() > 0) {
+      if (inbox.waiting() > 0 || !searched.isEmpty()) {
         scheduleSave();
       }
     }
@@ -614,7 +671,9 @@ final class GroupOwner {
         boolean hasRoom,
         boolean mayBeBehind,
         List<Runnable> answers) {
-      NewSpans spans = state.sessions().newSpansOf(letter.batch(), open);
+      SpanSearch search = Objects.requireNonNull(searches.remove(letter));
+      lookups.catchUp(search);
+      NewSpans spans = state.sessions().newSpansOf(letter.batch(), search, open);
       Batch batch = spans.batch();
       Refusal rejection = spans.rejection();
       if (rejection != null) {
@@ -622,6 +681,7 @@ final class GroupOwner {
       }
       if (batch != null) {
         admit(batch, open, hasRoom, mayBeBehind);
+        lookups.noteLogged(batch);
       }
       answers.add(
           rejection == null
@@ -669,7 +729,7 @@ final class GroupOwner {
       checkTime(batch, open, mayBeBehind);
       state.sessions().checkRoom(batch, open);
       admission.admit(batch, open);
-      return state.sessions().add(batch, open);
+      return state.sessions().add(batch, open, tenure.nextIndex());
     }
 
     AttributeSchedule extend(Groups.ExtendAttributes wish) {
@@ -717,6 +777,8 @@ final class GroupOwner {
       }
       parts.foldAhead(state.oldestOpen());
       long checkpoint = state.checkpoint();
+      // Spans age by seals, and those need room. A retry that is trimmed is refused as too old.
+      long spansFrom = tenure.hasRoom() ? state.sessions().firstEntryOfSpans() : Long.MAX_VALUE;
       sessionUsage = state.sessions().usage();
       long below = state.oldestOpen();
       long end = tenure.nextIndex();
@@ -724,7 +786,7 @@ final class GroupOwner {
           () -> {
             parts.sealBelow(below, end);
             sealedBelow = below;
-            trimIfDue(checkpoint, stamp);
+            trimIfDue(checkpoint, stamp, spansFrom);
             admission.noteSeal();
           });
     }
@@ -736,12 +798,12 @@ final class GroupOwner {
     }
 
     /** The pace is kept in served time, so a group is trimmed however often its owner changes. */
-    private void trimIfDue(long checkpoint, Stamp stamp) {
+    private void trimIfDue(long checkpoint, Stamp stamp, long spansFrom) {
       long pauseMs = Stamp.checkPauseMs(context.retentionMs());
       if (stamp.servedMs() / pauseMs > trimmedAtMs / pauseMs && trim.isDone()) {
         trimmedAtMs = stamp.servedMs();
         // A trim that fails is simply part of the next one.
-        trim = log.trim(checkpoint, stamp);
+        trim = log.trim(checkpoint, stamp, spansFrom);
       }
     }
   }

@@ -184,7 +184,7 @@ final class GroupState {
       Columns columns = entry.columns();
       for (BatchHead batch : columns.heads()) {
         if (checkpointLoaded) {
-          sessions.add(batch, entry.open());
+          sessions.add(batch, entry.open(), next);
         }
         absentees.noteSaved(batch, entry.open());
       }

@@ -169,6 +169,11 @@ public final class Tenure {
     return nextIndex;
   }
 
+  /** All entries below this index are durable. */
+  public long durableEnd() {
+    return appends.isEmpty() ? nextIndex : appends.getFirst().index();
+  }
+
   /** See {@link LogWriter#follows}. */
   public boolean follows(DurableMark earlier) {
     return writer().follows(earlier);

@@ -159,13 +159,34 @@ class NestingMarksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, NESTED", "4, TOO_OLD"})
-  void anInnerSpanThatComesLateIsIgnoredOrRefused(int minutes, Omission reason) {
+  @CsvSource({
+    "api-1, 1, NESTED",
+    "api-1, 4, NESTED",
+    "api-1, 9, TOO_OLD",
+    "'', 1, NESTED",
+    "'', 4, TOO_OLD"
+  })
+  void anInnerSpanThatComesLateIsIgnoredOrRefused(String source, int minutes, Omission reason) {
+    this.source = source;
     send(server(1, CALLER, 0, 100));
     groups.passMinutes(minutes);
 
     assertThat(send(server(2, 1, 1, 99))).isEmpty();
     assertThat(groups.leftOut).isEqualTo(Map.of(reason, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nestedSpansArePairedAcrossLaterExportsOfTheirSource(boolean statesFlags) {
+    this.statesFlags = statesFlags;
+    String later = server(7, CALLER, 40_000, 40_001);
+
+    assertCountsInAnyOrder(2, server(2, 1, 1, 9), server(1, CALLER, 0, 30_000), later);
+  }
+
+  @Test
+  void nestedSpansArePairedThoughTheClockWasSetBackBetweenTheirStarts() {
+    assertThat(send(server(2, 1, -60_000, -59_990), server(1, CALLER, 0, 100))).hasSize(1);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.SpanLog;
 import dev.magpie.server.shard.session.NewSpans;
 import dev.magpie.server.shard.session.Sessions;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ public final class SpanGroups {
   public final Map<Omission, Integer> leftOut = new EnumMap<>(Omission.class);
 
   private final Sessions[] groups = new Sessions[LAYOUT.groups()];
+  private final SpanLog log = new SpanLog();
   private final long budgetBytes;
   private long window;
 
@@ -37,10 +39,10 @@ public final class SpanGroups {
     List<String> merchants = new ArrayList<>();
     for (Batch batch : export.takeBatches()) {
       Sessions group = groups[LAYOUT.groupOf(LAYOUT.rowStartOf(batch.id().source()))];
-      NewSpans judged = group.newSpansOf(batch, open);
+      NewSpans judged = log.newSpansOf(group, batch, open);
       Batch added = judged.batch();
       if (added != null) {
-        group.add(added, open);
+        log.add(group, added, open);
         added.events().forEach(event -> merchants.add(event.merchant()));
       }
       Refusal rejection = judged.rejection();

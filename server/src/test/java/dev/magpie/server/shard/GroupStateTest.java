@@ -8,6 +8,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import dev.magpie.server.SpanLog;
 import dev.magpie.server.Spans;
 import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.entry.SourcesBehind;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupStateTest {
+  private final SpanLog log = new SpanLog();
   private long nowMs;
 
   /** After an outage, overdue windows can be sealed one by one within a moment. */
@@ -43,7 +45,7 @@ class GroupStateTest {
     long savedMs = layout.endOf(100) - 1;
     nowMs = savedMs;
     Batch export = Spans.batchOf("api-1", 0, List.of(new Event(nowMs, "m", "r", 1)));
-    state.sessions().add(export, state.openWindows());
+    log.add(state.sessions(), export, state.openWindows());
 
     for (long window = 95; window <= 100; window++) {
       state.sealBelow(window, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
@@ -51,12 +53,12 @@ class GroupStateTest {
     for (nowMs++; nowMs <= savedMs + Fingerprints.REMEMBERED_MS; nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
     }
-    assertThat(state.sessions().hasSaved(export.id(), export.spans())).isTrue();
+    assertThat(log.hasSaved(state.sessions(), export)).isTrue();
 
     for (int more = 0; more < 2; more++, nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
     }
-    assertThat(state.sessions().newSpansOf(export, state.openWindows()).rejection())
+    assertThat(log.newSpansOf(state.sessions(), export, state.openWindows()).rejection())
         .hasMessageContaining("too old");
   }
 
@@ -115,11 +117,11 @@ class GroupStateTest {
             new HeapShares(2L << 30));
     GroupState state = new GroupState(context, 0, 0);
     Batch export = Spans.batchOf("api-1", 0, List.of(new Event(0, "m", "r", 1)));
-    state.sessions().add(export, state.openWindows());
+    log.add(state.sessions(), export, state.openWindows());
 
     for (long window = 1; window < 1000; window++) {
       state.sealBelow(window, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
     }
-    assertThat(state.sessions().hasSaved(export.id(), export.spans())).isTrue();
+    assertThat(log.hasSaved(state.sessions(), export)).isTrue();
   }
 }

@@ -187,6 +187,41 @@ class ExportScenariosTest {
     assertThat(answered).containsExactly(export);
   }
 
+  /** The owner has only the last ten seconds at hand, so these retries are read from the log. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, -3_600_000, 600_000})
+  void aRetryIsKnownAfterItsEventsHaveExpiredWhateverItsClock(long aheadMs) {
+    ClusterSettings settings =
+        new ClusterSettings(new Layout(10_000, 2, 2, 2), "auto", "auto", 500, 8000, 10_000);
+    Seeds.silenceNodes();
+    Simulation world =
+        new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    for (int i = 0; i < 12; i++) {
+      Event event = new Event(world.scheduler.timeOfDayMs() + aheadMs, "m", "eu", 1);
+      Batch batch = Spans.batchOf("api", i, List.of(event));
+      exports.add(new Export(batch, world.model.sendSpans(batch)));
+      send(world, i);
+      world.scheduler.runFor(10_000);
+      if (i % 4 == 0) {
+        // A log is trimmed by whole segments, and each owner begins one.
+        world.hosts.forEach(Host::crash);
+        world.hosts.forEach(world::start);
+        world.demandRecovery();
+      }
+    }
+    answered.clear();
+
+    world.hosts.forEach(host -> host.noDirectory.lastFor(2 * Scenario.FRESH_MS));
+    for (int i = 0; i < exports.size(); i++) {
+      send(world, i);
+    }
+    world.scheduler.runFor(Scenario.FRESH_MS);
+
+    assertThat(answered).hasSameSizeAs(exports);
+  }
+
   private int newExport(Simulation world) {
     Scheduler dice = world.scheduler;
     List<Event> events =

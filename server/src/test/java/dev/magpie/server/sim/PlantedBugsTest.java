@@ -92,7 +92,8 @@ class PlantedBugsTest {
         new Bug(
             "forgetting the batches since the checkpoint",
             List.of(SAVED_ONCE),
-            new Edit(SERVER + "shard/GroupState.java", "sessions.add(batch, entry.open());", "")),
+            new Edit(
+                SERVER + "shard/GroupState.java", "sessions.add(batch, entry.open(), next);", "")),
         new Bug(
             "sealing early although a sender is late",
             List.of(SEALED_ON_TIME),

@@ -42,7 +42,7 @@ public final class Arbitration extends SpanJudgement {
   /** Whether an earlier try of the span has settled its request, which is then saved again. */
   boolean repeats(int span) {
     Mark own = markOfRetry(span);
-    boolean settled = finds(own, own);
+    boolean settled = finds(batch.spans().recordOf(span), own, own);
     if (settled) {
       save(Objects.requireNonNull(found));
     }
@@ -50,7 +50,7 @@ public final class Arbitration extends SpanJudgement {
   }
 
   @Override
-  boolean finds(Mark from, Mark to) {
+  boolean finds(int record, Mark from, Mark to) {
     found = Winners.firstIn(newWinners, from.key(), to.key());
     found = found != null ? found : winners.find(from.key(), to.key());
     return found != null;

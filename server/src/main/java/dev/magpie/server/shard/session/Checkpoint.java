@@ -29,7 +29,8 @@ final class Checkpoint {
     /** The items about fingerprints that follow it are about brief marks. */
     BRIEF_MARKS,
     WINNER,
-    FORGOTTEN_WINNERS
+    FORGOTTEN_WINNERS,
+    SPAN_RUNS
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

@@ -21,10 +21,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The fingerprints of the spans that a group saved lately. They are forgotten a generation at a
- * time, and then leave a bound on their times. A span that is dated ahead is kept apart, and begins
- * to age only when its time has come, since it would otherwise move that bound into the future. Not
- * thread-safe.
+ * The fingerprints of recent spans that {@link SpanIndex} cannot take. They are forgotten a
+ * generation at a time, and then leave a bound on their times. A span that is dated ahead is kept
+ * apart, and begins to age only when its time has come, since it would otherwise move that bound
+ * into the future. Not thread-safe.
  */
 public final class Fingerprints {
   /** An OpenTelemetry Collector gives an export up after five minutes, and the SDKs sooner. */
@@ -34,7 +34,7 @@ public final class Fingerprints {
   private static final long GENERATION_MS = 10_000;
 
   /** A span that is dated less far ahead is well in the past when it is forgotten. */
-  private static final long EARLY_MS = 60_000;
+  static final long EARLY_MS = 60_000;
 
   /**
    * A span that is dated less far ahead stays little longer than any other, so the usual limits do.
@@ -141,11 +141,13 @@ public final class Fingerprints {
     if (saved.contains(fingerprint)) {
       return true;
     }
+    if (early.isEmpty()) {
+      return false;
+    }
     EarlyKey from = new EarlyKey(source, timeMs / MINUTE_MS, "", false);
     EarlyKey to = new EarlyKey(source, from.minute + 1, "", false);
-    return !early.isEmpty()
-        && early.subMap(from, to).values().stream()
-            .anyMatch(minute -> minute.spans.contains(fingerprint));
+    return early.subMap(from, to).values().stream()
+        .anyMatch(minute -> minute.spans.contains(fingerprint));
   }
 
   /** Whether it has any in this range, of those that are not dated ahead. */
@@ -176,6 +178,10 @@ public final class Fingerprints {
   /** The source's spans that are no longer contained are dated before this time. */
   long forgottenBelowMs(String source) {
     return forgotten.boundOf(source);
+  }
+
+  ForgottenTimes forgotten() {
+    return forgotten;
   }
 
   long forgottenBytes() {

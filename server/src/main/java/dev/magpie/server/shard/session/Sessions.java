@@ -13,7 +13,6 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.cluster.AttributeSchedule;
 import java.util.Comparator;
@@ -201,16 +200,27 @@ public final class Sessions {
     return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
   }
 
-  /** Whether all of these spans are known as saved. */
-  public boolean hasSaved(BatchId id, SpanIds spans) {
-    return spanMemory.hasSaved(id, spans);
+  /** Tells the search which entries of the log it must scan. */
+  public void direct(SpanSearch search) {
+    spanMemory.direct(search);
+  }
+
+  /** The first entry that such a search may need, or the greatest long. */
+  public long firstEntryOfSpans() {
+    return spanMemory.firstEntry();
+  }
+
+  /** Whether all spans of a complete search are known as saved. */
+  public boolean hasSaved(SpanSearch search) {
+    return spanMemory.hasSaved(search);
   }
 
   /** Each span is saved already, or new, or left out for good. Changes nothing. */
-  public NewSpans newSpansOf(Batch batch, OpenWindows open) {
+  public NewSpans newSpansOf(Batch batch, SpanSearch search, OpenWindows open) {
     long presentMs = layout.endOf(open.newest());
     return spanMemory.judge(
         batch,
+        search,
         accountOrEmpty(batch.label().token()),
         presentMs,
         lostBelowMs,
@@ -259,7 +269,7 @@ public final class Sessions {
     BatchId id = batch.id();
     BatchLabel label = batch.label();
     if (Fingerprint.namesSpans(id)) {
-      checkRoomForSpans(batch);
+      checkRoomForSpans(batch, open);
       return;
     }
     Session session = sessions.get(new Key(id));
@@ -342,7 +352,7 @@ public final class Sessions {
    * ones. A share that is a fixed multiple of what is free would leave them a third at each turn.
    * So when little is free, that multiple shrinks with it, and is 0 where the reserve begins.
    */
-  private void checkRoomForSpans(Batch batch) {
+  private void checkRoomForSpans(Batch batch, OpenWindows open) {
     String token = batch.label().token();
     checkShare(token, freeFor(spanMemory.bytes()), "spans", Reason.EXPORTS_FULL);
     Account account = accountOrEmpty(token);
@@ -350,7 +360,9 @@ public final class Sessions {
     double room = SHARE_OF_EACH * budgetBytes;
     // However small the room is, an empty one takes any batch.
     double added =
-        Math.min(FingerprintSet.BYTES_EACH * batch.spans().records(), LITTLE_FREE * room);
+        Math.min(
+            SpanMemory.bytesToAdd(batch.id(), batch.spans(), layout.endOf(open.newest())),
+            LITTLE_FREE * room);
     if ((exporter == null ? 0 : exporter.bytes) + added > shareOfExporter(account)) {
       throw Refusal.overloaded(
               "this source's spans have filled its share of a group's memory until old ones expire")
@@ -432,30 +444,37 @@ public final class Sessions {
     return layout.startOf(oldestOpen) - IDLE_MS;
   }
 
-  /** Notes a new batch, and returns what {@link #datingOf} will say of it. Spans need no dating. */
-  public OpenWindows add(BatchHead batch, OpenWindows open) {
-    OpenWindows dating = OpenWindows.ALL;
-    if (Fingerprint.namesSpans(batch.id())) {
-      String source = batch.id().source();
-      Account account = accountOf(batch.label().token());
-      spanMemory.add(batch.id(), batch.spans(), account, layout.endOf(open.newest()));
-      live.noteUntracked(open.newest() - 1);
-      spanMemory.noteLive(source, open.newest() - 1, account);
-    } else {
-      dating = datingFor(batch, open);
-      Session session = sessionOf(batch);
-      long bytesBefore = session.historyBytes();
-      session.add(batch, datings.numberOf(dating));
-      chargeHistory(session, bytesBefore);
-      long madeMs = batch.label().madeMs();
-      if (lastingSessions != UNCOUNTED
-          && isFarAhead(madeMs, open)
-          && !isFarAhead(session.newestMs(), open)) {
-        countAsLasting(session);
-      }
-      session.noteTime(madeMs);
-      live.add(session, batch, open.newest() - 1, dating.equals(open), budgetBytes);
+  /** Notes a new batch of any kind, which lies in this entry of the log. Spans need no dating. */
+  public OpenWindows add(BatchHead batch, OpenWindows open, long entry) {
+    if (!Fingerprint.namesSpans(batch.id())) {
+      return add(batch, open);
     }
+    Account account = accountOf(batch.label().token());
+    spanMemory.add(batch.id(), batch.spans(), entry, account, layout.endOf(open.newest()));
+    live.noteUntracked(open.newest() - 1);
+    spanMemory.noteLive(batch.id().source(), open.newest() - 1, account);
+    shortenHistoriesToFit();
+    return OpenWindows.ALL;
+  }
+
+  /** Notes a new batch of a session, and returns what {@link #datingOf} will say of it. */
+  public OpenWindows add(BatchHead batch, OpenWindows open) {
+    if (batch.spans().records() > 0) {
+      throw new IllegalArgumentException("spans are noted with their entry");
+    }
+    OpenWindows dating = datingFor(batch, open);
+    Session session = sessionOf(batch);
+    long bytesBefore = session.historyBytes();
+    session.add(batch, datings.numberOf(dating));
+    chargeHistory(session, bytesBefore);
+    long madeMs = batch.label().madeMs();
+    if (lastingSessions != UNCOUNTED
+        && isFarAhead(madeMs, open)
+        && !isFarAhead(session.newestMs(), open)) {
+      countAsLasting(session);
+    }
+    session.noteTime(madeMs);
+    live.add(session, batch, open.newest() - 1, dating.equals(open), budgetBytes);
     shortenHistoriesToFit();
     return dating;
   }

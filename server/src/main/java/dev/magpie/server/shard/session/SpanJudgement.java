@@ -33,8 +33,11 @@ abstract class SpanJudgement {
     this.marksForgottenBelowMs = marksForgottenBelowMs;
   }
 
-  /** Whether there is a mark from the one key up to and including the other. */
-  abstract boolean finds(Mark from, Mark to);
+  /**
+   * Whether there is a mark from the one key up to and including the other. The first is that
+   * record of the batch.
+   */
+  abstract boolean finds(int record, Mark from, Mark to);
 
   abstract void count(int span, List<Mark> marks);
 
@@ -53,8 +56,11 @@ abstract class SpanJudgement {
   }
 
   private void judgeByMarks(int span, List<Mark> marks) {
-    for (Mark mark : marks) {
-      if (mark.use() == Use.SEEK && finds(mark, mark)) {
+    int first = batch.spans().recordOf(span) + 1;
+    for (int i = 0; i < marks.size(); i++) {
+      Mark mark = marks.get(i);
+      boolean byId = mark.use() == Use.SEEK_OUTER || mark.use() == Use.SEEK_INNER;
+      if (byId && finds(first + i, mark, mark)) {
         nested++;
         ignore(
             span,
@@ -69,7 +75,7 @@ abstract class SpanJudgement {
     for (int i = 0; i < marks.size(); i++) {
       Mark mark = marks.get(i);
       if (mark.use() == Use.SEEK_FROM) {
-        if (finds(mark, marks.get(i + 1))) {
+        if (finds(first + i, mark, marks.get(i + 1))) {
           nested++;
           ignore(span, List.of());
           return;
@@ -80,7 +86,7 @@ abstract class SpanJudgement {
     if (inDoubt) {
       tooOld++;
     } else {
-      marks.removeIf(mark -> mark.use() != Use.KEEP && mark.use() != Use.KEEP_BRIEFLY);
+      marks.removeIf(mark -> !mark.use().keeps());
       count(span, marks);
     }
   }

@@ -20,11 +20,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a group remembers of OpenTelemetry's spans, so that each request counts once: the spans
  * themselves against retries, and their {@link Mark}s against nesting. Not thread-safe.
+ *
+ * <p>Most stay in the log, and are found by their source and time. Spans without a source come from
+ * many clocks, so that their time says little, and those that are dated far ahead would outlast the
+ * log. Both kinds are kept on the heap.
  */
 final class SpanMemory {
   /** Each request leaves a brief mark, so this costs a sixth of the room for spans. */
   static final long BRIEFLY_MS = 60_000;
 
+  private final SpanIndex index;
   private final Fingerprints saved;
   private final Fingerprints briefMarks;
   private final SpanFilter withoutSource;
@@ -33,6 +38,7 @@ final class SpanMemory {
   private Fingerprints loading;
 
   SpanMemory(long windowMs, long budgetBytes) {
+    index = new SpanIndex(windowMs);
     saved = new Fingerprints(windowMs, Fingerprints.REMEMBERED_MS, budgetBytes);
     briefMarks = new Fingerprints(windowMs, BRIEFLY_MS, budgetBytes);
     withoutSource = new SpanFilter(budgetBytes / 8);
@@ -40,14 +46,25 @@ final class SpanMemory {
     loading = saved;
   }
 
-  /** Whether all of these spans are known as saved. */
-  boolean hasSaved(BatchId id, SpanIds spans) {
-    return unknownAmong(ForgottenTimes.hashOf(id.source()), spans).length == 0;
+  void direct(SpanSearch search) {
+    index.direct(search);
   }
 
-  private int[] unknownAmong(long source, SpanIds spans) {
+  /** Whether all of its spans are known as saved. */
+  boolean hasSaved(SpanSearch search) {
+    return unknownAmong(search).length == 0;
+  }
+
+  private int[] unknownAmong(SpanSearch search) {
+    if (!search.missing().isEmpty()) {
+      throw new IllegalStateException("spans are judged before their entries are scanned");
+    }
+    SpanIds spans = search.spans();
     return IntStream.range(0, spans.size())
-        .filter(i -> !saved.contains(source, spans.timeMs(i), spans.fingerprint(i)))
+        .filter(
+            i ->
+                !search.hasFound(spans.recordOf(i))
+                    && !saved.contains(search.source(), spans.timeMs(i), spans.fingerprint(i)))
         .toArray();
   }
 
@@ -58,12 +75,19 @@ final class SpanMemory {
    * @param lostBelowMs earlier spans may have been saved in entries that are lost
    * @param latestMs no span that is dated later is taken
    */
-  NewSpans judge(Batch batch, Account account, long presentMs, long lostBelowMs, long latestMs) {
-    int[] unknown = unknownAmong(ForgottenTimes.hashOf(batch.id().source()), batch.spans());
+  NewSpans judge(
+      Batch batch,
+      SpanSearch search,
+      Account account,
+      long presentMs,
+      long lostBelowMs,
+      long latestMs) {
+    int[] unknown = unknownAmong(search);
     Judgement judgement =
         new Judgement(
             batch,
-            reachOf(batch, lostBelowMs),
+            search,
+            reachOf(batch, Math.max(lostBelowMs, search.lostBelowMs())),
             latestWithRoom(batch, unknown, account, presentMs, latestMs));
     for (int span : unknown) {
       if (!judgement.taken.contains(batch.spans().fingerprint(span))) {
@@ -76,7 +100,8 @@ final class SpanMemory {
   /** As {@link #judge}, for the group that is the arbiter of the batch's source. */
   Arbitration arbitrate(
       Batch batch, Account account, long presentMs, long lostBelowMs, long latestMs) {
-    int[] unknown = unknownAmong(ForgottenTimes.hashOf(batch.id().source()), batch.spans());
+    // All that an arbiter has logged is on the heap, so this search needs no entry.
+    int[] unknown = unknownAmong(new SpanSearch(batch.id().source(), batch.spans()));
     Arbitration arbitration =
         new Arbitration(
             batch,
@@ -116,17 +141,21 @@ final class SpanMemory {
 
   /** By the group that saves the spans. Both tries of a span can be in one batch. */
   private final class Judgement extends SpanJudgement {
+    private final SpanSearch search;
+    // Only the keys that a later span of the batch may seek.
     private final FingerprintSet taken = new FingerprintSet();
     private final ByteSink logged = new ByteSink(256);
     private final BitSet counted = new BitSet();
 
-    Judgement(Batch batch, Reach reach, long latestMs) {
+    Judgement(Batch batch, SpanSearch search, Reach reach, long latestMs) {
       super(batch, reach, latestMs, briefMarks.forgottenBelowMs(batch.id().source()));
+      this.search = search;
     }
 
     @Override
-    boolean finds(Mark from, Mark to) {
-      return taken.containsAny(from.key(), to.key())
+    boolean finds(int record, Mark from, Mark to) {
+      return search.hasFound(record)
+          || taken.containsAny(from.key(), to.key())
           || briefMarks.containsAny(from.key(), to.key())
           || saved.containsAny(from.key(), to.key());
     }
@@ -135,7 +164,9 @@ final class SpanMemory {
     void count(int span, List<Mark> marks) {
       byte[] fingerprint = batch.spans().fingerprint(span);
       counted.set(span);
-      taken.add(fingerprint, (byte) 0);
+      if (search.mayRepeatItself()) {
+        taken.add(fingerprint, (byte) 0);
+      }
       SpanIds.write(logged, batch.spans().timeMs(span), fingerprint);
       marks.forEach(this::keep);
     }
@@ -147,7 +178,9 @@ final class SpanMemory {
     }
 
     private void keep(Mark mark) {
-      taken.add(mark.key(), (byte) 0);
+      if (search.maySeek(mark.key())) {
+        taken.add(mark.key(), (byte) 0);
+      }
       mark.writeTo(logged);
     }
 
@@ -168,9 +201,32 @@ final class SpanMemory {
     }
   }
 
-  /** Notes what {@link #judge} gave to be logged. */
-  void add(BatchId id, SpanIds spans, Account account, long presentMs) {
+  private static boolean isIndexed(BatchId id, SpanIds spans, long presentMs) {
+    return !Fingerprint.isSharedSource(id.source())
+        && spans.records() > 0
+        && spans.latestMs() <= presentMs + Fingerprints.DISTANT_MS
+        && spans.winners().length == 0;
+  }
+
+  /** About what {@link #add} would charge. */
+  static long bytesToAdd(BatchId id, SpanIds spans, long presentMs) {
+    return isIndexed(id, spans, presentMs)
+        ? SpanIndex.RUN_BYTES
+        : (long) FingerprintSet.BYTES_EACH * spans.records() + 4L * spans.winners().length;
+  }
+
+  /** The first entry that a search may need, or the greatest long. */
+  long firstEntry() {
+    return index.firstEntry();
+  }
+
+  /** Notes what {@link #judge} gave to be logged, and in which entry it is. */
+  void add(BatchId id, SpanIds spans, long entry, Account account, long presentMs) {
     long source = ForgottenTimes.hashOf(id.source());
+    if (isIndexed(id, spans, presentMs)) {
+      index.add(source, account, spans, entry, presentMs);
+      return;
+    }
     for (int i = 0; i < spans.size(); i++) {
       addToFilter(id.source(), spans.timeMs(i), spans.fingerprint(i));
       saved.add(spans.fingerprint(i), spans.timeMs(i), source, account, presentMs);
@@ -206,6 +262,7 @@ final class SpanMemory {
 
   /** To be called at each seal, with the time before which all windows are sealed. */
   void age(long sealedMs, long liveFromWindow) {
+    index.age(sealedMs, saved.forgotten());
     saved.age(sealedMs);
     briefMarks.age(sealedMs);
     winners.age();
@@ -214,7 +271,8 @@ final class SpanMemory {
 
   /** What counts against the room for spans. */
   long bytes() {
-    return saved.bytes()
+    return index.bytes()
+        + saved.bytes()
         + briefMarks.bytes()
         + briefMarks.forgottenBytes()
         + withoutSource.bytes()
@@ -228,6 +286,7 @@ final class SpanMemory {
   void writeTo(Checkpoint checkpoint) {
     saved.writeTo(checkpoint);
     withoutSource.writeTo(checkpoint);
+    index.writeTo(checkpoint);
     winners.writeTo(checkpoint);
     if (!briefMarks.isEmpty()) {
       checkpoint.begin(Checkpoint.Item.BRIEF_MARKS);
@@ -244,6 +303,7 @@ final class SpanMemory {
       case GENERATION -> loading.loadGeneration(in);
       case SHARE_OF_GENERATION -> loading.loadShare(in, accounts);
       case SPAN_FILTER -> withoutSource.loadPage(in);
+      case SPAN_RUNS -> index.load(in, accounts);
       case WINNER -> winners.load(in, accounts);
       case FORGOTTEN_WINNERS -> winners.loadForgotten(in);
       case BRIEF_MARKS -> loading = briefMarks;

@@ -10,15 +10,16 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.SpanLog;
 import dev.magpie.server.Spans;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openjdk.jol.info.GraphLayout;
 
 /** Holds the table's own count of its bytes to the objects that it really keeps on the heap. */
@@ -30,6 +31,7 @@ class SessionMemoryTest {
       new ClusterSettings(Layout.of(WINDOW_MS, 16, 16), "auto", "auto", 500, 8000, WINDOW_MS);
 
   private final Sessions sessions = new Sessions(SETTINGS, BUDGET_BYTES);
+  private final SpanLog log = new SpanLog(100);
   private long window = 30_000_000;
 
   @BeforeAll
@@ -63,13 +65,14 @@ class SessionMemoryTest {
     }
   }
 
-  @Test
-  void exportsOfManyTokens() {
+  @ParameterizedTest
+  @ValueSource(strings = {"api", "otlp-0"})
+  void exportsOfManyTokens(String source) {
     Random random = new Random(1);
     for (int seal = 0; seal < 12; seal++) {
       sessions.age(++window);
       for (int i = 0; i < 9000; i++) {
-        offer(Spans.batchOf("api", random.nextLong(), List.of(late())), "t".repeat(60) + i % 20);
+        offer(Spans.batchOf(source, random.nextLong(), List.of(late())), "t".repeat(60) + i % 20);
       }
       assertWithinBudget();
     }
@@ -116,7 +119,7 @@ class SessionMemoryTest {
   private boolean offer(Batch sent, String token) {
     Batch batch = sent.sentWith(token, TokenLimits.NONE);
     OpenWindows open = new OpenWindows(window, window + 1);
-    if (batch.spans().size() > 0 && sessions.newSpansOf(batch, open).rejection() != null) {
+    if (batch.spans().size() > 0 && log.newSpansOf(sessions, batch, open).rejection() != null) {
       return false;
     }
     try {
@@ -124,7 +127,7 @@ class SessionMemoryTest {
     } catch (Refusal full) {
       return false;
     }
-    sessions.add(batch, open);
+    log.add(sessions, batch, open);
     return true;
   }
 

@@ -1,0 +1,179 @@
+package dev.magpie.server.shard.session;
+
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.SpanIds;
+import dev.magpie.server.shard.session.Account.Exporter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Says in which entries of the log a source's spans of some time lie. The log has their
+ * fingerprints and marks, so the heap needs nothing for each span. A source's next spans are nearly
+ * always later than those before, whatever its clock says, and then no entry is read at all. See
+ * journal/span-index.md. Not thread-safe.
+ */
+final class SpanIndex {
+  /** A run, its place in a list, and its numbers in a checkpoint. */
+  static final int RUN_BYTES = 56 + 6 + 24;
+
+  /** The map's entry and key, and a list with its array. */
+  private static final int SOURCE_BYTES = 40 + 24 + 24 + 24;
+
+  /** An item's head in a checkpoint, without its token. */
+  private static final int ITEM_BYTES = 14;
+
+  private static final int RUNS_PER_ITEM = 1024;
+
+  /** What one exporter has in up to 32 neighbouring entries, between two seals. */
+  private static final class Run {
+    final Exporter exporter;
+    final long firstEntry;
+    // Bit i stands for the entry i places after the first.
+    int entries;
+    long fromMs = Long.MAX_VALUE;
+    long toMs;
+    int seals;
+    boolean hasInner;
+    // It then begins to age only when its time has come, as in Fingerprints.
+    boolean early;
+
+    Run(Exporter exporter, long firstEntry) {
+      this.exporter = exporter;
+      this.firstEntry = firstEntry;
+    }
+
+    void writeTo(ByteSink out) {
+      out.unsigned(firstEntry).unsigned(Integer.toUnsignedLong(entries));
+      out.unsigned(fromMs).unsigned(toMs - fromMs);
+      out.unsigned(4L * seals + (hasInner ? 2 : 0) + (early ? 1 : 0));
+    }
+
+    static Run readFrom(ByteSource in, Exporter exporter) {
+      Run run = new Run(exporter, in.unsigned());
+      run.entries = (int) in.unsigned();
+      run.fromMs = in.unsigned();
+      run.toMs = run.fromMs + in.unsigned();
+      long rest = in.unsigned();
+      run.seals = (int) (rest / 4);
+      run.hasInner = (rest & 2) != 0;
+      run.early = (rest & 1) != 0;
+      return run;
+    }
+  }
+
+  // By the hash of a source, in the order of the log. Invariant: no list is empty.
+  private final Map<Long, ArrayList<Run>> bySource = new TreeMap<>();
+  private final ExporterCharges charges = new ExporterCharges();
+  private final long forgetAfterSeals;
+
+  SpanIndex(long windowMs) {
+    forgetAfterSeals = Fingerprints.sealsIn(Fingerprints.REMEMBERED_MS, windowMs);
+  }
+
+  /** Notes that the entry has these spans and marks. */
+  void add(long source, Account account, SpanIds spans, long entry, long presentMs) {
+    Run run = runFor(charges.exporterOf(account, source), entry);
+    run.entries |= 1 << (entry - run.firstEntry);
+    run.fromMs = Math.min(run.fromMs, spans.earliestMs());
+    run.toMs = Math.max(run.toMs, spans.latestMs());
+    run.hasInner |= spans.hasInnerMarks();
+    run.early |= spans.latestMs() > presentMs + Fingerprints.EARLY_MS;
+  }
+
+  private Run runFor(Exporter exporter, long entry) {
+    List<Run> runs = bySource.get(exporter.source);
+    for (int i = runs == null ? -1 : runs.size() - 1; i >= 0; i--) {
+      Run run = runs.get(i);
+      if (entry < run.firstEntry) {
+        throw new IllegalArgumentException("entry " + entry + " follows " + run.firstEntry);
+      }
+      if (run.seals > 0 || entry >= run.firstEntry + Integer.SIZE) {
+        break;
+      }
+      if (run.exporter.equals(exporter)) {
+        return run;
+      }
+    }
+    Run run = new Run(exporter, entry);
+    append(run);
+    return run;
+  }
+
+  private void append(Run run) {
+    bySource.computeIfAbsent(run.exporter.source, first -> new ArrayList<>(2)).add(run);
+    charges.charge(run.exporter, bytesOf(run));
+  }
+
+  /** Each may need an item of its own, if two tokens take turns. */
+  private static long bytesOf(Run run) {
+    return RUN_BYTES + ITEM_BYTES + run.exporter.account.token.length();
+  }
+
+  /** Tells the search each entry that may hold something that it seeks. */
+  void direct(SpanSearch search) {
+    List<Run> runs = bySource.get(search.source());
+    for (int i = 0; runs != null && i < runs.size(); i++) {
+      Run run = runs.get(i);
+      if (search.concerns(run.fromMs, run.toMs, run.hasInner, i == runs.size() - 1)) {
+        for (int left = run.entries; left != 0; left &= left - 1) {
+          search.require(run.firstEntry + Integer.numberOfTrailingZeros(left), run.toMs);
+        }
+      }
+    }
+  }
+
+  /** To be called at each seal, with the time before which all windows are sealed. */
+  void age(long sealedMs, ForgottenTimes forgotten) {
+    for (ArrayList<Run> runs : bySource.values()) {
+      for (Run run : runs) {
+        run.seals = run.early && run.toMs >= sealedMs ? 0 : run.seals + 1;
+        if (run.seals >= forgetAfterSeals) {
+          forgotten.add(run.exporter.source, run.toMs);
+          charges.charge(run.exporter, -bytesOf(run));
+        }
+      }
+      if (runs.removeIf(run -> run.seals >= forgetAfterSeals)) {
+        runs.trimToSize();
+      }
+    }
+    bySource.values().removeIf(List::isEmpty);
+  }
+
+  /** The greatest long if there is none. */
+  long firstEntry() {
+    return bySource.values().stream()
+        .mapToLong(runs -> runs.get(0).firstEntry)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  long bytes() {
+    return charges.bytes() + (long) SOURCE_BYTES * bySource.size();
+  }
+
+  void writeTo(Checkpoint checkpoint) {
+    for (List<Run> runs : bySource.values()) {
+      for (int from = 0, to = 0; from < runs.size(); from = to) {
+        Exporter exporter = runs.get(from).exporter;
+        int most = Math.min(runs.size(), from + RUNS_PER_ITEM);
+        while (to < most && runs.get(to).exporter.equals(exporter)) {
+          to++;
+        }
+        ByteSink out = ExporterCharges.write(exporter, checkpoint.begin(Checkpoint.Item.SPAN_RUNS));
+        out.unsigned(to - from);
+        runs.subList(from, to).forEach(run -> run.writeTo(out));
+      }
+    }
+  }
+
+  void load(ByteSource in, Function<String, Account> accounts) {
+    Exporter exporter = charges.read(in, accounts);
+    for (int left = in.count(); left > 0; left--) {
+      append(Run.readFrom(in, exporter));
+    }
+  }
+}

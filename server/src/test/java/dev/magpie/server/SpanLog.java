@@ -1,0 +1,47 @@
+package dev.magpie.server;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.SpanIds;
+import dev.magpie.server.shard.session.NewSpans;
+import dev.magpie.server.shard.session.Sessions;
+import dev.magpie.server.shard.session.SpanSearch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Stands in for a group's log. */
+public final class SpanLog {
+  private final int stride;
+  private final List<SpanIds> entries = new ArrayList<>();
+
+  public SpanLog() {
+    this(1);
+  }
+
+  /** Each batch lies so many entries after the last. */
+  public SpanLog(int stride) {
+    this.stride = stride;
+  }
+
+  public void add(Sessions sessions, Batch batch, OpenWindows open) {
+    sessions.add(batch, open, (long) stride * entries.size());
+    entries.add(batch.spans());
+  }
+
+  public NewSpans newSpansOf(Sessions sessions, Batch batch, OpenWindows open) {
+    return sessions.newSpansOf(batch, searched(sessions, batch), open);
+  }
+
+  public boolean hasSaved(Sessions sessions, Batch batch) {
+    return sessions.hasSaved(searched(sessions, batch));
+  }
+
+  private SpanSearch searched(Sessions sessions, Batch batch) {
+    SpanSearch search = new SpanSearch(batch.id().source(), batch.spans());
+    sessions.direct(search);
+    for (long entry : List.copyOf(search.missing())) {
+      search.scan(entry, List.of(entries.get((int) (entry / stride))));
+    }
+    return search;
+  }
+}
