@@ -32,6 +32,14 @@ interface Decoder {
 
   void skip() throws IOException;
 
+  /**
+   * Skips the attribute at which it stands, if it can tell at a glance that its key is none of
+   * these, which are in UTF-8. Most of an export is such attributes.
+   */
+  default boolean skipsAttributeOtherThan(byte[][] keys) throws IOException {
+    return false;
+  }
+
   /** The first fault since the last call, if any. */
   @Nullable String takeFault();
 }

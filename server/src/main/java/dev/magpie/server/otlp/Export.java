@@ -146,7 +146,7 @@ public final class Export {
       report.omit(unusable.reason, 1, String.valueOf(unusable.getMessage()));
       return;
     }
-    span.sampled |= Sampling.isStatedBy(resource.attributes);
+    span.sampled |= resource.statesSampling();
     report.accept(span.sampled);
     bytes += SPAN_BYTES + Utf8.encodedLength(event.merchant()) + Utf8.encodedLength(event.region());
     if (bytes > MAX_BYTES) {

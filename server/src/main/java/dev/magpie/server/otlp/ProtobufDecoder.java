@@ -4,25 +4,26 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** OTLP's binary encoding. */
 final class ProtobufDecoder implements Decoder {
   private final CodedInputStream in;
-  private final int size;
+  private final byte[] body;
   private boolean begun;
 
   ProtobufDecoder(byte[] body) {
     in = CodedInputStream.newInstance(body);
     in.enableAliasing(true);
-    size = body.length;
+    this.body = body;
   }
 
   @Override
   public boolean message(List<Field> wanted, Visitor visitor) throws IOException {
     // Only the outermost message has no length before it.
-    int outerLimit = in.pushLimit(begun ? in.readRawVarint32() : size);
+    int outerLimit = in.pushLimit(begun ? in.readRawVarint32() : body.length);
     begun = true;
     boolean skippedFields = false;
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
@@ -39,7 +40,8 @@ final class ProtobufDecoder implements Decoder {
   }
 
   private static @Nullable Field withTag(List<Field> fields, int tag) {
-    for (Field field : fields) {
+    for (int i = 0; i < fields.size(); i++) {
+      Field field = fields.get(i);
       if (field.tag == tag) {
         return field;
       }
@@ -82,6 +84,27 @@ final class ProtobufDecoder implements Decoder {
     if (!in.skipField(in.getLastTag())) {
       throw new IOException("a group ends that never began");
     }
+  }
+
+  /** A short one begins with its length, the key's tag and the key's length, in a byte each. */
+  @Override
+  public boolean skipsAttributeOtherThan(byte[][] keys) throws IOException {
+    int from = in.getTotalBytesRead() + 3;
+    if (from > body.length || body[from - 2] != Field.KEY.tag) {
+      return false;
+    }
+    int length = body[from - 3];
+    int keyLength = body[from - 1];
+    if (keyLength <= 0 || keyLength + 2 > length || from + keyLength > body.length) {
+      return false;
+    }
+    for (byte[] key : keys) {
+      if (Arrays.equals(key, 0, key.length, body, from, from + keyLength)) {
+        return false;
+      }
+    }
+    in.skipRawBytes(1 + length);
+    return true;
   }
 
   /** To protobuf, a field of the wrong type is an unknown field. */

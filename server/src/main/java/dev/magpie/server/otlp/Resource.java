@@ -20,6 +20,9 @@ final class Resource {
   @Nullable String fault;
 
   private long hash;
+  // Each span asks for these, once all attributes are read.
+  private final Map<String, String> sourceByKey = new HashMap<>();
+  private @Nullable Boolean statesSampling;
 
   /** Takes each of its attributes, in any order. */
   void addToHash(String key, Value value) {
@@ -31,8 +34,19 @@ final class Resource {
     return hash;
   }
 
-  /** A source only picks the shards, so a bad one is no reason to lose the span. */
+  boolean statesSampling() {
+    if (statesSampling == null) {
+      statesSampling = Sampling.isStatedBy(attributes);
+    }
+    return statesSampling;
+  }
+
   String source(String key) {
+    return sourceByKey.computeIfAbsent(key, this::checkedSource);
+  }
+
+  /** A source only picks the shards, so a bad one is no reason to lose the span. */
+  private String checkedSource(String key) {
     Value value = attributes.get(key);
     try {
       return value == null || !value.canBeName() ? UNNAMED : Names.check("source", value.text());

@@ -33,8 +33,12 @@ final class Sampling {
 
   /** Takes those of a span, a scope or a resource. */
   static boolean isStatedBy(Map<String, Value> attributes) {
-    return RATES.stream().anyMatch(key -> numberOf(attributes.get(key)) > 1)
-        || numberOf(attributes.get(PROBABILITY)) < 1;
+    for (String key : RATES) {
+      if (numberOf(attributes.get(key)) > 1) {
+        return true;
+      }
+    }
+    return numberOf(attributes.get(PROBABILITY)) < 1;
   }
 
   /** An integer, a double and a string all do. */

@@ -1,5 +1,7 @@
 package dev.magpie.server.otlp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.cluster.AttributeSchedule;
 import java.io.IOException;
@@ -85,6 +87,7 @@ final class SpanReader {
   // A span's time may follow its attributes, so those of every period are kept until its end.
   private final Set<String> wantedKeys = new HashSet<>(Sampling.ATTRIBUTES);
   private final Predicate<String> isWanted = wantedKeys::contains;
+  private final byte[][] wantedInUtf8;
   private final Map<String, Value> ofSpan = new HashMap<>();
   private int serverSpans;
   private int otherSpans;
@@ -99,6 +102,7 @@ final class SpanReader {
       keysFromMs.put(period.fromMs(), period.keys());
       wantedKeys.addAll(period.keys());
     }
+    wantedInUtf8 = wantedKeys.stream().map(key -> key.getBytes(UTF_8)).toArray(byte[][]::new);
   }
 
   /**
@@ -264,6 +268,9 @@ final class SpanReader {
       case FLAGS -> span.flags = in.number();
       case TRACE_STATE -> span.sampled = Sampling.isStatedBy(in.text());
       default -> {
+        if (in.skipsAttributeOtherThan(wantedInUtf8)) {
+          return;
+        }
         Attribute attribute = readAttribute(isWanted);
         if (isWanted.test(attribute.key)) {
           ofSpan.put(attribute.key, attribute.value);

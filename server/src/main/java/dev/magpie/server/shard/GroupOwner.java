@@ -383,9 +383,7 @@ final class GroupOwner {
       this.state = state;
       this.parts =
           new SealedParts(context, tenure, log, state, memory, () -> rebuiltMs = loop.nowMs());
-      this.lookups =
-          new SpanLookups(
-              tenure, log, state.sessions(), memory::allowance);
+      this.lookups = new SpanLookups(tenure, log, state.sessions(), memory::allowance);
       this.admission =
           new Admission(memory, lease, state, () -> parts.heapBytes() + lookups.heapBytes());
       this.rule = new ClosingRule(context.settingsInForce());
@@ -452,7 +450,8 @@ final class GroupOwner {
         return context.timeMs() + WindowJudge.STEP_MS;
       }
       WindowJudge.FirstOpen first = judge.firstOpen(progressMs);
-      if (first.window() > state.oldestOpen() && lookups.holdsUp(state.oldestOpen(), !searched.isEmpty())) {
+      if (first.window() > state.oldestOpen()
+          && lookups.holdsUp(state.oldestOpen(), !searched.isEmpty())) {
         return context.timeMs() + WindowJudge.STEP_MS;
       }
       if (first.window() > state.oldestOpen() && ration.take()) {

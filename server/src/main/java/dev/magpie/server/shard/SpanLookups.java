@@ -111,7 +111,8 @@ final class SpanLookups {
     long oldestMs = tenure.loop().nowMs() - CACHED_MS;
     for (Iterator<Cached> all = cache.values().iterator(); all.hasNext(); ) {
       Cached oldest = all.next();
-      if (cacheBytes <= allowanceBytes.getAsLong() / PARTS_PER_CACHE && oldest.sinceMs >= oldestMs) {
+      if (cacheBytes <= allowanceBytes.getAsLong() / PARTS_PER_CACHE
+          && oldest.sinceMs >= oldestMs) {
         return;
       }
       cacheBytes -= oldest.bytes;
