@@ -70,6 +70,8 @@ A span that finds a mark is replaced by that event, and its export saves that. S
 
 The default layout has no arbiter and pays nothing. Another layout pays one more append for each batch, and about 250 bytes of heap for each mark, by arithmetic. A source's exports there also need its arbiter to be up.
 `NestedSpanScenariosTest` sends such pairs through random faults, and drops a winner between its claim and its save.
+Those faults found a loss in the first version. A winner's retry could find a mark that led to itself, and be noted as ignored. If the arbiter was also its own group, that note passed for its save.
+The note now has a key of its own, and `aWinnerIsSavedByItsRetryWhenBothSavesHaveFailed` has the case.
 
 **Times in the wrong order.** Reading found a third fault. The table sorts keys by signed bytes, and the time in a key was unsigned. So a search by time missed its partner, or found a stranger, whenever a byte of the time passed 127.
 The tests had all used one instant. The top bit of each byte is now flipped, and `timesPairThemAtAnyTimeOfDay` and `aRequestOfAConnectionIsNotPairedWithOneThatEndedBeforeIt` failed before.

@@ -509,6 +509,10 @@ final class GroupOwner {
     }
 
     void saveWaiting() {
+      if (stepScheduled) {
+        // Or a tick and a beat would fill the break between two steps.
+        return;
+      }
       if (awaitsTheTime()) {
         // As after an append, so that the next try comes on the next beat.
         lastAppendMs = loop.nowMs();

@@ -77,11 +77,8 @@ class NestedSpanScenariosTest {
   void aWinnerThatWasNeverSavedIsSavedByTheOtherSpansExport() {
     Simulation world = started(1, 10_000);
     Request request = newRequest(world);
-    Arbitrate onlyAsked = Arbitrate.of(request.exports.get(INNER), world.plan.layout());
-    Context context = requireNonNull(world.hosts.get(0).core()).context();
-    var decided = context.askOwner(Context.groupLog(onlyAsked.group()), onlyAsked, 1000);
+    onlyArbitrate(world, request, INNER);
     world.scheduler.runFor(30_000);
-    assertThat(decided).isCompleted();
     restartAll(world);
 
     send(world, request, OUTER);
@@ -89,6 +86,30 @@ class NestedSpanScenariosTest {
 
     assertThat(request.confirmed).isTrue();
     assertThat(request.spans).map(Sent::isSaved).containsExactly(false, true);
+  }
+
+  /** Some of these winners belong to the arbiter's own group. */
+  @Test
+  void aWinnerIsSavedByItsRetryWhenBothSavesHaveFailed() {
+    Simulation world = started(1, 10_000);
+    for (int i = 0; i < 32; i++) {
+      Request request = newRequest(world);
+      onlyArbitrate(world, request, OUTER);
+      onlyArbitrate(world, request, INNER);
+      send(world, request, OUTER);
+    }
+    world.scheduler.runFor(Scenario.FRESH_MS);
+
+    assertThat(requests).map(Request::counted).containsOnly(1L);
+  }
+
+  /** As a node does that then dies. */
+  private static void onlyArbitrate(Simulation world, Request request, int span) {
+    Arbitrate question = Arbitrate.of(request.exports.get(span), world.plan.layout());
+    Context context = requireNonNull(world.hosts.get(0).core()).context();
+    var decided = context.askOwner(Context.groupLog(question.group()), question, 1000);
+    world.scheduler.runFor(500);
+    assertThat(decided).isCompleted();
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -31,6 +32,7 @@ public final class Arbitration extends SpanJudgement {
   private final ByteSink loggedMarks = new ByteSink(64);
   private final BatchBuilder toSave = new BatchBuilder();
   private final ByteSink idsToSave = new ByteSink(256);
+  private byte[] ownFingerprint = {};
   private byte @Nullable [] found;
 
   Arbitration(Batch batch, Reach reach, long latestMs, Winners winners) {
@@ -39,18 +41,32 @@ public final class Arbitration extends SpanJudgement {
     this.events = batch.events();
   }
 
-  /** Whether an earlier try of the span has settled its request, which is then saved again. */
+  /**
+   * Whether an earlier try of the span has settled its request, which is then saved again. Each
+   * span is asked this first.
+   */
   boolean repeats(int span) {
     Mark own = markOfRetry(span);
-    boolean settled = finds(batch.spans().recordOf(span), own, own);
+    ownFingerprint = own.key();
+    boolean settled = findsAny(own, own);
     if (settled) {
       save(Objects.requireNonNull(found));
     }
     return settled;
   }
 
+  /** A winner's retry can find a mark that leads to itself. A winner ends with its fingerprint. */
   @Override
   boolean finds(int record, Mark from, Mark to) {
+    if (!findsAny(from, to)) {
+      return false;
+    }
+    int end = Objects.requireNonNull(found).length;
+    int length = ownFingerprint.length;
+    return !Arrays.equals(found, end - length, end, ownFingerprint, 0, length);
+  }
+
+  private boolean findsAny(Mark from, Mark to) {
     found = Winners.firstIn(newWinners, from.key(), to.key());
     found = found != null ? found : winners.find(from.key(), to.key());
     return found != null;

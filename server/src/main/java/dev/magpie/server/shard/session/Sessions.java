@@ -361,7 +361,7 @@ public final class Sessions {
     // However small the room is, an empty one takes any batch.
     double added =
         Math.min(
-            SpanMemory.bytesToAdd(batch.id(), batch.spans(), layout.endOf(open.newest())),
+            (double) SpanMemory.bytesToAdd(batch.id(), batch.spans(), layout.endOf(open.newest())),
             LITTLE_FREE * room);
     if ((exporter == null ? 0 : exporter.bytes) + added > shareOfExporter(account)) {
       throw Refusal.overloaded(

@@ -20,7 +20,7 @@ final class SpanIndex {
   /** A run, its place in a list, and its numbers in a checkpoint. */
   static final int RUN_BYTES = 56 + 6 + 24;
 
-  /** The map's entry and key, and a list with its array. */
+  /** The map's entry and key, and a list with its array. Its first run's exporter pays. */
   private static final int SOURCE_BYTES = 40 + 24 + 24 + 24;
 
   /** An item's head in a checkpoint, without its token. */
@@ -104,8 +104,9 @@ final class SpanIndex {
   }
 
   private void append(Run run) {
-    bySource.computeIfAbsent(run.exporter.source, first -> new ArrayList<>(2)).add(run);
-    charges.charge(run.exporter, bytesOf(run));
+    List<Run> runs = bySource.computeIfAbsent(run.exporter.source, first -> new ArrayList<>(2));
+    charges.charge(run.exporter, bytesOf(run) + (runs.isEmpty() ? SOURCE_BYTES : 0));
+    runs.add(run);
   }
 
   /** Each may need an item of its own, if two tokens take turns. */
@@ -129,6 +130,7 @@ final class SpanIndex {
   /** To be called at each seal, with the time before which all windows are sealed. */
   void age(long sealedMs, ForgottenTimes forgotten) {
     for (ArrayList<Run> runs : bySource.values()) {
+      charges.charge(runs.get(0).exporter, -SOURCE_BYTES);
       for (Run run : runs) {
         run.seals = run.early && run.toMs >= sealedMs ? 0 : run.seals + 1;
         if (run.seals >= forgetAfterSeals) {
@@ -138,6 +140,9 @@ final class SpanIndex {
       }
       if (runs.removeIf(run -> run.seals >= forgetAfterSeals)) {
         runs.trimToSize();
+      }
+      if (!runs.isEmpty()) {
+        charges.charge(runs.get(0).exporter, SOURCE_BYTES);
       }
     }
     bySource.values().removeIf(List::isEmpty);
@@ -152,7 +157,7 @@ final class SpanIndex {
   }
 
   long bytes() {
-    return charges.bytes() + (long) SOURCE_BYTES * bySource.size();
+    return charges.bytes();
   }
 
   void writeTo(Checkpoint checkpoint) {

@@ -101,7 +101,8 @@ final class SpanMemory {
   Arbitration arbitrate(
       Batch batch, Account account, long presentMs, long lostBelowMs, long latestMs) {
     // All that an arbiter has logged is on the heap, so this search needs no entry.
-    int[] unknown = unknownAmong(new SpanSearch(batch.id().source(), batch.spans()));
+    SpanSearch search = new SpanSearch(batch.id().source(), batch.spans());
+    int[] unknown = unknownAmong(search);
     Arbitration arbitration =
         new Arbitration(
             batch,
@@ -109,11 +110,21 @@ final class SpanMemory {
             latestWithRoom(batch, unknown, account, presentMs, latestMs),
             winners);
     for (int span = 0; span < batch.size(); span++) {
-      if (!arbitration.repeats(span) && Arrays.binarySearch(unknown, span) >= 0) {
+      byte[] asLoser = keyOfLoser(batch.spans().fingerprint(span));
+      if (!arbitration.repeats(span)
+          && Arrays.binarySearch(unknown, span) >= 0
+          && !saved.contains(search.source(), batch.spans().timeMs(span), asLoser)) {
         arbitration.judge(span);
       }
     }
     return arbitration;
+  }
+
+  /** A try that loses does not prove its span saved: an earlier try may have won, and failed. */
+  private static byte[] keyOfLoser(byte[] fingerprint) {
+    byte[] key = fingerprint.clone();
+    key[0] ^= 1;
+    return key;
   }
 
   private SpanJudgement.Reach reachOf(Batch batch, long lostBelowMs) {
@@ -231,11 +242,13 @@ final class SpanMemory {
       addToFilter(id.source(), spans.timeMs(i), spans.fingerprint(i));
       saved.add(spans.fingerprint(i), spans.timeMs(i), source, account, presentMs);
     }
-    winners.addAll(new ByteSource(spans.winners()), source, account, presentMs);
+    byte[] arbitrated = spans.winners();
+    winners.addAll(new ByteSource(arbitrated), source, account, presentMs);
     for (Mark mark : spans.marks()) {
       if (mark.use() == Use.KEEP) {
         addToFilter(id.source(), mark.timeMs(), mark.key());
-        saved.add(mark.key(), mark.timeMs(), source, account, presentMs);
+        byte[] key = arbitrated.length > 0 ? keyOfLoser(mark.key()) : mark.key();
+        saved.add(key, mark.timeMs(), source, account, presentMs);
       } else {
         // A search by range does not see what is dated ahead.
         briefMarks.add(mark.key(), Math.min(mark.timeMs(), presentMs), source, account, presentMs);
