@@ -27,6 +27,9 @@ final class GroupQueue implements GroupLoad {
   /** A slower answer shows that the group has been given too much. */
   static final long SLOW_MS = 500;
 
+  /** Refused senders try again sooner. After a longer gap, an old refusal shows no stall. */
+  private static final long RETRY_GAP_MS = 3000;
+
   private static final long NOTHING_OWED = Long.MAX_VALUE;
 
   private static final Comparator<Credit> OLDEST_FIRST =
@@ -69,6 +72,7 @@ final class GroupQueue implements GroupLoad {
   private long heldBytes;
   private long countedBytes;
   private volatile long owedSinceMs = NOTHING_OWED;
+  private volatile long answeredMs;
 
   GroupQueue(int group, long mostLimitBytes, LongSupplier clockMs) {
     this.clockMs = clockMs;
@@ -217,8 +221,8 @@ final class GroupQueue implements GroupLoad {
 
   /** A parsed request is on its way to the group. */
   void noteSent(long nowMs) {
-    unanswered.incrementAndGet();
-    if (owedSinceMs == NOTHING_OWED) {
+    boolean wasIdle = unanswered.getAndIncrement() == 0 && nowMs - answeredMs > RETRY_GAP_MS;
+    if (wasIdle || owedSinceMs == NOTHING_OWED) {
       owedSinceMs = nowMs;
     }
   }
@@ -227,6 +231,7 @@ final class GroupQueue implements GroupLoad {
    * @param byGroup false if the request has failed because the group could not be reached
    */
   void noteAnswer(boolean byGroup, long nowMs) {
+    answeredMs = nowMs;
     int left = unanswered.decrementAndGet();
     if (byGroup) {
       owedSinceMs = left == 0 ? NOTHING_OWED : nowMs;
