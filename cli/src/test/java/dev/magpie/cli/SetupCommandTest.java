@@ -2,16 +2,25 @@ package dev.magpie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SetupCommandTest {
+  private static final String THREE = "'a', 'b', 'c'";
+  private static final String SIX = THREE + ", 'd', 'e', 'f'";
+
   @TempDir Path dir;
+  private final StringWriter errors = new StringWriter();
 
   @Test
   void aHostThatIsTakenOffTheListCannotBeInstalledAgain() throws Exception {
@@ -25,11 +34,60 @@ class SetupCommandTest {
     assertThat(hosts.toFile().list()).containsExactlyInAnyOrder("a", "b", "c", "notes", "v");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,16,256", "5,16,256", "6,32,512", "40,128,2048", "200,256,4096", "1000,1024,4096"})
+  void groupsAreChosenForTheLargestSize(int machines, int groups, int shards) throws Exception {
+    assertThat(run("max_machines = " + machines, THREE)).isZero();
+
+    assertThat(layoutOf("a")).isEqualTo(new Layout(10_000, shards, groups, groups));
+  }
+
+  @Test
+  void aLongerListGetsMoreGroupsOnlyInANewCluster() throws Exception {
+    setUp(THREE);
+    setUp(SIX);
+    assertThat(layoutOf("f").groups()).isEqualTo(16);
+
+    Files.move(dir.resolve("fleet/hosts"), dir.resolve("discarded"));
+    setUp(SIX);
+    assertThat(layoutOf("f").groups()).isEqualTo(32);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          cluster.groups = 32 | cluster.groups is 32 here, but 16 in the cluster
+          cluster.window = "5s" | cluster.window is 5s here, but 10s in the cluster
+          max_machines = 20 | max_machines = 20 needs 64 groups, but the cluster has 16
+          max_machines = 0 | max_machines must lie between 1 and 4096
+          """)
+  void whatTheNodesWouldRefuseIsRefusedAndNothingIsWritten(String change, String reason)
+      throws Exception {
+    setUp(THREE);
+
+    assertThat(run(change, SIX)).isNotZero();
+    assertThat(errors.toString()).contains(reason);
+    assertThat(layoutOf("a")).isEqualTo(new Layout(10_000, 256, 16, 16));
+    assertThat(dir.resolve("fleet/hosts/f")).doesNotExist();
+  }
+
+  private Layout layoutOf(String host) throws IOException {
+    Path file = dir.resolve(Path.of("fleet/hosts", host, host, "node.toml"));
+    return NodeConfig.read(file).settings().layout();
+  }
+
   private void setUp(String hosts) throws IOException {
+    assertThat(run("", hosts)).isZero();
+  }
+
+  private int run(String firstLine, String hosts) throws IOException {
     Path list =
         Files.writeString(
             dir.resolve("machines.toml"),
             """
+            %s
             [[machines]]
             hosts = ['v']
             roles = ['voter']
@@ -37,11 +95,10 @@ class SetupCommandTest {
             hosts = [%s]
             roles = ['storage', 'shard', 'ingest', 'api']
             """
-                .formatted(hosts));
-    int status =
-        Magpie.commandLine()
-            .setOut(new PrintWriter(Writer.nullWriter()))
-            .execute("setup", list.toString(), "--out", dir.resolve("fleet").toString());
-    assertThat(status).isZero();
+                .formatted(firstLine, hosts));
+    return Magpie.commandLine()
+        .setOut(new PrintWriter(Writer.nullWriter()))
+        .setErr(new PrintWriter(errors))
+        .execute("setup", list.toString(), "--out", dir.resolve("fleet").toString());
   }
 }

@@ -1,5 +1,6 @@
 package dev.magpie.protocol;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,25 @@ public record ClusterStatus(
     int copies,
     List<Node> nodes,
     List<Group> groups) {
+
+  /** In plain words, what limits the cluster without holding it up. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public List<String> warnings() {
+    long machines =
+        nodes.stream()
+            .filter(member -> member.has("shard") && !member.draining())
+            .map(Node::machine)
+            .distinct()
+            .count();
+    if (settings == null || machines <= settings.layout().suitedMachines()) {
+      return List.of();
+    }
+    return List.of(
+        "%d groups are enough for %d machines, and %d have the role shard."
+                .formatted(settings.layout().groups(), settings.layout().suitedMachines(), machines)
+            + " A group cannot be split, so further machines add little or nothing."
+            + " To grow, set up a new cluster with a larger max_machines.");
+  }
 
   /** What a number of copies means for an operator, in plain words. */
   public static String describeCopies(int copies) {

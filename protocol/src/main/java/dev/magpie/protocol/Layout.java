@@ -54,6 +54,11 @@ public record Layout(long windowMs, int shards, int spread, int groups) {
     return startOf(window + 1);
   }
 
+  /** With more machines than this, some own one group and others two, so they add little. */
+  public int suitedMachines() {
+    return Math.max(1, groups / 2);
+  }
+
   public int columns() {
     return shards / spread;
   }

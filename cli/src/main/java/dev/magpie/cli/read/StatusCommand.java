@@ -68,6 +68,7 @@ public final class StatusCommand implements Callable<Integer> {
             + status.node()
             + " sees it");
     status.waitingFor().forEach(what -> out.println("waiting for: " + TextTable.printable(what)));
+    status.warnings().forEach(what -> out.println("warning: " + what));
     out.printf(
         Locale.ROOT,
         "latest window %s, lag %.1fs, publisher %s%n",

@@ -7,6 +7,7 @@ import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.TextFiles;
+import dev.magpie.server.cluster.FixedSettings;
 import dev.magpie.server.config.Inventory;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
@@ -22,10 +23,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,7 +40,7 @@ import picocli.CommandLine.Spec;
     name = "setup",
     description = {
       "Makes a folder for each host in a list: configurations, certificates, systemd units, and a script that installs them.",
-      "Run again with a changed list, it keeps its secrets and voters, and deletes the folders of hosts that are gone."
+      "Run again with a changed list, it keeps its secrets, voters and groups, and deletes the folders of hosts that are gone."
     },
     footer = {"  magpie setup machines.toml --out fleet"})
 @SuppressWarnings("NullAway.Init")
@@ -68,7 +71,9 @@ public final class SetupCommand implements Callable<Integer> {
     Path voters = out.resolve("voters");
     Inventory inventory =
         Inventory.parse(
-            TextFiles.read(list), Files.exists(voters) ? Files.readAllLines(voters) : List.of());
+            TextFiles.read(list),
+            Files.exists(voters) ? Files.readAllLines(voters) : List.of(),
+            earlierSettings());
     Map<String, List<Inventory.Node>> hosts =
         inventory.nodes().stream()
             .collect(
@@ -97,6 +102,12 @@ public final class SetupCommand implements Callable<Integer> {
     spec.commandLine()
         .getErr()
         .println("Events get " + ClusterStatus.describeCopies(inventory.copies()) + ".");
+    spec.commandLine()
+        .getErr()
+        .printf(
+            "The cluster has %d groups for life, enough for %d machines with the role shard. For"
+                + " more, set max_machines before its first start.%n",
+            inventory.fixed().layout().groups(), inventory.fixed().layout().suitedMachines());
     deleteFoldersOfFormerHosts(hosts.keySet());
     json.print(
         Map.of(
@@ -112,6 +123,18 @@ public final class SetupCommand implements Callable<Integer> {
             "Copy each folder in %s, and the release archive, to its host. There, as root: ./install.sh ARCHIVE%n",
             out.resolve("hosts"));
     return 0;
+  }
+
+  /** What the last run told the nodes, which would refuse anything else. */
+  private @Nullable FixedSettings earlierSettings() throws IOException {
+    Path hosts = out.resolve("hosts");
+    if (!Files.isDirectory(hosts)) {
+      return null;
+    }
+    try (Stream<Path> files = Files.walk(hosts, 3)) {
+      Optional<Path> any = files.filter(file -> file.endsWith("node.toml")).sorted().findFirst();
+      return any.isEmpty() ? null : Inventory.fixedIn(TextFiles.read(any.get()));
+    }
   }
 
   /** Installed again, such a folder would bring a removed node back, with the tokens of its day. */

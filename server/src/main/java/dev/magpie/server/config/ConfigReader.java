@@ -146,7 +146,7 @@ final class ConfigReader {
         table.number("election_port", fallback.election() + shift));
   }
 
-  private static ClusterSettings settings(TomlTable cluster) {
+  static ClusterSettings settings(TomlTable cluster) {
     int shards = cluster.number("shards", 256);
     long windowMs = cluster.parsed("window", Durations::parseMs, 10_000L);
     Layout usual = Layout.of(windowMs, shards, Layout.defaultSpread(shards));

@@ -2,6 +2,7 @@ package dev.magpie.server.config;
 
 import com.google.common.net.InetAddresses;
 import dev.magpie.server.cluster.Copies;
+import dev.magpie.server.cluster.FixedSettings;
 import dev.magpie.server.cluster.Role;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A list of hosts and their roles, and the nodes that follow from it.
@@ -40,15 +42,25 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
   private static final int MAX_NODES_ON_A_HOST = 100;
   private static final String SHARED = "insecure storage cluster otlp";
 
+  static final String FIXED =
+      "That cannot change once a cluster has run. If it never has, delete the folder hosts that"
+          + " setup made, and try again.";
+
   public static Inventory parse(String toml) {
-    return parse(toml, List.of());
+    return parse(toml, List.of(), null);
   }
 
-  /** {@code earlierVoters}: their ids, if the cluster has been set up before. */
-  public static Inventory parse(String toml, List<String> earlierVoters) {
+  /** What a node's file fixes for its cluster. Its other keys may be those of an older release. */
+  public static FixedSettings fixedIn(String nodeToml) {
+    return FixedSettings.of(ConfigReader.settings(TomlTable.parse(nodeToml).table("cluster")));
+  }
+
+  /** If the cluster has been set up before, its voters' ids and its fixed settings stay. */
+  public static Inventory parse(
+      String toml, List<String> earlierVoters, @Nullable FixedSettings earlier) {
     TomlTable file = TomlTable.parse(toml);
     ConfigReader.refuseExternalStores(file);
-    file.only("machines port install_dir config_dir data_dir " + SHARED);
+    file.only("machines max_machines port install_dir config_dir data_dir " + SHARED);
     Path configDir = folder(file, "config_dir", "/etc/magpie");
     List<Place> places = new ArrayList<>();
     for (TomlTable group : file.tables("machines")) {
@@ -68,12 +80,24 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
       }
       places.replaceAll(place -> voters.contains(place.id()) ? place.voting() : place);
     }
+    long owners =
+        places.stream()
+            .filter(one -> one.roles().contains("shard"))
+            .map(Place::host)
+            .distinct()
+            .count();
+    TomlTable whole =
+        LayoutChoice.complete(file, (int) owners, earlier == null ? null : earlier.layout());
     Inventory inventory =
         new Inventory(
             folder(file, "install_dir", "/opt/magpie"),
             configDir,
-            places.stream().map(place -> nodeAt(place, places, file, configDir)).toList());
+            places.stream().map(place -> nodeAt(place, places, whole, configDir)).toList());
     inventory.requireEveryRole();
+    if (earlier != null) {
+      List<String> changes = inventory.fixed().differencesFrom(earlier);
+      NodeConfig.require(changes.isEmpty(), String.join("; ", changes) + ". " + FIXED);
+    }
     return inventory;
   }
 
@@ -88,6 +112,10 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
         .stream()
         .map(Place::id)
         .toList();
+  }
+
+  public FixedSettings fixed() {
+    return FixedSettings.of(nodes.get(0).config().settings());
   }
 
   /** The ids of the voters, in the order of their seats. */

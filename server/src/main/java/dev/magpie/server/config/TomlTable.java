@@ -47,6 +47,13 @@ final class TomlTable {
     return new TomlTable(prefix, copy);
   }
 
+  /** A copy with these values in one of its tables. */
+  TomlTable with(String table, Map<String, Integer> more) {
+    ObjectNode copy = values.deepCopy();
+    more.forEach(copy.withObjectProperty(table)::put);
+    return new TomlTable(prefix, copy);
+  }
+
   boolean has(String key) {
     return values.has(key);
   }

@@ -2,11 +2,11 @@ package dev.magpie.server.metadata;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.protocol.ClusterSettings;
-import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.cluster.FixedSettings;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,25 +55,11 @@ record Charter(
   }
 
   void admit(ClusterSettings node, StorageKind itsStorage) throws JoinRefused {
-    Layout its = node.layout();
-    List<String> faults = new ArrayList<>();
-    compare(
-        faults, "window", Durations.format(its.windowMs()), Durations.format(layout.windowMs()));
-    compare(faults, "shards", its.shards(), layout.shards());
-    compare(faults, "spread", its.spread(), layout.spread());
-    compare(faults, "groups", its.groups(), layout.groups());
-    compare(faults, "counter_tree", node.counterTree(), counterShape);
-    compare(faults, "latency_tree", node.latencyTree(), latencyTree);
-    compare(faults, "histogram_only", node.histogramOnly(), histogramOnly);
+    FixedSettings own = new FixedSettings(layout, counterShape, latencyTree, histogramOnly);
+    List<String> faults = new ArrayList<>(FixedSettings.of(node).differencesFrom(own));
     faults.addAll(itsStorage.differencesFrom(storage));
     if (!faults.isEmpty()) {
       throw new JoinRefused(String.join("; ", faults));
-    }
-  }
-
-  private static void compare(List<String> faults, String key, Object here, Object there) {
-    if (!here.equals(there)) {
-      faults.add("cluster." + key + " is " + here + " here, but " + there + " in the cluster");
     }
   }
 }

@@ -86,8 +86,9 @@ class InventoryTest {
   void aChangedListKeepsTheVotersThatWereChosenOrIsRefused() {
     List<String> chosen = Inventory.parse(zone("b", 3)).voters();
 
-    assertThat(Inventory.parse(zone("a", 3) + zone("b", 3), chosen).voters()).isEqualTo(chosen);
-    assertThatThrownBy(() -> Inventory.parse(zone("a", 3) + zone("b", 2), chosen))
+    assertThat(Inventory.parse(zone("a", 3) + zone("b", 3), chosen, null).voters())
+        .isEqualTo(chosen);
+    assertThatThrownBy(() -> Inventory.parse(zone("a", 3) + zone("b", 2), chosen, null))
         .hasMessageContaining("the voter b3 is no longer listed");
   }
 
