@@ -57,6 +57,11 @@ public record FoldLimits(long shareBytes, long heapBytes, long owners) {
     return (int) Math.max(ORDINARY_BYTES / 2, Math.min(NodeFold.SLICE_BYTES, fitting));
   }
 
+  /** How many owners may be asked at once for the next window, if all send the largest reply. */
+  long mostAskedDirectly() {
+    return heapBytes / 4 / replyBytes(true);
+  }
+
   /** The root takes its place, while that is made and read. */
   public int largePartBytes() {
     return (int)

@@ -22,12 +22,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the parts of one window for the root of the merge trees. It asks again for whatever is
  * missing, so a slow group joins last and holds up no other. Belongs to its loop.
+ *
+ * <p>Among many owners, some relay the parts of others. A relay that is slow, or waits for a slow
+ * owner, would hold up parts that are ready. So soon after half of the groups have come, the rest
+ * are asked for directly. See journal/slow-relays.md.
  *
  * <p>What it holds stays within the {@link FoldLimits}. A part that does not fit is left with its
  * owner as a large part. Those are fetched only for the window that is next to be published, one at
@@ -43,6 +48,9 @@ public final class Gathering {
    * With relays, since the root would have to ask for each group that misses the wait by itself.
    */
   private static final long RELAYED_WAIT_MS = 600;
+
+  /** Relays have this much longer, once half of the groups have come. */
+  private static final long RELAYS_SLACK_MS = 100;
 
   /** This long after the wait, a request is repeated. Its reply still counts. */
   private static final long REPLY_MS = 500;
@@ -69,6 +77,8 @@ public final class Gathering {
     int unanswered;
     // The nodes that its detours went through, each once, and the latest last.
     final List<String> ways = new ArrayList<>();
+    // Its last request went to a node that fetches from several owners.
+    boolean relayed;
     // Its owner is there, but the part has to wait until this window is the next.
     boolean deferred;
     // Its owner has said that the entries of this window have been given up.
@@ -81,7 +91,6 @@ public final class Gathering {
   private final Loop loop;
   private final long window;
   private final FoldLimits limits;
-  private final long waitMs;
   private final Consumer<List<Integer>> onArrival;
   private final Consumer<List<Integer>> onProgress;
   private final Map<Integer, Search> missing = new TreeMap<>();
@@ -94,6 +103,8 @@ public final class Gathering {
   // Those whose replies were too large. While one is fetched it stays at the head.
   private final Deque<Errand> large = new ArrayDeque<>();
   private @Nullable CompletableFuture<Optional<WindowPart>> largeFetch;
+  private long halfCameMs = Long.MAX_VALUE;
+  private long bypassedMs = Long.MAX_VALUE;
   private boolean next;
   private boolean condensing;
   private ShardSet covered = ShardSet.of();
@@ -114,14 +125,12 @@ public final class Gathering {
     this.loop = loop;
     this.window = window;
     this.limits = FoldLimits.of(context);
-    boolean relayed = limits.owners() > NodeFold.FAN_IN + 1;
-    this.waitMs = relayed ? RELAYED_WAIT_MS : WAIT_MS;
     this.beganMs = loop.nowMs();
     this.onArrival = onArrival;
     this.onProgress = onProgress;
     long dueInMs = untilGraceEndsMs();
     // An owner says only at the end of the first wait that a group is still advancing.
-    long heldMs = relayed ? waitMs : Math.max(0, waitMs - dueInMs);
+    long heldMs = Math.max(0, WAIT_MS - dueInMs);
     this.hedge = new Hedge(context, loop, window, dueInMs, heldMs, this::acceptIfItFits);
     for (int group = 0; group < context.layout().groups(); group++) {
       missing.put(group, new Search());
@@ -193,6 +202,7 @@ public final class Gathering {
   /** Asks for the missing groups that have no request under way. To be called often. */
   public void pursue() {
     ClusterView view = context.directory().view();
+    bypassRelaysIfDue(view);
     List<Integer> direct = new ArrayList<>();
     List<Integer> roundabout = new ArrayList<>();
     missing.forEach(
@@ -216,13 +226,16 @@ public final class Gathering {
             roundabout.add(group);
           }
           search.epoch = epoch;
-          search.nextAskMs = loop.nowMs() + waitNowMs() + REPLY_MS;
+          search.nextAskMs = loop.nowMs() + beyondGrace(WAIT_MS) + REPLY_MS;
           search.asks++;
         });
-    NodeFold.errandsFor(direct, view).forEach(this::send);
+    (loop.nowMs() >= bypassedMs
+            ? NodeFold.directErrands(direct, view)
+            : NodeFold.errandsFor(direct, view))
+        .forEach(this::send);
     NodeFold.errandsFor(roundabout, view).forEach(errand -> send(detour(errand, view)));
     if (large.isEmpty()) {
-      hedge.pursue(missing.keySet());
+      hedge.pursue(missing.keySet(), group -> !searchOf(group).relayed);
     } else if (largeFetch == null) {
       if (next && !condensing) {
         fetchLarge(large.getFirst());
@@ -233,6 +246,21 @@ public final class Gathering {
     }
   }
 
+  private void bypassRelaysIfDue(ClusterView view) {
+    if (next
+        && loop.nowMs() < bypassedMs
+        && loop.nowMs() - RELAYS_SLACK_MS >= halfCameMs
+        && NodeFold.directErrands(missing.keySet(), view).size() <= limits.mostAskedDirectly()) {
+      bypassedMs = loop.nowMs();
+      List<Integer> held = missing.keySet().stream().filter(one -> searchOf(one).relayed).toList();
+      for (int group : held) {
+        searchOf(group).nextAskMs = bypassedMs;
+        searchOf(group).unanswered = 0;
+      }
+      awaitOwnersWord(held);
+    }
+  }
+
   private boolean hasNewOwner(Errand errand, ClusterView view) {
     return errand.groups().stream()
         .filter(missing::containsKey)
@@ -240,7 +268,8 @@ public final class Gathering {
   }
 
   private void fetchLarge(Errand errand) {
-    Fetch request = new Fetch(window, errand.groups(), waitMs, limits.largePartBytes(), true);
+    Fetch request =
+        new Fetch(window, errand.groups(), waitFor(errand), limits.largePartBytes(), true);
     largeFetch =
         NodeFold.fetch(context, errand.node(), request, TIMEOUT_MS)
             .thenApplyAsync(NodeFold.Fetched::decode, context.compute())
@@ -298,14 +327,25 @@ public final class Gathering {
 
   private void send(Errand errand) {
     long sentMs = loop.nowMs();
-    long heldMs = waitNowMs();
+    long heldMs = beyondGrace(waitFor(errand));
+    boolean relayed = isRelayed(errand);
+    for (int group : errand.groups()) {
+      searchOf(group).relayed = relayed;
+      searchOf(group).nextAskMs = sentMs + heldMs + REPLY_MS;
+    }
+    // Whether all its groups have since been asked for directly.
+    BooleanSupplier overtaken = () -> relayed && sentMs < bypassedMs && bypassedMs <= loop.nowMs();
     Fetch request = new Fetch(window, errand.groups(), heldMs, limits.replyBytes(next), false);
     replied.putIfAbsent(errand.node().id(), false);
     loop.after(
         NodeFold.fetch(context, errand.node(), request, TIMEOUT_MS),
         reply -> {
           replied.put(errand.node().id(), true);
-          askAgainSoon(errand, sentMs, heldMs, true);
+          if (!overtaken.getAsBoolean()) {
+            askAgainSoon(errand, sentMs, heldMs, true);
+          } else if (!missing.keySet().containsAll(errand.groups())) {
+            return;
+          }
           noteAdvancing(reply.advancing());
           // A standby may be quicker, so this puts no hedge off.
           onProgress.accept(reply.rebuilding());
@@ -317,11 +357,23 @@ public final class Gathering {
             noteLarge(errand);
           }
         },
-        failure -> askAgainSoon(errand, sentMs, heldMs, false));
+        failure -> {
+          if (!overtaken.getAsBoolean()) {
+            askAgainSoon(errand, sentMs, heldMs, false);
+          }
+        });
+  }
+
+  private boolean isRelayed(Errand errand) {
+    return NodeFold.directErrands(errand.groups(), context.directory().view()).size() > 1;
+  }
+
+  private long waitFor(Errand errand) {
+    return isRelayed(errand) ? RELAYED_WAIT_MS : WAIT_MS;
   }
 
   /** A wait that ended just after the grace would split up the groups that are sealed then. */
-  private long waitNowMs() {
+  private long beyondGrace(long waitMs) {
     long untilGraceMs = untilGraceEndsMs();
     return untilGraceMs < waitMs ? waitMs + untilGraceMs : waitMs;
   }
@@ -333,8 +385,12 @@ public final class Gathering {
   private void noteAdvancing(List<Integer> groups) {
     onProgress.accept(groups);
     if (!groups.isEmpty() && loop.nowMs() - beganMs < context.maxWaitMs()) {
-      hedge.postpone(groups, waitNowMs() + RETRY_PAUSE_MS * 2);
+      awaitOwnersWord(groups);
     }
+  }
+
+  private void awaitOwnersWord(List<Integer> groups) {
+    hedge.postpone(groups, beyondGrace(WAIT_MS) + RETRY_PAUSE_MS * 2);
   }
 
   private void decode(Errand errand, NodeFold.Fetched reply) {
@@ -394,6 +450,9 @@ public final class Gathering {
               .filter(group -> shards.contains(layout.firstShardOf(group)))
               .toList();
       arrived.forEach(missing::remove);
+      if (2 * missing.size() <= layout.groups()) {
+        halfCameMs = Math.min(halfCameMs, loop.nowMs());
+      }
       arrivals.add((loop.nowMs() - beganMs) + " ms (groups " + arrived + ")");
       onArrival.accept(arrived);
       condense();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Asks standbys for the parts that are much later than the rest of their window's. Once a seal is
@@ -35,7 +36,7 @@ final class Hedge {
 
   /**
    * @param dueInMs when the window's grace ends. No part is late before that
-   * @param heldMs how long a relay may hold parts that are ready, which are then not late
+   * @param heldMs how long an owner may hold parts that are ready, which are then not late
    */
   Hedge(
       Context context,
@@ -57,14 +58,19 @@ final class Hedge {
     groups.forEach(group -> nextAskMs.merge(group, loop.nowMs() + byMs, Math::max));
   }
 
-  /** To be called often. */
-  void pursue(Set<Integer> missing) {
+  /**
+   * To be called often.
+   *
+   * @param ownerIsAsked false for a group whose part may only be waiting at a relay
+   */
+  void pursue(Set<Integer> missing, Predicate<Integer> ownerIsAsked) {
     long nowMs = loop.nowMs();
     if (lateFromMs == Long.MAX_VALUE && 2 * missing.size() <= context.layout().groups()) {
       lateFromMs = Math.max(nowMs + (nowMs - beganMs), beganMs + heldMs) + SLACK_MS;
     }
     List<Integer> due =
         missing.stream()
+            .filter(ownerIsAsked)
             .filter(group -> nowMs >= Math.max(lateFromMs, nextAskMs.getOrDefault(group, 0L)))
             .toList();
     // Many late parts mean a busy cluster, which a replay of each would make busier.

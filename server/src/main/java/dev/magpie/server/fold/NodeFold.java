@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,8 +132,8 @@ public final class NodeFold {
                 CompletableFuture.supplyAsync(() -> fold.slice(slice.offset()), context.compute()));
   }
 
-  /** One errand for each owner; if they are too many, some owners also fetch from the others. */
-  static List<Errand> errandsFor(Collection<Integer> groups, ClusterView view) {
+  /** One errand for each owner. */
+  static List<Errand> directErrands(Collection<Integer> groups, ClusterView view) {
     Map<String, Errand> byOwner = new TreeMap<>();
     for (int group : groups) {
       Member owner = view.ownerOf(Context.groupLog(group));
@@ -143,17 +144,29 @@ public final class NodeFold {
             .add(group);
       }
     }
-    List<Errand> errands = new ArrayList<>();
-    int position = 0;
-    for (Errand errand : byOwner.values()) {
-      if (position < FAN_IN) {
-        errands.add(errand);
-      } else {
-        errands.get(position % FAN_IN).groups().addAll(errand.groups());
-      }
-      position++;
+    return new ArrayList<>(byOwner.values());
+  }
+
+  /**
+   * One errand for each owner. If they are too many, some owners also fetch from the others. The
+   * last to be such relays are nodes without a session, the root, and the slowest machines.
+   */
+  static List<Errand> errandsFor(Collection<Integer> groups, ClusterView view) {
+    List<Errand> errands = directErrands(groups, view);
+    if (errands.size() <= FAN_IN) {
+      return errands;
     }
-    return errands;
+    Member root = view.ownerOf(Context.RESULTS_LOG);
+    errands.sort(
+        Comparator.comparing(
+            Errand::node,
+            Comparator.comparing((Member node) -> !view.present().contains(node.id()))
+                .thenComparing(node -> node.equals(root))
+                .thenComparingInt(node -> view.guidance().handicapOf(node.id()))));
+    for (int position = FAN_IN; position < errands.size(); position++) {
+      errands.get(position % FAN_IN).groups().addAll(errands.get(position).groups());
+    }
+    return errands.subList(0, FAN_IN);
   }
 
   /** The whole fold, unless it is too large. */

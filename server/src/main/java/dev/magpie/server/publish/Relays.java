@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Relays {
   private static final int FAN_OUT = 16;
 
+  /** So many cost the publisher less than a slow relay would cost the readers below it. */
+  private static final int ALL_DIRECT = 64;
+
   private static final int HELPERS = 8;
   private static final long SHUN_MS = 10_000;
 
@@ -39,7 +42,7 @@ final class Relays {
   @Nullable Member parent(ClusterView view, long nowMs) {
     shunned.values().removeIf(untilMs -> untilMs <= nowMs);
     Member publisher = view.ownerOf(Context.RESULTS_LOG);
-    if (publisher == null || publisher.id().equals(self)) {
+    if (publisher == null || publisher.id().equals(self) || view.members().size() <= ALL_DIRECT) {
       return publisher;
     }
     // The publisher keeps its place in the order, so that the tree stands when it changes.
