@@ -73,8 +73,11 @@ Read these first:
 | [standbys](standbys.md) † | When does a standby replay? | At 0.3 s of silence, before it has the log. † [One detector](one-detector.md) replaced the other rules. |
 | [late-parts](late-parts.md) † | What if an owner is slow but alive? | The publisher asks its standby for the part. † A slow node [no longer takes its logs back](overload.md). |
 | [client-failover](client-failover.md) † | When does the client leave a node? | After 600 ms without a receipt, and only once another has greeted. † It now also [sends less under overload](overload.md), and [waits only 400 ms](one-detector.md#the-client). |
+| [slow-relays](slow-relays.md) | What if a node that relays parts is slow? | Soon after half of the parts have come, the root asks for the rest directly. |
 | [weighted-placement](weighted-placement.md) | How are uneven groups placed? | By weights that one node writes, seldom. |
 | [slow-disks](slow-disks.md) | What if two members of a segment are slow? | The writer compares each with the fastest, and rolls over to others. The log keeps its owner. |
+| [placing-by-machine](placing-by-machine.md) | What if machines run different numbers of nodes, or outnumber the groups? | Share by machine. `setup` chooses the groups, and `status` warns. |
+| [copy-sets](copy-sets.md) | Which machines hold a log's copies and stand by for it? | The two on each side of its owner, on a ring in which zones take turns. |
 | [slow-machines](slow-machines.md) † | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. † Handicaps are now [planned all at once](overload.md). |
 | [overload](overload.md) † | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. † Overload [no longer moves logs](one-detector.md). |
 | [fair-shares](fair-shares.md) † | Who is refused under overload? | Whoever holds the most, by dynamic thresholds for tokens and sources. † Batches now [wait for credit](flow-control.md). |

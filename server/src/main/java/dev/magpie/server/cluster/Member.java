@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param url where clients reach it
  * @param peerAddress the {@code host:port} at which other nodes do
  * @param storageAddress the {@code host:port} of its storage; meaningless without that role
+ * @param small whether it has the memory for only a few groups
  * @param settings absent if it leaves them to the other members
  */
 public record Member(
@@ -23,6 +24,7 @@ public record Member(
     String peerAddress,
     String storageAddress,
     Availability availability,
+    boolean small,
     @Nullable SharedSettings settings) {
   public Member {
     roles = Set.copyOf(roles);
@@ -37,7 +39,7 @@ public record Member(
       String peerAddress,
       String storageAddress,
       Availability availability) {
-    this(id, machine, zone, roles, url, peerAddress, storageAddress, availability, null);
+    this(id, machine, zone, roles, url, peerAddress, storageAddress, availability, false, null);
   }
 
   public boolean has(Role role) {
@@ -52,10 +54,11 @@ public record Member(
     Set<Role> fewer = new HashSet<>(roles);
     fewer.remove(role);
     return new Member(
-        id, machine, zone, fewer, url, peerAddress, storageAddress, availability, settings);
+        id, machine, zone, fewer, url, peerAddress, storageAddress, availability, small, settings);
   }
 
   public Member with(Availability news) {
-    return new Member(id, machine, zone, roles, url, peerAddress, storageAddress, news, settings);
+    return new Member(
+        id, machine, zone, roles, url, peerAddress, storageAddress, news, small, settings);
   }
 }

@@ -200,6 +200,7 @@ public record NodeConfig(
         self.peerAddress(),
         self.storageAddress(),
         Availability.READY,
+        small,
         new SharedSettings(
             settings.graceMs(),
             settings.partialAfterMs(),

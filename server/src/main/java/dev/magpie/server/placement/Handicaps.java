@@ -2,6 +2,7 @@ package dev.magpie.server.placement;
 
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Guidance;
+import dev.magpie.server.cluster.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,7 +44,7 @@ final class Handicaps {
 
   /** A cost is the share of the machine that a unit of weight takes; it lies between these two. */
   private record Share(
-      String node, double seenBusy, double leastCost, double mostCost, Queue<Integer> logs) {
+      String machine, double seenBusy, double leastCost, double mostCost, Queue<Integer> logs) {
     int weight() {
       return logs.stream().mapToInt(log -> log).sum();
     }
@@ -60,6 +61,15 @@ final class Handicaps {
   private Map<String, Double> lastCosts = Map.of();
   private int idleRounds;
 
+  /** A machine's handicap is the sum of its nodes', whether they are up or not. */
+  static Map<String, Integer> byMachine(ClusterView view) {
+    Map<String, Integer> sums = new HashMap<>();
+    for (Member node : view.members().values()) {
+      sums.merge(node.machine(), view.guidance().handicapOf(node.id()), Integer::sum);
+    }
+    return sums;
+  }
+
   /**
    * Gives the handicaps as they should be.
    *
@@ -75,44 +85,56 @@ final class Handicaps {
     handicaps.keySet().retainAll(view.members().keySet());
     List<Share> shares = sharesOf(placement, busy);
     int mean = (int) shares.stream().mapToInt(Share::weight).average().orElse(Guidance.EVEN);
+    Map<String, Integer> changed = new HashMap<>();
     while (passOneLog(shares, MOST_SHARES * mean)) {
-      shares.forEach(share -> handicaps.put(share.node(), mean - share.weight()));
+      shares.forEach(share -> changed.put(share.machine(), mean - share.weight()));
+    }
+    for (Member node : view.members().values()) {
+      // The machine's first node gets all of it.
+      Integer handicap = changed.replace(node.machine(), 0);
+      if (handicap != null) {
+        handicaps.put(node.id(), handicap);
+      }
     }
     handicaps.values().removeIf(handicap -> handicap == 0);
     return handicaps;
   }
 
-  /** Costs come from the logs that nodes own, and shares from those that they are meant to. */
-  private List<Share> sharesOf(Placement placement, Map<String, Double> busy) {
+  /** Costs come from the logs that machines own, and shares from those that they are meant to. */
+  private List<Share> sharesOf(Placement placement, Map<String, Double> busyByOwner) {
     ClusterView view = placement.view();
     Map<String, Integer> owned = new HashMap<>();
+    Map<String, Double> busy = new HashMap<>();
     Map<String, Queue<Integer>> meant = new TreeMap<>();
-    view.owners()
-        .forEach(
-            (log, ownership) -> {
-              int weight = view.guidance().weightOf(log);
-              owned.merge(ownership.owner(), weight, Integer::sum);
-              placement
-                  .targetOf(log)
-                  .ifPresent(
-                      node ->
-                          meant
-                              .computeIfAbsent(node.id(), id -> new PriorityQueue<>())
-                              .add(weight));
-            });
+    for (String log : view.owners().keySet()) {
+      int weight = view.guidance().weightOf(log);
+      Member owner = view.ownerOf(log);
+      if (owner != null) {
+        owned.merge(owner.machine(), weight, Integer::sum);
+        busy.computeIfAbsent(owner.machine(), unused -> busyByOwner.get(owner.id()));
+      }
+      placement
+          .targetOf(log)
+          .ifPresent(
+              node ->
+                  meant
+                      .computeIfAbsent(node.machine(), unused -> new PriorityQueue<>())
+                      .add(weight));
+    }
     Map<String, Double> costs = new HashMap<>();
     List<Share> shares = new ArrayList<>();
     meant.forEach(
-        (node, logs) -> {
-          Double now = busy.get(node);
-          Integer weight = owned.get(node);
+        (machine, logs) -> {
+          Double now = busy.get(machine);
+          Integer weight = owned.get(machine);
           if (now != null && weight != null) {
             double cost = now / weight;
-            costs.put(node, cost);
-            double least = now >= URGENT ? cost : Math.min(cost, lastCosts.getOrDefault(node, 0.0));
+            costs.put(machine, cost);
+            double least =
+                now >= URGENT ? cost : Math.min(cost, lastCosts.getOrDefault(machine, 0.0));
             // A machine that has stood still looks idle, so one round never makes it a taker.
-            double most = Math.max(cost, lastCosts.getOrDefault(node, 1.0));
-            shares.add(new Share(node, now, least, most, logs));
+            double most = Math.max(cost, lastCosts.getOrDefault(machine, 1.0));
+            shares.add(new Share(machine, now, least, most, logs));
           }
         });
     lastCosts = costs;
@@ -133,7 +155,8 @@ final class Handicaps {
     Share taker =
         shares.stream()
             .filter(share -> share.weight() + log <= mostWeight)
-            // Nodes that share a machine are equally busy, whatever they own.
+            // Machines that share their processors, as containers may, are equally busy whatever
+            // they own.
             .filter(share -> share.seenBusy() <= giver.seenBusy() - LEAST_GAIN)
             .min(Comparator.comparingDouble(share -> share.busyWith(log)))
             .orElse(null);

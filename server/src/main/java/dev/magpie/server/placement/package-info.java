@@ -3,6 +3,6 @@
  * view; {@code takeover} carries it out.
  *
  * <p>Begin with {@link Placement}. {@link Balance} shares the logs out, by the weights and
- * handicaps that the {@link Weigher} keeps.
+ * handicaps that the {@link Weigher} keeps. {@link StandbyLines} chooses the standbys.
  */
 package dev.magpie.server.placement;

@@ -27,7 +27,7 @@ class FellowsTest {
     for (int number = 0; number < 100; number++) {
       String id = "n" + number;
       members.put(
-          id, new Member(id, id, null, Set.of(Role.INGEST), id, id, "", Availability.READY, null));
+          id, new Member(id, id, null, Set.of(Role.INGEST), id, id, "", Availability.READY));
     }
     ClusterView view = new ClusterView(members, members.keySet(), new TreeMap<>(), Guidance.NONE);
     Surroundings world = new Surroundings();

@@ -127,6 +127,54 @@ class PlacementTest {
   }
 
   @Test
+  void aMachineWithManyNodesGetsNoMoreThanOneWithASingleNode() {
+    IntStream.range(0, 14).forEach(i -> joinSmall("a" + i));
+    settle();
+    join("b", "c", "d");
+    settle();
+
+    assertThat(loadsOfMachines()).containsExactlyInAnyOrder(5L, 4L, 4L, 4L);
+    assertThat(loads()).as("owners").hasSize(5 + 3);
+    assertThat(settle()).isZero();
+  }
+
+  @Test
+  void aSmallNodeGetsMoreThanTwoLogsOnlyIfNoOtherHasRoom() {
+    joinSmall("a");
+    joinSmall("b1");
+    joinSmall("b2");
+    settle();
+    assertThat(loads().values()).containsExactlyInAnyOrder(6L, 6L, 5L);
+
+    join("c");
+    settle();
+    assertThat(loads()).isEqualTo(Map.of("a", 2L, "b1", 2L, "b2", 2L, "c", 11L));
+  }
+
+  @Test
+  void aBusyMachineWithSeveralNodesShedsLogsAsAWhole() {
+    join("a1", "a2", "a3", "b", "c");
+    settle();
+    Handicaps handicaps = new Handicaps();
+    Map<String, Double> busy = Map.of("a1", 0.9, "a2", 0.9, "a3", 0.9, "b", 0.3, "c", 0.3);
+    handicaps.judge(placement(), busy);
+    guidance = guidance.withHandicaps(handicaps.judge(placement(), busy));
+    settle();
+
+    assertThat(loadsOfMachines()).startsWith(4L).containsExactlyInAnyOrder(4L, 6L, 7L);
+  }
+
+  @Test
+  void theLogsOfAMachineWithManyNodesHaveFirstStandbysOnDifferentMachines() {
+    join("a1", "a2", "a3", "a4", "b", "c", "d", "e");
+    settle();
+
+    assertThat(LOGS.stream().filter(log -> ownerOf(log).startsWith("a")))
+        .extracting(log -> placement().standbysOf(log).get(0).id())
+        .containsExactlyInAnyOrder("b", "c", "d", "e");
+  }
+
+  @Test
   void movesThatAreMadeInAnyOrderComeToRestWithHotLogsApart() {
     for (int seed = 0; seed < 2000; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
@@ -146,8 +194,14 @@ class PlacementTest {
         assertThat(++moves).as("moves with seed %d", seed).isLessThanOrEqualTo(2 * LOGS.size());
       }
       List<String> hot = LOGS.stream().filter(log -> guidance.weightOf(log) >= 20).toList();
-      assertThat(hot.stream().map(this::ownerOf).distinct())
-          .hasSize(Math.min(hot.size(), ids.size()));
+      Map<Character, List<String>> nodes = ids.stream().collect(groupingBy(id -> id.charAt(0)));
+      Map<Character, List<String>> hotOwners =
+          hot.stream().map(this::ownerOf).collect(groupingBy(id -> id.charAt(0)));
+      assertThat(hotOwners).hasSize(Math.min(hot.size(), nodes.size()));
+      hotOwners.forEach(
+          (machine, there) ->
+              assertThat(there.stream().distinct())
+                  .hasSize(Math.min(there.size(), nodes.getOrDefault(machine, List.of()).size())));
     }
   }
 
@@ -190,6 +244,21 @@ class PlacementTest {
           new Member(
               id, id.substring(0, 1), null, Set.of(Role.SHARD), "", "", "", Availability.READY));
     }
+  }
+
+  private void joinSmall(String id) {
+    String machine = id.substring(0, 1);
+    Set<Role> roles = Set.of(Role.SHARD);
+    members.put(
+        id, new Member(id, machine, null, roles, "", "", "", Availability.READY, true, null));
+  }
+
+  /** In the order of the machines' names. */
+  private List<Long> loadsOfMachines() {
+    return List.copyOf(
+        LOGS.stream()
+            .collect(groupingBy(log -> ownerOf(log).charAt(0), TreeMap::new, counting()))
+            .values());
   }
 
   /** Moves every log to its target, and returns how many moved. */

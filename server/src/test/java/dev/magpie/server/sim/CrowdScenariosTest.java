@@ -17,6 +17,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large clusters: what a node has to say and hear, and how results reach all. */
 @Tag("slow")
@@ -87,6 +89,19 @@ class CrowdScenariosTest {
         .allMatch(host -> Objects.requireNonNull(host.core()).feed().latest() >= latest);
   }
 
+  /** The first sixteen owners by their ids relay the parts of the others. */
+  @ParameterizedTest
+  @ValueSource(ints = {11, 9})
+  void aRelayOrAnOwnerBehindItThatFailsAtTheCloseHoldsUpNoOtherPart(int victim) {
+    Simulation world = settled(1, planOf(24, new Layout(2000, 24, 24, 24)).withAMachineEach());
+    world.scheduler.runFor(4000 + Math.floorMod(-60 - world.scheduler.timeOfDayMs(), 2000));
+    world.hosts.get(victim).paused.lastFor(3000);
+
+    assertThat(Scenario.resultsWithin(world, 2000))
+        .singleElement()
+        .matches(only -> only.result().complete() && only.lateMs() < 1000);
+  }
+
   @Test
   void piecesThatWaitForTheSlowBeatAreSavedThroughATakeover() {
     Simulation world = settled(11, planOf(Crowd.LARGE + 2, new Layout(2000, 4, 4, 4)));
@@ -104,7 +119,7 @@ class CrowdScenariosTest {
   @Test
   void slowMachinesShedLogsToFastOnesUntilNoneIsNearlyFullAndThenAllStaysPut() {
     Layout layout = new Layout(2000, 23, 23, 23);
-    Simulation world = settled(3, planOf(6, layout));
+    Simulation world = settled(3, planOf(6, layout).withAMachineEach());
     world.hosts.forEach(host -> host.busyPerLog = 0.2);
     long claims = world.metadata.claims();
     assertCompleteFor(world, 60_000, PROMPT_MS);

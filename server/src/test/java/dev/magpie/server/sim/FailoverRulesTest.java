@@ -395,7 +395,7 @@ class FailoverRulesTest {
         new Rule(
             "an unready node stands by last",
             "Failover.aColdNode",
-            "placement/Placement",
+            "placement/StandbyLines",
             "node.availability() == Availability.UNREADY",
             "false"),
         new Rule(

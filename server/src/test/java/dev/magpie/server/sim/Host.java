@@ -127,7 +127,16 @@ final class Host {
             3);
     member =
         new Member(
-            id, member.machine(), null, member.roles(), id, id, id, Availability.READY, shared);
+            id,
+            member.machine(),
+            null,
+            member.roles(),
+            id,
+            id,
+            id,
+            Availability.READY,
+            false,
+            shared);
   }
 
   long wallMs() {

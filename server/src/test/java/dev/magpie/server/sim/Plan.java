@@ -66,6 +66,10 @@ record Plan(
     return new Plan(nodes, nodes, settings, 600_000, Readiness.EARLY, Math.max(nodes, MACHINES));
   }
 
+  Plan withAMachineEach() {
+    return new Plan(nodes, shardNodes, settings, resultsRetentionMs, readiness, nodes);
+  }
+
   int voters() {
     return nodes < 3 ? 1 : nodes < 6 ? 3 : 5;
   }

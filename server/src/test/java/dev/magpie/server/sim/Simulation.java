@@ -18,6 +18,7 @@ import dev.magpie.server.takeover.LogState;
 import dev.magpie.server.time.ClusterClock;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A cluster of production cores in a simulated world, with its sources and readers. */
@@ -362,11 +364,27 @@ final class Simulation {
             .allMatch(state -> state.stalledMs() < FailoverSettings.DEFAULT.longestStepMs());
   }
 
-  /** Whether every log is served, and no node has two more than another. */
+  /**
+   * Whether every log is served, no machine has two more than another, and no node two more than
+   * another of its machine.
+   */
   boolean isBalanced() {
-    IntSummaryStatistics served =
-        hosts.stream().limit(plan.shardNodes()).mapToInt(this::logsServedBy).summaryStatistics();
-    return served.getSum() == plan.layout().groups() + 1 && served.getMax() - served.getMin() <= 1;
+    Collection<IntSummaryStatistics> machines =
+        hosts.stream()
+            .limit(plan.shardNodes())
+            .collect(
+                Collectors.groupingBy(
+                    host -> host.member.machine(), Collectors.summarizingInt(this::logsServedBy)))
+            .values();
+    IntSummaryStatistics all =
+        machines.stream().mapToInt(nodes -> (int) nodes.getSum()).summaryStatistics();
+    return all.getSum() == plan.layout().groups() + 1
+        && isEven(all)
+        && machines.stream().allMatch(Simulation::isEven);
+  }
+
+  private static boolean isEven(IntSummaryStatistics logs) {
+    return logs.getMax() - logs.getMin() <= 1;
   }
 
   private static List<LogState> statesOf(Host host) {

@@ -23,6 +23,7 @@ public interface Fleet extends AutoCloseable {
    * @param local it runs in this process
    * @param leaving it is about to stop
    * @param draining it is to hold nothing
+   * @param distance how far it lies outside this node's {@link CopySet}
    */
   record Site(
       String node,
@@ -30,7 +31,8 @@ public interface Fleet extends AutoCloseable {
       @Nullable String zone,
       boolean local,
       boolean leaving,
-      boolean draining) {}
+      boolean draining,
+      int distance) {}
 
   /**
    * What a bookie says of itself.

@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,7 @@ public final class Health {
   private static final long RARE_PROBE_MS = 350;
   // Bookies that this node does not use are probed in turns, so that the cost does not grow.
   private static final int IDLE_PROBES_AT_ONCE = 4;
-  private static final int ROUNDS_PER_IDLE_PROBE_IN_CROWD = 10;
+  private static final int ROUNDS_PER_RARE_PROBE = 10;
   private static final Report PRESUMED = new Report(0, true, Long.MAX_VALUE);
   private static final long IN_USE_MS = 5000;
   private static final long IDLE_AFTER_MS = 1000;
@@ -61,6 +62,7 @@ public final class Health {
     private volatile boolean leaving;
     private volatile boolean draining;
     private volatile boolean everHeard;
+    private boolean inCopySet;
 
     private volatile long heardAt = loop.nowMs();
     private volatile boolean doubted;
@@ -140,6 +142,10 @@ public final class Health {
     private boolean isDue(boolean large) {
       boolean rarely = large || hasSyncedWithin(PROBE_MS) || millisSince(trafficAt) > IDLE_AFTER_MS;
       return !rarely || !isUp() || millisSince(probedAt) >= RARE_PROBE_MS;
+    }
+
+    private boolean needsWatching() {
+      return inCopySet || doubted || report == null || millisSince(metAt) < IN_USE_MS;
     }
 
     private long delayMs() {
@@ -257,12 +263,16 @@ public final class Health {
 
   /**
    * Zones count for more than a late answer, and for less than a real fault. Among equals, this
-   * node's own comes first, and then the preferred one.
+   * node's own comes first, then the preferred one, then any of its {@link CopySet}, and then the
+   * nearest to that.
    */
   public List<String> choose(int copies, Optional<String> preferred) {
     ToIntFunction<Site> taste =
-        site -> site.local() ? 0 : preferred.equals(Optional.of(site.node())) ? 1 : 2;
-    List<Site> left = sorted(sites, site -> 3 * of(site.node()).rank() + taste.applyAsInt(site));
+        site ->
+            site.local() ? 0 : preferred.equals(Optional.of(site.node())) ? 1 : 2 + site.distance();
+    List<Site> all = sites;
+    int tastes = 3 + all.size();
+    List<Site> left = sorted(all, site -> tastes * of(site.node()).rank() + taste.applyAsInt(site));
     left.removeIf(Site::draining);
     List<Site> chosen = new ArrayList<>();
     while (chosen.size() < copies && !left.isEmpty()) {
@@ -371,6 +381,7 @@ public final class Health {
         node.machine = site.machine();
         node.leaving = site.leaving();
         node.draining = site.draining();
+        node.inCopySet = site.distance() == 0;
         if (site.local()) {
           local = site.node();
         }
@@ -380,10 +391,18 @@ public final class Health {
           probe(site.node(), node);
         }
       }
-      crowd.ifPresentOrElse(present -> presume(idle, present), () -> probeInTurns(idle));
+      crowd.ifPresentOrElse(present -> presume(idle, present), () -> probeIdle(idle));
     } catch (RuntimeException e) {
       LOG.warn("Could not probe the storage nodes", e);
     }
+  }
+
+  /** Those outside the copy set that last answered well get one probe a second between them. */
+  private void probeIdle(List<String> idle) {
+    Map<Boolean, List<String>> byUrgency =
+        idle.stream().collect(Collectors.partitioningBy(name -> of(name).needsWatching()));
+    probeInTurns(byUrgency.getOrDefault(true, List.of()));
+    probeOneNowAndThen(byUrgency.getOrDefault(false, List.of()));
   }
 
   private void probeInTurns(List<String> idle) {
@@ -425,7 +444,11 @@ public final class Health {
         worthAProbe.add(name);
       }
     }
-    if (++rounds % ROUNDS_PER_IDLE_PROBE_IN_CROWD == 0 && !worthAProbe.isEmpty()) {
+    probeOneNowAndThen(worthAProbe);
+  }
+
+  private void probeOneNowAndThen(List<String> worthAProbe) {
+    if (++rounds % ROUNDS_PER_RARE_PROBE == 0 && !worthAProbe.isEmpty()) {
       String next =
           Collections.min(
               worthAProbe,

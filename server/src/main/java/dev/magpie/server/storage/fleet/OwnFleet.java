@@ -146,6 +146,7 @@ public final class OwnFleet implements Fleet {
   }
 
   private List<Site> sitesIn(ClusterView view) {
+    CopySet set = new CopySet(view, self);
     return view.members().values().stream()
         .filter(member -> member.has(Role.STORAGE))
         .map(
@@ -156,7 +157,8 @@ public final class OwnFleet implements Fleet {
                     m.zone(),
                     m.id().equals(self),
                     m.leaving(),
-                    view.guidance().isDraining(m.id())))
+                    view.guidance().isDraining(m.id()),
+                    set.distanceOf(m.machine())))
         .toList();
   }
 
