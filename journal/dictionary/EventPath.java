@@ -19,6 +19,9 @@ public class EventPath {
   static final OpenWindows OPEN = new OpenWindows(WINDOW, WINDOW + 1);
   static final int GROUPS = 4, RUN = Integer.getInteger("run", 56_000);
 
+  // About 1% of the events are slow.
+  static final NewLimits LIMITS = NewLimits.of(java.util.stream.IntStream.range(0, 14).mapToObj(r -> new NewLimits.Limit(WINDOW, r, 100_000)).toList());
+
   static long cpu() { return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(); }
 
   public static void main(String[] args) {
@@ -44,7 +47,7 @@ public class EventPath {
         int n = (int) (rate * traffic.sourceShare(s) / 2);
         for (int i = 0; i < n; i++) builder.add(events.next(s).event(LAYOUT.startOf(WINDOW) + beat / 10 * 500 + 500L * i / n));
         BatchId id = new BatchId(traffic.sourceName(s), "stamped:0123456789ab" + s, beat);
-        frames.add(builder.toBytes(id, beat, 5, 5));
+        frames.add(builder.toColumns(id, beat, 5, 5));
         builder.clear();
       }
       entries.add(frames);
@@ -85,7 +88,7 @@ public class EventPath {
         Columns columns = Columns.of(batches, names[g], RUN);
         log.add(new GroupEntry(GroupEntry.Kind.BATCHES, OPEN, WINDOW, 0, Stamp.NONE, 0, SourcesBehind.NONE, columns.items()).toBytes());
         long encoded = cpu();
-        recorders[g].add(columns, OPEN, NewLimits.NONE);
+        recorders[g].add(columns, OPEN, LIMITS);
         ns[0] += checked - start; ns[1] += encoded - checked; ns[2] += cpu() - encoded + start - before;
         stored += log.get(e).length;
         for (Batch batch : batches) { events += batch.size(); sent += batch.bytes().length; }
@@ -99,7 +102,7 @@ public class EventPath {
         start = cpu();
         WindowRecorder again = new WindowRecorder(LAYOUT, FOLD, g, WINDOW);
         Dictionary read = new Dictionary(again::leaveDictionary); //NEW
-        for (int e = g; e < log.size(); e += GROUPS) again.add(GroupEntry.parse(log.get(e)).columns().readInto(read), OPEN, NewLimits.NONE);
+        for (int e = g; e < log.size(); e += GROUPS) again.add(GroupEntry.parse(log.get(e)).columns().readInto(read), OPEN, LIMITS);
         ns[4] += cpu() - start;
         if (!java.util.Arrays.equals(again.seal().toBytes(), part.toBytes())) throw new AssertionError("the replay differs");
       }

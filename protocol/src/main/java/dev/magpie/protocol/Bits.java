@@ -24,7 +24,20 @@ public final class Bits {
   /** Writes by how much each value exceeds the base, and returns where the column ends. */
   public static int pack(long[] values, int count, long base, int width, byte[] out, int at) {
     long word = 0;
-    for (int i = 0, position = at, used = 0; i < count; i++) {
+    int position = at;
+    int used = 0;
+    int i = 0;
+    // Each step waits for the one before, so narrow numbers go three at a time.
+    for (int end = 3 * width <= MAX_WIDTH ? count - 2 : 0; i < end; i += 3) {
+      long two = (values[i + 1] - base) | (values[i + 2] - base) << width;
+      word |= ((values[i] - base) | two << width) << used;
+      Words.set(out, position, word);
+      used += 3 * width;
+      position += used >>> 3;
+      word >>>= used & ~7;
+      used &= 7;
+    }
+    for (; i < count; i++) {
       word |= (values[i] - base) << used;
       Words.set(out, position, word);
       used += width;
@@ -36,7 +49,23 @@ public final class Bits {
   }
 
   public static long get(byte[] bytes, int at, int width, int index) {
-    int bit = index * width;
-    return (Words.get(bytes, at + (bit >>> 3)) >>> (bit & 7)) & ((1L << width) - 1);
+    return from(bytes, Byte.SIZE * at + index * width) & maskOf(width);
+  }
+
+  /** At least {@link #MAX_WIDTH} bits, from this one of the array on. */
+  public static long from(byte[] bytes, int bit) {
+    return Words.get(bytes, bit >>> 3) >>> (bit & 7);
+  }
+
+  public static long maskOf(int width) {
+    return (1L << width) - 1;
+  }
+
+  /** Counts so many of a column's numbers, from this index on, by their values. */
+  public static void count(byte[] bytes, int at, int width, int index, int count, int[] counts) {
+    int mask = (int) maskOf(width);
+    for (int i = 0, bit = Byte.SIZE * at + index * width; i < count; i++, bit += width) {
+      counts[(int) from(bytes, bit) & mask]++;
+    }
   }
 }

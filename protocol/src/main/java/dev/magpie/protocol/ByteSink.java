@@ -3,6 +3,7 @@ package dev.magpie.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
 
 /** Writes what {@link ByteSource} reads, into an array that grows. */
 public final class ByteSink {
@@ -116,6 +117,17 @@ public final class ByteSink {
 
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
+  }
+
+  /** The bytes so far, and each item as {@link #sized} writes it. It copies the items only once. */
+  public byte[] toBytesWith(List<byte[]> items) {
+    int length = size;
+    for (byte[] item : items) {
+      length += (Bits.widthOf(item.length | 1) + 6) / 7 + item.length;
+    }
+    ByteSink whole = new ByteSink(length).raw(this);
+    items.forEach(whole::sized);
+    return whole.size == whole.bytes.length ? whole.bytes : whole.toBytes();
   }
 
   private void reserve(int more) {

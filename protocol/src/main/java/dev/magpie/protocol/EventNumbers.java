@@ -152,11 +152,34 @@ public final class EventNumbers {
     }
   }
 
-  /** Gives each event the number that {@code numbers} has for its region's index. */
-  public void readRegions(int[] numbers, int[] regions, int at) {
-    for (int i = 0; i < size; i++) {
-      regions[at + i] = numbers[regionIndex(i)];
+  /**
+   * Of the events in {@code [from, to)}, picks the latencies of those that have the region's index
+   * of the event {@code like}, and took at most so long. It lists the indexes of the others, among
+   * which are all whose latency fits no int.
+   *
+   * @return how many it has picked
+   */
+  public int pickLatencies(int from, int to, int like, long mostUs, int[] picked, int[] others) {
+    long most = Math.min(mostUs, Integer.MAX_VALUE);
+    long region = regionIndex(like);
+    int left = 0;
+    // The JIT would read a field again after each word.
+    byte[] in = bytes;
+    int latencyStep = latencyWidth;
+    int regionStep = regionWidth;
+    long latencyMask = Bits.maskOf(latencyWidth);
+    long regionMask = Bits.maskOf(regionWidth);
+    int latencyBit = Byte.SIZE * latenciesAt + from * latencyWidth;
+    int regionBit = Byte.SIZE * regionsAt + from * regionWidth;
+    // Which is which is as good as random, so there is no branch on it.
+    for (int i = from; i < to; i++, latencyBit += latencyStep, regionBit += regionStep) {
+      long latencyUs = Bits.from(in, latencyBit) & latencyMask;
+      long difference = (Bits.from(in, regionBit) & regionMask) ^ region;
+      picked[i - from - left] = (int) latencyUs;
+      others[left] = i;
+      left += (int) (((most - latencyUs) | -difference) >>> 63);
     }
+    return to - from - left;
   }
 
   /** How many events have flags. */
@@ -169,7 +192,7 @@ public final class EventNumbers {
     return (int) Bits.get(bytes, flaggedAt, FLAGGED_WIDTH, place);
   }
 
-  int flagsOf(int event) {
+  public int flagsOf(int event) {
     for (int low = 0, high = flaggedCount; low < high; ) {
       int middle = (low + high) >>> 1;
       int found = flagged(middle);

@@ -1,12 +1,11 @@
 package dev.magpie.server.shard;
 
-import dev.magpie.protocol.EventFlags;
 import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.Dictionary;
-import dev.magpie.server.shard.entry.Events;
 import dev.magpie.server.shard.entry.NewLimits;
 import dev.magpie.server.shard.entry.NewLimits.Limit;
+import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.suspect.Outcomes;
 import dev.magpie.summary.suspect.Outcomes.Kind;
 import dev.magpie.summary.suspect.SuspectRecorder;
@@ -15,21 +14,25 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Finds the slow and the failed events of one entry that count in one window, and records them. */
+/** Records the slow and the failed events of one entry that count in one window. */
 final class BadEvents {
   private final SuspectRecorder recorder;
   private final List<String> regions;
   private final Dictionary names;
-  // Both by the entry's number for a region: the window's limit, and the one that the entry states.
-  private final long[] limitsUs;
+  // The limits that the entry states, by its number for a region.
   private final long[] statedUs;
+  private final CountQueue slowMerchants;
+  private final CountQueue failedMerchants;
+  // In the current batch.
+  private int slow;
+  private int failed;
 
   BadEvents(SuspectRecorder recorder, long window, Columns columns, NewLimits stated) {
     this.recorder = recorder;
     regions = columns.regions();
     names = columns.names();
-    limitsUs = new long[regions.size()];
-    Arrays.setAll(limitsUs, region -> recorder.limitOf(regions.get(region)));
+    slowMerchants = recorder.newCountQueue(Kind.SLOW);
+    failedMerchants = recorder.newCountQueue(Kind.FAILED);
     statedUs = new long[regions.size()];
     Arrays.fill(statedUs, SuspectSummary.NO_LIMIT);
     for (Limit limit : stated.limits()) {
@@ -52,42 +55,36 @@ final class BadEvents {
     return limits;
   }
 
-  /**
-   * Takes the events in {@code [from, to)}, which are all of this source.
-   *
-   * @param whole whether no other group can have events of the source
-   */
-  void add(String source, boolean whole, Events events, int from, int to) {
-    long[] latenciesUs = events.latenciesUs;
-    int[] regionOf = events.regions;
-    int slow = 0;
-    int failed = 0;
-    for (int i = from; i < to; i++) {
-      if (latenciesUs[i] > limitsUs[regionOf[i]] && latenciesUs[i] > fixedLimitOf(regionOf[i])) {
-        slow++;
-        addMerchant(Kind.SLOW, events, i);
-      }
-      if ((events.flagsOf(i) & EventFlags.FAILED) != 0) {
-        failed++;
-        addMerchant(Kind.FAILED, events, i);
-      }
+  /** The window's limit for a region of which an event counts. The first such event fixes it. */
+  long fixLimitOf(int region) {
+    long limitUs = recorder.limitOf(regions.get(region));
+    if (limitUs != SuspectRecorder.UNSET) {
+      return limitUs;
     }
-    if (to > from) {
-      recorder.addSource(source, whole, new Outcomes(to - from, slow, failed));
-    }
+    recorder.setLimit(regions.get(region), statedUs[region]);
+    return statedUs[region];
   }
 
-  /** A region's first event comes here, since every latency exceeds a limit that is unset. */
-  private long fixedLimitOf(int region) {
-    if (limitsUs[region] == SuspectRecorder.UNSET) {
-      limitsUs[region] = statedUs[region];
-      recorder.setLimit(regions.get(region), statedUs[region]);
-    }
-    return limitsUs[region];
+  void addSlow(int merchant) {
+    slow++;
+    slowMerchants.add(names.bytes(), names.offsetOf(merchant), names.lengthOf(merchant), 1);
   }
 
-  private void addMerchant(Kind kind, Events events, int event) {
-    int merchant = events.merchants[event];
-    recorder.addMerchant(kind, names.bytes(), names.offsetOf(merchant), names.lengthOf(merchant));
+  void addFailed(int merchant) {
+    failed++;
+    failedMerchants.add(names.bytes(), names.offsetOf(merchant), names.lengthOf(merchant), 1);
+  }
+
+  /** For a batch of which so many events have counted. See {@link SuspectRecorder#addSource}. */
+  boolean endBatch(String source, boolean whole, int events) {
+    Outcomes outcomes = new Outcomes(events, slow, failed);
+    slow = 0;
+    failed = 0;
+    return recorder.addSource(source, whole, outcomes);
+  }
+
+  void endEntry() {
+    slowMerchants.release();
+    failedMerchants.release();
   }
 }

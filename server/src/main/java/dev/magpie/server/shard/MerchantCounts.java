@@ -1,8 +1,10 @@
 package dev.magpie.server.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.shard.entry.BatchCursor;
 import dev.magpie.server.shard.entry.Dictionary;
-import dev.magpie.server.shard.entry.Events;
 import dev.magpie.summary.ShardRecorder;
 import dev.magpie.summary.counter.CountQueue;
 import java.util.Arrays;
@@ -20,80 +22,85 @@ final class MerchantCounts {
   /** No count can overflow if they are handed over after so many events. */
   private static final int MOST_WAITING_EVENTS = 1 << 30;
 
+  private static final int COUNTS_PER_LINE = 16;
+
+  @SuppressWarnings("UnusedVariable") // Java has no prefetch, and drops a read that goes nowhere.
+  private int fetched;
+
   private final Layout layout;
   // By shard, from the group's first.
   private final CountQueue[] queues;
+  // With several, one merchant's events go to several shards, so no count waits beyond its batch.
+  private final boolean hasOneRow;
 
   // What waits is all of this dictionary, and of the row that begins at this shard.
   private @Nullable Dictionary names;
   private int rowStart;
+  // Invariant: the sum of the counts, which go by number.
   private int events;
-  // By number; and the numbers whose count is not zero, in order of arrival.
   private int[] counts = NONE;
-  private int[] listed = NONE;
-  private int listedCount;
-  // The length of the first so many of those names.
-  private int measuredCount;
-  private long measuredBytes;
 
-  MerchantCounts(Layout layout, ShardRecorder[] shards) {
+  MerchantCounts(Layout layout, int firstShard, ShardRecorder[] shards) {
     this.layout = layout;
     queues = Arrays.stream(shards).map(ShardRecorder::newCountQueue).toArray(CountQueue[]::new);
+    hasOneRow = firstShard % layout.columns() + shards.length <= layout.columns();
   }
 
-  /** Counts the merchants in {@code [from, to)}, for the row that begins at this shard. */
+  /** To be called before so many events of an entry that the dictionary has just taken. */
   @SuppressWarnings("ReferenceEquality")
-  void add(Dictionary dictionary, int row, Events source, int from, int to) {
-    int[] merchants = source.merchants;
-    int[] isFirst = source.spareInts;
-    if (dictionary != names || row != rowStart || events >= MOST_WAITING_EVENTS) {
+  void turnTo(Dictionary dictionary, long coming) {
+    if (dictionary != names || events >= MOST_WAITING_EVENTS) {
       handOver();
       names = dictionary;
-      rowStart = row;
     }
     if (counts.length < dictionary.size()) {
       counts = Arrays.copyOf(counts, Math.max(dictionary.size(), dictionary.room()));
-      listed = Arrays.copyOf(listed, counts.length + 1);
     }
+    if (coming > dictionary.size() / COUNTS_PER_LINE) {
+      // The counts have left the cache since the last entry, and increments miss it one by one.
+      int sum = 0;
+      for (int i = 0; i < dictionary.size(); i += COUNTS_PER_LINE) {
+        sum += counts[i];
+      }
+      fetched = sum;
+    }
+  }
+
+  /** Counts the merchants in {@code [from, to)}, for the row that begins at this shard. */
+  void add(int row, BatchCursor batch, int from, int to) {
+    rowStart = row;
     events += to - from;
-    // Whether it is a merchant's first event is too random to branch on. And in one loop, each read
-    // of a count would wait to learn where the write before it goes.
-    int[] byNumber = counts;
-    for (int i = from; i < to; i++) {
-      isFirst[i] = (byNumber[merchants[i]]++ - 1) >>> 31;
+    batch.countMerchants(from, to, counts);
+    for (int event = from; !hasOneRow && events > 0; event++) {
+      handOver(requireNonNull(names), batch.merchantOf(event));
     }
-    int end = listedCount;
-    for (int i = from; i < to; i++) {
-      listed[end] = merchants[i];
-      end += isFirst[i];
-    }
-    listedCount = end;
   }
 
   /** Gives what waits to the shards. From then on, nothing here needs the dictionary. */
   void handOver() {
-    Dictionary known = names;
-    for (int i = 0; known != null && i < listedCount; i++) {
-      int merchant = listed[i];
+    for (int merchant = 0; events > 0; merchant++) {
+      handOver(requireNonNull(names), merchant);
+    }
+    names = null;
+  }
+
+  private void handOver(Dictionary known, int merchant) {
+    int count = counts[merchant];
+    if (count > 0) {
       int offset = known.offsetOf(merchant);
       int length = known.lengthOf(merchant);
       queues[rowStart + layout.columnOf(known.bytes(), offset, length)].add(
-          known.bytes(), offset, length, counts[merchant]);
+          known.bytes(), offset, length, count);
       counts[merchant] = 0;
+      events -= count;
     }
-    names = null;
-    events = 0;
-    listedCount = 0;
-    measuredCount = 0;
-    measuredBytes = 0;
   }
 
   /** Brings the tables up to date with what was handed over, and gives up what memory it can. */
   void release() {
     Arrays.stream(queues).forEach(CountQueue::release);
-    if (listedCount == 0) {
+    if (events == 0) {
       counts = NONE;
-      listed = NONE;
     }
   }
 
@@ -103,14 +110,19 @@ final class MerchantCounts {
 
   /** The most that the counts which wait will add to the shards. */
   long waitingBytes() {
-    for (Dictionary known = names; known != null && measuredCount < listedCount; ) {
-      measuredBytes += known.lengthOf(listed[measuredCount++]);
+    int merchants = 0;
+    long nameBytes = 0;
+    for (int merchant = 0, left = events; left > 0; left -= counts[merchant++]) {
+      if (counts[merchant] > 0) {
+        merchants++;
+        nameBytes += requireNonNull(names).lengthOf(merchant);
+      }
     }
-    return WindowCharge.bytesForKeys(listedCount, measuredBytes);
+    return WindowCharge.bytesForKeys(merchants, nameBytes);
   }
 
-  /** The arrays that go by number, and so grow with the dictionary. */
+  /** The array that goes by number, and so grows with the dictionary. */
   long heapBytes() {
-    return (long) Integer.BYTES * (counts.length + listed.length);
+    return (long) Integer.BYTES * counts.length;
   }
 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what a group's windows lack when they close, from which the root decides {@code
@@ -42,6 +43,7 @@ final class Shortfalls {
   private long outageMs = Long.MIN_VALUE;
   private long calledForWindow;
   private long silentMs;
+  private @Nullable ClusterView lastView;
   private List<String> missingNodes = List.of();
 
   Shortfalls(
@@ -75,6 +77,7 @@ final class Shortfalls {
   }
 
   /** A node that is cut off or starting cannot report whom it refuses. */
+  @SuppressWarnings("ReferenceEquality")
   private void lookForMissingNodes(long nowMs) {
     long window = layout.windowOf(nowMs + ROLL_CALL_LEAD_MS - context.graceMs());
     if (window != calledForWindow && state.sessions().awaited(state.oldestOpen()).unmarked()) {
@@ -82,12 +85,8 @@ final class Shortfalls {
     }
     calledForWindow = window;
     ClusterView view = context.directory().view();
-    List<String> missing =
-        view.members().values().stream()
-            .filter(node -> !view.present().contains(node.id()))
-            .filter(node -> node.has(Role.INGEST) && !node.leaving())
-            .map(Member::id)
-            .toList();
+    List<String> missing = view == lastView ? missingNodes : missingIn(view);
+    lastView = view;
     if (!missingNodes.containsAll(missing) || rollCall.findings().outageMs() > silentMs) {
       silentMs = nowMs;
       absentees.suspect(liveSenders(), nowMs, false);
@@ -95,6 +94,14 @@ final class Shortfalls {
       absentees.keepSuspecting(nowMs);
     }
     missingNodes = missing;
+  }
+
+  private static List<String> missingIn(ClusterView view) {
+    return view.members().values().stream()
+        .filter(node -> !view.present().contains(node.id()))
+        .filter(node -> node.has(Role.INGEST) && !node.leaving())
+        .map(Member::id)
+        .toList();
   }
 
   void note(RefusalReports.Report report) {

@@ -2,6 +2,7 @@ package dev.magpie.server.shard;
 
 import dev.magpie.protocol.BatchId;
 import dev.magpie.server.Context;
+import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Ownership;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.session.Awaited;
@@ -50,6 +51,7 @@ final class TroubleWatch {
   private final Interruptions interruptions;
   private final RollCall rollCall;
   private final Map<String, Long> heldAtMs = new HashMap<>();
+  private ClusterView view;
   private long epochs;
   private long movedMs = Long.MIN_VALUE;
   // At the last look: the elapsed time, the thread's work, the process's pauses, and the time.
@@ -77,7 +79,8 @@ final class TroubleWatch {
     this.rule = rule;
     this.interruptions = interruptions;
     this.rollCall = rollCall;
-    epochs = sumOfEpochs();
+    view = context.directory().view();
+    epochs = sumOfEpochs(view);
     lookedMs = loop.nowMs();
     wokeMs = lookedMs;
     lookedWorkedMs = loop.workedMs();
@@ -187,8 +190,11 @@ final class TroubleWatch {
     rule.noteBackpressure(nowMs);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   void lookForMoves() {
-    long now = sumOfEpochs();
+    ClusterView latest = context.directory().view();
+    long now = latest == view ? epochs : sumOfEpochs(latest);
+    view = latest;
     if (now != epochs) {
       epochs = now;
       movedMs = context.timeMs();
@@ -196,8 +202,8 @@ final class TroubleWatch {
     }
   }
 
-  private long sumOfEpochs() {
-    return context.directory().view().owners().values().stream().mapToLong(Ownership::epoch).sum();
+  private static long sumOfEpochs(ClusterView view) {
+    return view.owners().values().stream().mapToLong(Ownership::epoch).sum();
   }
 
   /**

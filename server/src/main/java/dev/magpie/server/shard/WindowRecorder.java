@@ -7,9 +7,10 @@ import dev.magpie.protocol.Names;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.shard.WindowCharge.Growth;
+import dev.magpie.server.shard.entry.BatchCursor;
 import dev.magpie.server.shard.entry.Columns;
-import dev.magpie.server.shard.entry.Events;
 import dev.magpie.server.shard.entry.NewLimits;
+import dev.magpie.server.shard.entry.Scratch;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
@@ -47,7 +48,7 @@ final class WindowRecorder {
     this.shards = new ShardRecorder[layout.firstShardOf(group + 1) - firstShard];
     Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
     this.fold = new GroupFold(List.of(shards), foldSettings);
-    this.counts = new MerchantCounts(layout, shards);
+    this.counts = new MerchantCounts(layout, firstShard, shards);
     this.charge = new WindowCharge(shards.length);
     this.sources = new SourceRoll(layout);
   }
@@ -137,15 +138,16 @@ final class WindowRecorder {
       charge.addSources(columns.heads().size());
     }
     measured = false;
-    Tally tally = new Tally(columns, counts, fold);
     BadEvents bad = new BadEvents(suspects, window, columns, limits);
-    for (int batch = 0, from = 0; batch < columns.heads().size(); batch++) {
-      BatchHead head = columns.heads().get(batch);
+    Tally tally = new Tally(columns.regions(), fold, bad);
+    counts.turnTo(columns.names(), events);
+    for (BatchCursor batch = columns.cursorWithNames(); batch.next(); ) {
+      BatchHead head = batch.head();
       if (mayCount(head, open)) {
-        add(head, batch, from, columns.events(), open, tally, bad);
+        add(batch, open, tally, bad);
       }
-      from += head.size();
     }
+    bad.endEntry();
     if (columns.endsRun()) {
       leaveDictionary();
     }
@@ -157,38 +159,48 @@ final class WindowRecorder {
     }
   }
 
-  /** Takes the batch whose events begin at this index of the entry. */
-  private void add(
-      BatchHead head,
-      int batch,
-      int from,
-      Events events,
-      OpenWindows open,
-      Tally tally,
-      BadEvents bad) {
+  private void add(BatchCursor batch, OpenWindows open, Tally tally, BadEvents bad) {
+    BatchHead head = batch.head();
     String source = head.id().source();
     int rowStart = layout.rowStartOf(source) - firstShard;
-    boolean whole = !layout.spansGroups(firstShard + rowStart);
-    int to = from + head.size();
-    int skipped = 0;
-    if (head.earliestMs() < layout.startOf(window) || head.latestMs() >= layout.endOf(window)) {
-      long[] timesMs = events.timesMsOf(batch, from);
-      for (int i = from; i < to; i++) {
-        long own = layout.windowOf(timesMs[i]);
-        if (open.place(own) != window) {
-          tally.add(rowStart, from, i);
-          bad.add(source, whole, events, from, i);
-          from = i + 1;
-          skipped++;
-        } else if (own != window) {
-          redated++;
-        }
+    int counted = head.size();
+    if (head.earliestMs() >= layout.startOf(window) && head.latestMs() < layout.endOf(window)) {
+      addStretch(batch, rowStart, 0, counted, tally);
+      tally.addFlags(batch, event -> true);
+    } else {
+      counted = addByTime(batch, rowStart, open, tally);
+    }
+    if (counted > 0 && bad.endBatch(source, !layout.spansGroups(firstShard + rowStart), counted)) {
+      sources.add(source);
+    }
+  }
+
+  /** For a batch with times outside the window. Returns how many of its events count here. */
+  private int addByTime(BatchCursor batch, int rowStart, OpenWindows open, Tally tally) {
+    int size = batch.head().size();
+    long[] timesMs = Scratch.ofThisThread().longs(size);
+    batch.readTimes(timesMs);
+    int from = 0;
+    int counted = size;
+    for (int i = 0; i < size; i++) {
+      long own = layout.windowOf(timesMs[i]);
+      if (open.place(own) != window) {
+        addStretch(batch, rowStart, from, i, tally);
+        from = i + 1;
+        counted--;
+      } else if (own != window) {
+        redated++;
       }
     }
-    tally.add(rowStart, from, to);
-    bad.add(source, whole, events, from, to);
-    if (skipped < head.size()) {
-      sources.add(source);
+    addStretch(batch, rowStart, from, size, tally);
+    tally.addFlags(batch, event -> open.place(layout.windowOf(timesMs[event])) == window);
+    return counted;
+  }
+
+  private void addStretch(BatchCursor batch, int rowStart, int from, int to, Tally tally) {
+    if (from < to) {
+      counts.add(rowStart, batch, from, to);
+      tally.addLatencies(batch, from, to);
     }
   }
 

@@ -47,7 +47,6 @@ public final class CountQueue {
   }
 
   private void drain() {
-    table.prefetch();
     table.addAll(words, used);
     used = 0;
   }

@@ -175,50 +175,44 @@ public final class CounterSummary {
     }
   }
 
-  /**
-   * True counts add, so bounds add. A part that does not list a key adds [0, its floor]. Hence the
-   * upper count is the sum of all floors, plus the excess over its floor in each part that does.
-   */
   private static CounterSummary sum(List<CounterSummary> parts) {
     if (parts.isEmpty()) {
       throw new IllegalArgumentException("there is nothing to merge");
     }
-    int columnCount = parts.get(0).columnCount;
-    SortedMap<Integer, Column> columns = new TreeMap<>();
-    List<Entry> excesses = new ArrayList<>(parts.stream().mapToInt(CounterSummary::size).sum());
-    for (CounterSummary part : parts) {
-      if (part.columnCount != columnCount) {
-        throw new IllegalArgumentException(
-            "cannot merge summaries of " + columnCount + " and " + part.columnCount + " columns");
-      }
-      part.columns.forEach((id, column) -> columns.merge(id, column, Column::plus));
-      long[] floors = floorsOf(part.columns);
-      for (Entry entry : part.entries) {
-        long excess = entry.upper() - floors[entry.column()];
-        excesses.add(new Entry(entry.key(), entry.column(), entry.lower(), excess));
-      }
-    }
-    excesses = Entry.sorted(excesses);
+    int half = parts.size() / 2;
+    return half == 0
+        ? parts.get(0)
+        : sum(parts.subList(0, half)).plus(sum(parts.subList(half, parts.size())));
+  }
 
-    // No sum below overflows: it is at most the column's total, which was added exactly.
-    long[] floors = floorsOf(columns);
-    List<Entry> sums = new ArrayList<>(excesses.size());
-    for (int next = 0; next < excesses.size(); ) {
-      Entry first = excesses.get(next);
-      long lower = 0;
-      long upper = floors[first.column()];
-      while (next < excesses.size() && Arrays.equals(excesses.get(next).key(), first.key())) {
-        Entry entry = excesses.get(next++);
-        if (entry.column() != first.column()) {
-          throw new IllegalArgumentException(
-              "one key is in columns " + first.column() + " and " + entry.column());
-        }
-        lower += entry.lower();
-        upper += entry.upper();
-      }
-      sums.add(new Entry(first.key(), first.column(), lower, upper));
+  /**
+   * True counts add, so bounds add. A part that does not list a key adds [0, its floor]. No sum
+   * overflows: it is at most the column's total, which is added exactly.
+   */
+  private CounterSummary plus(CounterSummary other) {
+    if (other.columnCount != columnCount) {
+      throw new IllegalArgumentException(
+          "cannot merge summaries of " + columnCount + " and " + other.columnCount + " columns");
     }
-    return new CounterSummary(columnCount, columns, sums);
+    SortedMap<Integer, Column> both = new TreeMap<>(columns);
+    other.columns.forEach((id, column) -> both.merge(id, column, Column::plus));
+    long[] floors = floorsOf(columns);
+    long[] otherFloors = floorsOf(other.columns);
+    Entry[] own = entries.toArray(new Entry[0]);
+    Entry[] others = other.entries.toArray(new Entry[0]);
+    List<Entry> sums = new ArrayList<>(own.length + others.length);
+    for (int i = 0, j = 0; i < own.length || j < others.length; ) {
+      int order =
+          i == own.length ? 1 : j == others.length ? -1 : Entry.BY_KEY.compare(own[i], others[j]);
+      if (order == 0) {
+        sums.add(own[i++].plus(others[j++]));
+      } else if (order < 0) {
+        sums.add(own[i++].plusUnlisted(otherFloors));
+      } else {
+        sums.add(others[j++].plusUnlisted(floors));
+      }
+    }
+    return new CounterSummary(columnCount, both, sums);
   }
 
   /** A dropped key raises the floor of its own column, and of no other, to its upper count. */

@@ -42,7 +42,7 @@ public final class CounterTable {
   private long[] packed = {};
 
   @SuppressWarnings("UnusedVariable") // Java has no prefetch, and drops a read that goes nowhere.
-  private long swept;
+  private long fetched;
 
   /**
    * Starts empty, and grows as keys arrive.
@@ -77,11 +77,25 @@ public final class CounterTable {
     add(packed, 0);
   }
 
-  /** Counts the keys that {@link KeyWords} has packed into this many words, in order. */
+  /**
+   * Counts the keys that {@link KeyWords} has packed into this many words, in order. The table has
+   * usually left the cache. Many keys are worth reading all of it in order, and for fewer only
+   * their places are fetched first.
+   */
   void addAll(long[] words, int used) {
-    for (int at = 0; at < used; at += KeyWords.wordsOf(KeyWords.lengthIn(words[at]))) {
+    fetched = used > size() / 2 ? store.sweep() + floors.sweep() : fetchEach(words, used);
+    for (int at = 0; at < used; at = KeyWords.after(words, at)) {
       add(words, at);
     }
+  }
+
+  private long fetchEach(long[] words, int used) {
+    int[] hashes = new int[used / KeyWords.HEAD_WORDS];
+    int count = 0;
+    for (int at = 0; at < used; at = KeyWords.after(words, at)) {
+      hashes[count++] = KeyHash.SECRET.of(words, at);
+    }
+    return store.fetch(hashes, count);
   }
 
   private void add(long[] words, int at) {
@@ -103,11 +117,6 @@ public final class CounterTable {
     if (!isExact()) {
       missed[entry] = floor;
     }
-  }
-
-  /** Brings the table into the processor's cache, by reading it in order. */
-  void prefetch() {
-    swept = store.sweep() + floors.sweep();
   }
 
   public long total() {

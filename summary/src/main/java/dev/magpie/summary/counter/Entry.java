@@ -15,6 +15,21 @@ record Entry(byte[] key, int column, long lower, long upper) {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int FEW = 16;
 
+  /** The same key in another part. */
+  Entry plus(Entry other) {
+    if (other.column != column) {
+      throw new IllegalArgumentException(
+          "one key is in columns " + column + " and " + other.column);
+    }
+    return new Entry(key, column, lower + other.lower, upper + other.upper);
+  }
+
+  /** With a part that does not list the key. Columns beyond its floors have no events. */
+  Entry plusUnlisted(long[] floors) {
+    long floor = column < floors.length ? floors[column] : 0;
+    return floor == 0 ? this : new Entry(key, column, lower, upper + floor);
+  }
+
   static List<Entry> sorted(List<Entry> entries) {
     Entry[] sorted = entries.toArray(new Entry[0]);
     sort(sorted, 0, sorted.length, 0);

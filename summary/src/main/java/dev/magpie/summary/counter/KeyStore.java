@@ -19,6 +19,7 @@ final class KeyStore {
   private static final int STRIDE = KeyWords.HEAD_WORDS;
   private static final int LENGTH_BITS = KeyWords.LENGTH_BITS;
   private static final int ENTRY_MASK = 2 * MAX_CAPACITY - 1;
+  private static final int ENTRY_BITS = Integer.bitCount(ENTRY_MASK);
   private static final int FIRST_ROOM = 8;
 
   private final int capacity;
@@ -63,6 +64,23 @@ final class KeyStore {
     }
     for (int i = 0; i < index.length; i += CACHE_LINE_BYTES / Integer.BYTES) {
       sum += index[i];
+    }
+    return sum;
+  }
+
+  /** Reads the first slot of each hash, and the entry that it names if that may be the key's. */
+  long fetch(int[] hashes, int count) {
+    int mask = index.length - 1;
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += index[hashes[i] & mask];
+    }
+    for (int i = 0; i < count && size > 0; i++) {
+      int slot = index[hashes[i] & mask];
+      int matches = (((slot ^ hashes[i]) >>> ENTRY_BITS) - 1) >> 31;
+      int at = Math.max(0, (slot & ENTRY_MASK & matches) - 1) * STRIDE;
+      // It may straddle two cache lines.
+      sum += entries[at] + entries[at + STRIDE - 1];
     }
     return sum;
   }

@@ -33,6 +33,11 @@ final class KeyWords {
     return HEAD_WORDS + tailWords(length);
   }
 
+  /** Where the next packed key begins. */
+  static int after(long[] words, int at) {
+    return at + wordsOf(lengthIn(words[at]));
+  }
+
   /** Takes the first word of a packed key. */
   static int lengthIn(long header) {
     return (int) header & ((1 << LENGTH_BITS) - 1);

@@ -63,18 +63,16 @@ public final class LatencyRecorder {
     lowBits[pending++] = (int) micros;
   }
 
-  /** Has the effect of adding these values one by one. */
-  public void addAll(long[] micros, int from, int to) {
+  /** Has the effect of adding these values one by one. They are unsigned. */
+  public void addAll(int[] micros, int from, int to) {
     while (from < to) {
-      add(micros[from++]);
-      // As many more as the buffer has room for.
-      int[] buffer = lowBits;
-      int at = pending;
-      int end = Math.min(to, from + buffer.length - at);
-      for (; from < end && micros[from] >>> Integer.SIZE == 0; from++) {
-        buffer[at++] = (int) micros[from];
+      if (pending == lowBits.length) {
+        makeRoom();
       }
-      pending = at;
+      int fitting = Math.min(to - from, lowBits.length - pending);
+      System.arraycopy(micros, from, lowBits, pending, fitting);
+      pending += fitting;
+      from += fitting;
     }
   }
 

@@ -2,11 +2,14 @@ package dev.magpie.summary.suspect;
 
 import static dev.magpie.summary.suspect.SuspectSummary.KEEP;
 
+import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.suspect.Outcomes.Kind;
 import dev.magpie.summary.suspect.SourceSummary.Line;
 import dev.magpie.summary.suspect.SuspectSummary.Limits;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -24,8 +27,8 @@ public final class SuspectRecorder {
   /** An entry of a hash map, even among colliding hash codes. */
   private static final int MAP_ENTRY_BYTES = 56 + 11;
 
-  /** A line whose two bounds are one object. */
-  private static final int EXACT_LINE_BYTES = 4 + 32 + 40;
+  /** A source's sum, and a line whose two bounds are one object. */
+  private static final int EXACT_LINE_BYTES = 40 + 4 + 32 + 40;
 
   /**
    * What a region adds to the recorder and its summary, which share the caller's copy of its name.
@@ -48,9 +51,33 @@ public final class SuspectRecorder {
   /** The most that the merchants of one kind take in the recorder and its summary. */
   public static final long MAX_MERCHANT_BYTES = MAX_TABLE_BYTES + MAX_LIST_BYTES;
 
+  /** Changed in place, since a new object for each batch would keep the collector busy. */
+  private static final class Sum {
+    private final boolean whole;
+    private long events;
+    private long slow;
+    private long failed;
+
+    Sum(boolean whole, Outcomes first) {
+      this.whole = whole;
+      add(first);
+    }
+
+    void add(Outcomes more) {
+      events += more.events();
+      slow += more.slow();
+      failed += more.failed();
+    }
+
+    Line asLine(String source) {
+      Outcomes all = new Outcomes(events, slow, failed);
+      return new Line(source, whole, all, all);
+    }
+  }
+
   private final CounterTable slowMerchants = newTable();
   private final CounterTable failedMerchants = newTable();
-  private final Map<String, Line> sources = new HashMap<>();
+  private final Map<String, Sum> sources = new HashMap<>();
   private final Map<String, Limits> limits = new HashMap<>();
   private Outcomes beyondLimit = Outcomes.NONE;
   private long sourceBytes;
@@ -77,28 +104,38 @@ public final class SuspectRecorder {
     tableOf(kind).add(name, offset, length);
   }
 
+  /** For many such events. It must be released before anything else is asked of this recorder. */
+  public CountQueue newCountQueue(Kind kind) {
+    return new CountQueue(tableOf(kind));
+  }
+
   /**
    * Counts events for their source, be they bad or not.
    *
    * @param whole whether no other group can have events of this source
+   * @return false only if the source has been counted before
    */
-  public void addSource(String source, boolean whole, Outcomes outcomes) {
-    Line known = sources.get(source);
-    if (known != null || sources.size() < MAX_SOURCES) {
-      sourceBytes += known == null ? bytesOfSource(source.length()) : 0;
-      Outcomes sum = known == null ? outcomes : known.lower().plus(outcomes);
-      sources.put(source, new Line(known == null ? source : known.source(), whole, sum, sum));
+  public boolean addSource(String source, boolean whole, Outcomes outcomes) {
+    Sum known = sources.get(source);
+    if (known != null) {
+      known.add(outcomes);
+    } else if (sources.size() < MAX_SOURCES) {
+      sourceBytes += bytesOfSource(source.length());
+      sources.put(source, new Sum(whole, outcomes));
     } else if (!whole) {
       beyondLimit = beyondLimit.plus(outcomes);
     }
+    return known == null;
   }
 
   /** Changes nothing. */
   public SuspectSummary summarize() {
+    List<Line> lines = new ArrayList<>(sources.size());
+    sources.forEach((source, sum) -> lines.add(sum.asLine(source)));
     return new SuspectSummary(
         slowMerchants.summarize(0, 1, KEEP),
         failedMerchants.summarize(0, 1, KEEP),
-        SourceSummary.cut(sources.values(), beyondLimit),
+        SourceSummary.cut(lines, beyondLimit),
         new TreeMap<>(limits));
   }
 

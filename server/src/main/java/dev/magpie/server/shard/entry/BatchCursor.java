@@ -7,10 +7,13 @@ import dev.magpie.protocol.EventNumbers;
 import java.util.List;
 
 /**
- * Steps through the batches of one entry, and decodes only what it is asked for. Queries know
+ * Steps through the batches of one entry, and decodes only what it is asked for. Readers know
  * nothing else of how events are stored. An event is named by its index in the current batch.
  */
 public final class BatchCursor {
+  /** The dictionary's size after this entry. */
+  final int namesAfter;
+
   private final List<? extends BatchHead> heads;
   private final byte[] merchants;
   private final int merchantsAt;
@@ -32,7 +35,8 @@ public final class BatchCursor {
     ByteSource sizes = new ByteSource(merchants);
     sizes.unsigned();
     sizes.unsigned();
-    this.merchantWidth = Bits.widthOf(sizes.unsigned() - 1);
+    this.namesAfter = (int) sizes.unsigned();
+    this.merchantWidth = Bits.widthOf(namesAfter - 1);
     this.merchantsAt = sizes.skip(0);
   }
 
@@ -60,6 +64,11 @@ public final class BatchCursor {
     return (int) Bits.get(merchants, merchantsAt, merchantWidth, firstEvent + event);
   }
 
+  /** Counts the events in {@code [from, to)} by their merchants' numbers. */
+  public void countMerchants(int from, int to, int[] counts) {
+    Bits.count(merchants, merchantsAt, merchantWidth, firstEvent + from, to - from, counts);
+  }
+
   /** Its place in {@link Columns#regions}. */
   public int regionOf(int event) {
     return regionNumbers[numbers.regionIndex(event)];
@@ -77,6 +86,15 @@ public final class BatchCursor {
 
   public long latencyUsOf(int event) {
     return numbers.latencyUs(event);
+  }
+
+  /** See {@link EventNumbers#pickLatencies}. */
+  public int pickLatencies(int from, int to, int like, long mostUs, int[] picked, int[] others) {
+    return numbers.pickLatencies(from, to, like, mostUs, picked, others);
+  }
+
+  int flagsOf(int event) {
+    return numbers.flagsOf(event);
   }
 
   /** Fills the start of the array with the time of each event. */

@@ -48,8 +48,11 @@ public final class Columns {
   /** About the most that an event's merchant takes beyond what it took in its batch. */
   private static final int MERCHANT_BYTES = 3;
 
-  /** An event counts for at least this, which bounds the arrays of an entry's {@link Events}. */
+  /** An event counts for at least this, which bounds the arrays of a thread's {@link Scratch}. */
   private static final int MIN_EVENT_BYTES = 16;
+
+  /** Fewer new names in an entry say nothing about whether they will repeat. */
+  private static final int MANY_NAMES = 2048;
 
   static final Columns NONE = new Columns(List.of(), List.of(), List.of(), null);
 
@@ -91,18 +94,15 @@ public final class Columns {
    * of little use.
    */
   public static Columns of(List<Batch> batches, Dictionary names, long fullSize) {
-    int bytes = 2 * Bits.PADDING;
-    int listed = 0;
-    for (Batch batch : batches) {
-      bytes += 2 + batch.numbers().length();
-      listed += batch.regions().size();
-    }
-    ByteSink numbers = new ByteSink(bytes + 2 * listed);
+    Scratch memory = Scratch.ofThisThread();
+    ByteSink numbers = memory.emptySink();
+    int events = 0;
     List<String> regions = new ArrayList<>();
-    Map<String, Integer> regionNumbers = new HashMap<>(Math.min(2 * listed, 1024));
+    Map<String, Integer> regionNumbers = new HashMap<>(64);
     for (Batch batch : batches) {
       // No window is charged for the regions that an empty batch lists.
       if (batch.size() > 0) {
+        events += batch.size();
         numbers.unsigned(batch.regions().size());
         for (String region : batch.regions()) {
           numbers.unsigned(numberOf(region, regions, regionNumbers));
@@ -116,13 +116,38 @@ public final class Columns {
     List<byte[]> items = new ArrayList<>();
     Heads.pack(batches, items);
     items.add(Packing.pack(regionNames));
-    Events memory = Events.ofThisThread();
     int firstNew = names.size();
-    byte[] merchants = memory.packMerchants(batches, names, fullSize);
-    names.pack(firstNew, items, memory);
+    byte[] merchants = packMerchants(batches, events, names, fullSize, memory);
+    names.pack(firstNew, events, items, memory);
     items.add(merchants);
-    items.add(Arrays.copyOf(numbers.array(), numbers.size() + Bits.PADDING));
+    items.add(numbers.raw(new byte[Bits.PADDING], 0, Bits.PADDING).toBytes());
     return new Columns(items, batches, regions, names);
+  }
+
+  /** Adds the batches' new names to the dictionary, and returns the column of merchants. */
+  private static byte[] packMerchants(
+      List<Batch> batches, int events, Dictionary names, long fullSize, Scratch memory) {
+    int sizeBefore = names.size();
+    names.expect(events);
+    long[] byEvent = memory.longs(events);
+    int at = 0;
+    for (Batch batch : batches) {
+      byte[] padded = memory.rests(batch.bytes().length);
+      System.arraycopy(batch.bytes(), 0, padded, 0, batch.bytes().length);
+      int[] numbers = memory.values(batch.size());
+      names.number(padded, batch.listedMerchants(), numbers, memory.indexes(batch.size()));
+      batch.mapMerchants(numbers, byEvent, at);
+      at += batch.size();
+    }
+    int width = Bits.widthOf(names.size() - 1);
+    int added = names.size() - sizeBefore;
+    // Where few names repeat, a longer run would only push the dictionary out of the cache.
+    boolean isLast = names.size() >= fullSize || added > Math.max(MANY_NAMES, events * 2 / 3);
+    ByteSink head = new ByteSink(32).unsigned(sizeBefore).unsigned(isLast ? 1 : 0);
+    int start = head.unsigned(names.size()).size();
+    byte[] column = Arrays.copyOf(head.array(), start + Bits.bytesOf(events, width) + Bits.PADDING);
+    Bits.pack(byEvent, events, 0, width, column, start);
+    return column;
   }
 
   /** Lists the name if it is new. */
@@ -216,52 +241,52 @@ public final class Columns {
         items.get(NAME_LENGTHS),
         items.get(NAME_RESTS),
         items.get(NAME_DIGITS),
-        Events.ofThisThread());
+        Scratch.ofThisThread());
     return new Columns(items, heads, regions, dictionary);
   }
 
-  /** It tells the names of {@link Events#merchants}. */
+  /** It tells the names of {@link BatchCursor#merchantOf}. */
   public Dictionary names() {
     return Objects.requireNonNull(names, "the entry has not been read into a dictionary");
   }
 
-  /** Valid until this thread turns to another entry. */
-  @SuppressWarnings("ReferenceEquality")
-  public Events events() {
-    Events events = Events.ofThisThread();
-    if (events.source != items && !heads.isEmpty()) {
-      events.unpack(heads, items.get(MERCHANTS), items.get(NUMBERS), names());
-      events.source = items;
-    }
-    return events;
-  }
-
-  /** For a reader that wants only some of the events. The entry must be one of batches. */
+  /** The entry must be one of batches. */
   public BatchCursor cursor() {
     return new BatchCursor(heads, items.get(MERCHANTS), items.get(NUMBERS));
+  }
+
+  /** Likewise, for a reader of the {@link #names}, which must have just taken this entry. */
+  public BatchCursor cursorWithNames() {
+    BatchCursor cursor = cursor();
+    if (cursor.namesAfter != names().size()) {
+      throw new IllegalStateException("an entry is read with the names of another");
+    }
+    return cursor;
   }
 
   /** The batches again, with the same names and events. */
   public List<Batch> batches() {
     List<Batch> batches = new ArrayList<>();
     BatchBuilder builder = new BatchBuilder();
-    Events events = events();
-    int i = 0;
-    for (BatchHead head : heads) {
-      Dictionary known = names();
-      long[] timesMs = events.timesMsOf(batches.size(), i);
-      for (int end = i + head.size(); i < end; i++) {
-        int merchant = events.merchants[i];
+    if (heads.isEmpty()) {
+      return batches;
+    }
+    Dictionary known = names();
+    for (BatchCursor batch = cursorWithNames(); batch.next(); ) {
+      long[] timesMs = new long[batch.head().size()];
+      batch.readTimes(timesMs);
+      for (int i = 0; i < timesMs.length; i++) {
+        int merchant = batch.merchantOf(i);
         builder.add(
             timesMs[i],
             known.bytes(),
             known.offsetOf(merchant),
             known.lengthOf(merchant),
-            regions.get(events.regions[i]),
-            events.latenciesUs[i]);
-        builder.flagLast(events.flagsOf(i));
+            regions.get(batch.regionOf(i)),
+            batch.latencyUsOf(i));
+        builder.flagLast(batch.flagsOf(i));
       }
-      batches.add(finish(builder, head));
+      batches.add(finish(builder, batch.head()));
     }
     return batches;
   }

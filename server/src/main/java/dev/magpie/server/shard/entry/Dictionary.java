@@ -39,6 +39,7 @@ public final class Dictionary {
   private static final long ODD = 0x9E3779B97F4A7C15L;
 
   private static final int SLOTS_PER_CELL = 16;
+  private static final int SLOTS_PER_LINE = 32;
 
   /** By a name's length: the bits of its third word that are its own. */
   private static final long[] MASKS =
@@ -132,36 +133,72 @@ public final class Dictionary {
     room = cells;
   }
 
+  /** So many events touch most lines of the slots, which are cheaper to read in order. */
+  void expect(int events) {
+    int sum = 0;
+    for (int i = 0;
+        events > slots.length / SLOTS_PER_LINE && i < slots.length;
+        i += SLOTS_PER_LINE) {
+      sum += slots[i];
+    }
+    fetched = sum;
+  }
+
   /**
    * Gives the number of each name, and lists those that are new. A rare name's slot and cell have
    * left the cache since the last entry. So a loop that does nothing else fetches them first, and
    * the processor waits for dozens at once.
    *
    * @param names each a {@link Slice} of the batch, after which {@link #MARGIN} bytes can be read
+   * @param unknown working memory, with a place for each name
    */
-  void number(byte[] batch, int[] names, int[] numbers) {
+  void number(byte[] batch, int[] names, int[] numbers, int[] unknown) {
+    int firstNew = size;
     if (slots.length < slotsWanted() || room == 0) {
       makeSlots();
     }
     hashAll(batch, names, numbers);
     fetched = fetch(numbers, names.length);
-    for (int i = 0; i < names.length; i++) {
+    int unknownCount = findKnown(batch, names, numbers, unknown, slots, bytes);
+    for (int u = 0; u < unknownCount; u++) {
+      int i = unknown[u];
       int offset = Slice.offset(names[i]);
       int length = Slice.length(names[i]);
       int number = slots[numbers[i] & (slots.length - 1)];
       int own = offsetOf(number);
+      // Only a long name can be there after all, or one that this batch has listed twice.
+      boolean isThere =
+          (length > Words.USUAL_NAME_BYTES || number >= firstNew)
+              && Arrays.equals(bytes, own, own + lengthOf(number), batch, offset, offset + length);
+      numbers[i] = isThere ? number : list(batch, offset, length, numbers[i]);
+    }
+  }
+
+  /**
+   * Replaces the hash of each known name of a usual length by its number, and lists the others.
+   * Which names are known is as good as random, so there is no branch on it.
+   */
+  private static int findKnown(
+      byte[] batch, int[] names, int[] hashes, int[] unknown, char[] slots, byte[] bytes) {
+    int count = 0;
+    for (int i = 0; i < names.length; i++) {
+      int offset = Slice.offset(names[i]);
+      int length = Slice.length(names[i]);
+      int hash = hashes[i];
+      int number = slots[hash & (slots.length - 1)];
+      int own = ORIGIN + 1 + (number << CELL_SHIFT);
       long difference =
-          (lengthOf(number) ^ length)
+          (bytes[own - 1] ^ length)
+              | (Words.USUAL_NAME_BYTES - length) >>> 31
               | ((Words.get(bytes, own) ^ Words.get(batch, offset)) & MASKS[length + 16])
               | ((Words.get(bytes, own + 8) ^ Words.get(batch, offset + 8)) & MASKS[length + 8])
               | ((Words.get(bytes, own + 16) ^ Words.get(batch, offset + 16)) & MASKS[length]);
-      if (difference != 0
-          || (length > Words.USUAL_NAME_BYTES
-              && !Arrays.equals(bytes, own, own + length, batch, offset, offset + length))) {
-        number = list(batch, offset, length, numbers[i]);
-      }
-      numbers[i] = number;
+      int differs = (int) ((difference | -difference) >> 63);
+      hashes[i] = (hash & differs) | (number & ~differs);
+      unknown[count] = i;
+      count -= differs;
     }
+    return count;
   }
 
   private static void hashAll(byte[] batch, int[] names, int[] hashes) {
@@ -230,7 +267,7 @@ public final class Dictionary {
    * before, and its own length. The rest of each name is in the second, or as {@link Digits} in the
    * third.
    */
-  void pack(int from, List<byte[]> columns, Events memory) {
+  void pack(int from, int events, List<byte[]> columns, Scratch memory) {
     byte[] lengths = memory.lengths(3 * (size - from));
     byte[] rests = memory.rests((size - from) << CELL_SHIFT);
     int count = 0;
@@ -253,7 +290,7 @@ public final class Dictionary {
       lengthBefore = length;
       number += cellsOf(length);
     }
-    columns.add(Packing.packUnlessSmall(lengths, count, memory.size()));
+    columns.add(Packing.packUnlessSmall(lengths, count, events));
     byte[] digits = Digits.pack(rests, written);
     columns.add(Packing.pack(rests, digits == null ? written : 0));
     columns.add(digits == null ? new byte[0] : digits);
@@ -280,7 +317,7 @@ public final class Dictionary {
   }
 
   /** Takes the names that {@link #pack} stored. To take the same ones again does no harm. */
-  void unpack(int from, byte[] packedLengths, byte[] packedRests, byte[] digits, Events memory) {
+  void unpack(int from, byte[] packedLengths, byte[] packedRests, byte[] digits, Scratch memory) {
     if (from == FIRST_NUMBER) {
       restart();
     } else if (from > size) {

@@ -73,15 +73,14 @@ public record GroupEntry(
         kind == Kind.BATCHES
             ? items
             : items.stream().map(item -> Packing.pack(item, item.length)).toList();
-    ByteSink out = new ByteSink(128 + sizeOf(stored)).unsigned(VERSION).unsigned(kind.ordinal());
+    ByteSink out = new ByteSink(128).unsigned(VERSION).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     stamp.writeTo(out);
     behind.writeTo(out.signed(timeMs));
     if (kind == Kind.BATCHES) {
       limits.writeTo(out, open.oldest());
     }
-    stored.forEach(out::sized);
-    return out.toBytes();
+    return out.toBytesWith(stored);
   }
 
   public static GroupEntry parse(byte[] bytes) {
@@ -142,7 +141,11 @@ public record GroupEntry(
   }
 
   private static int sizeOf(List<byte[]> items) {
-    return items.stream().mapToInt(item -> item.length).sum();
+    int size = 0;
+    for (byte[] item : items) {
+      size += item.length;
+    }
+    return size;
   }
 
   /** The entry's batches, of which the other kinds have none. */

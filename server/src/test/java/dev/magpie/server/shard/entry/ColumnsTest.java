@@ -65,9 +65,16 @@ class ColumnsTest {
   private static void assertApart(String name, String other) {
     if (!other.isEmpty()) {
       Batch batch = Batch.of(new BatchId("s", "t", 0), List.of(eventOf(name), eventOf(other)));
-      assertThat(Columns.of(List.of(batch)).events().merchants)
-          .matches(numbers -> numbers[0] != numbers[1]);
+      assertThat(numbersOf(batch)).matches(numbers -> numbers[0] != numbers[1]);
     }
+  }
+
+  private static int[] numbersOf(Batch batch) {
+    BatchCursor cursor = Columns.of(List.of(batch)).cursor();
+    assertThat(cursor.next()).isTrue();
+    int[] numbers = new int[batch.size()];
+    Arrays.setAll(numbers, cursor::merchantOf);
+    return numbers;
   }
 
   /** A name is listed again only if another has taken its slot since. */
@@ -77,7 +84,7 @@ class ColumnsTest {
   void fewNamesAreListedTwice(String form) {
     Batch batch = batchOf(10_000, () -> eventOf(form.formatted(random.nextInt(1000))));
 
-    int[] numbers = Columns.of(List.of(batch)).events().merchants;
+    int[] numbers = numbersOf(batch);
     assertThat(Arrays.stream(numbers, 0, batch.size()).distinct().count()).isBetween(999L, 1400L);
   }
 
