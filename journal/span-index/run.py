@@ -40,7 +40,6 @@ def cpu_s(nodes: list[subprocess.Popen[bytes]]) -> float:
 def measure(args: argparse.Namespace, load: list[str], urls: list[str], nodes: list[subprocess.Popen[bytes]]) -> dict[str, Any]:
     for url in urls:
         fetch(url + "/-/ready")
-    first = int(time.time() // WINDOW_S) - 1
     with subprocess.Popen([*load, *urls], stdout=subprocess.PIPE) as sender:
         try:
             time.sleep(args.seconds / 2)
@@ -53,15 +52,16 @@ def measure(args: argparse.Namespace, load: list[str], urls: list[str], nodes: l
         finally:
             sender.kill()
     # A clock that is a little fast can date a span into the next window.
-    results: list[dict[str, Any]] = []
     last = int(time.time() // WINDOW_S)
-    for window in range(first + 1, last + 2):
-        if window <= last or sum(result["events"] for result in results) != figures["saved"]:
-            results.append(json.loads(fetch(f"{urls[0]}/v1/windows/{window}")))
+    for window in (last, last + 1):
+        fetch(f"{urls[0]}/v1/windows/{window}")
+        results = [json.loads(line) for line in fetch(f"{urls[0]}/v1/windows?from={last - 1000}&to={window}").splitlines()]
+        if sum(result["events"] for result in results) == figures["saved"]:
+            break
     return figures | {
         "counted": sum(result["events"] for result in results),
         "redated": sum(result["redated_events"] for result in results),
-        "thousands_per_s": [result["events"] // WINDOW_S // 1000 for result in results],
+        "thousands_per_s": [round(result["events"] / WINDOW_S / 1000, 1) for result in results],
         "partial": sum(result["status"] != "complete" for result in results),
         "server_cores": round(cores, 2),
     }
