@@ -21,6 +21,27 @@
         <include>*/*.md</include>
         <include>docs/**</include>
         <include>monitoring/**</include>
+        <include>clients/python/*</include>
+        <include>clients/python/src/magpie_client/*</include>
+        <include>clients/node/*</include>
+        <include>clients/node/src/*</include>
+        <!-- The pages link to these. -->
+        <include>journal/**</include>
+        <include>audit/*</include>
+        <include>audit/checks/**</include>
+        <include>models/*</include>
+        <include>peer/conf/*</include>
+      </includes>
+      <excludes>
+        <exclude>**/__pycache__/**</exclude>
+      </excludes>
+      <fileMode>0644</fileMode>
+    </fileSet>
+    <fileSet>
+      <directory>../clients/java/target</directory>
+      <outputDirectory>clients/java</outputDirectory>
+      <includes>
+        <include>magpie-client-shaded-${project.version}.*</include>
       </includes>
       <fileMode>0644</fileMode>
     </fileSet>
@@ -36,6 +57,10 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <excludes>
+        <exclude>io.netty:*:jar:osx-*:*</exclude>
+        <exclude>io.netty:*:jar:windows-*:*</exclude>
+      </excludes>
       <fileMode>0644</fileMode>
     </dependencySet>
   </dependencySets>

@@ -1,0 +1,80 @@
+package dev.magpie.cli.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Version;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the release archive holds. {@link ReleaseIT} runs it. */
+class ArchiveIT {
+  private static final Pattern RELATIVE_LINK =
+      Pattern.compile("]\\((?!\\w+:)([^)#\\s]*)(?:#([^)\\s]*))?\\)");
+  private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)");
+
+  @SuppressWarnings("NullAway.Init")
+  @TempDir
+  static Path dir;
+
+  @BeforeAll
+  static void unpack() throws Exception {
+    String archive = "target/magpie-" + Version.NUMBER + ".tar.gz";
+    Cli.ok(new ProcessBuilder("tar", "-xzf", archive, "-C", "" + dir, "--strip-components=1"));
+  }
+
+  @Test
+  void itHasTheClientsAndNoLibraryThatOnlyTestsOrOtherSystemsLoad() {
+    assertThat(dir.resolve("clients/java"))
+        .isDirectoryContaining("glob:**.jar")
+        .isDirectoryContaining("glob:**.pom");
+    assertThat(dir.resolve("clients/python/src/magpie_client/__init__.py")).exists();
+    assertThat(dir.resolve("clients/node/src/index.d.ts")).exists();
+    assertThat(dir.resolve("lib"))
+        .isDirectoryNotContaining("glob:**{rocksdb,rxjava,-osx-,-windows-}*.jar");
+  }
+
+  @Test
+  void everyLinkInItsPagesLeadsToAFileAndAHeadingInIt() throws IOException {
+    List<Path> pages;
+    try (Stream<Path> files = Files.walk(dir)) {
+      pages = files.filter(file -> file.toString().endsWith(".md")).toList();
+    }
+    List<String> dead = new ArrayList<>();
+    for (Path page : pages) {
+      for (Matcher link = RELATIVE_LINK.matcher(proseOf(page).replaceAll("`[^`\n]*`", ""));
+          link.find(); ) {
+        Path target =
+            link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1)).normalize();
+        boolean isThere = target.startsWith(dir) && Files.exists(target);
+        if (!isThere || (link.group(2) != null && !anchorsOf(target).contains(link.group(2)))) {
+          dead.add(dir.relativize(page) + ": " + link.group().substring(1));
+        }
+      }
+    }
+    assertThat(pages).contains(dir.resolve("README.md"));
+    assertThat(dead).as("links to what is gone, or not in cli/src/release/assembly.xml").isEmpty();
+  }
+
+  private static List<String> anchorsOf(Path page) throws IOException {
+    return HEADING
+        .matcher(proseOf(page))
+        .results()
+        .map(heading -> heading.group(1).strip().toLowerCase(Locale.ROOT))
+        .map(title -> title.replaceAll("(?U)[^\\w -]", "").replace(' ', '-'))
+        .toList();
+  }
+
+  private static String proseOf(Path page) throws IOException {
+    return Files.readString(page).replaceAll("(?s)```.*?```", "");
+  }
+}
