@@ -1,19 +1,18 @@
 package dev.magpie.cli;
 
 import dev.magpie.cli.logging.LogEncoder;
+import dev.magpie.cli.options.NodeConfigOption;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.net.KnownAddresses;
 import dev.magpie.server.node.Node;
 import dev.magpie.server.runtime.Threads;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 @Command(
     name = "node",
@@ -23,20 +22,12 @@ final class NodeCommand implements Callable<Integer> {
   // Less than the time after which systemd kills it.
   private static final long STOP_SECONDS = 40;
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "See docs/reference/configuration.md.")
-  private Path config = Path.of("");
+  @Mixin private final NodeConfigOption configuration = new NodeConfigOption();
 
   @Override
   public Integer call() throws Exception {
-    if (!Files.isReadable(config) || Files.isDirectory(config)) {
-      throw new IllegalArgumentException("cannot read " + config);
-    }
     KnownAddresses.install();
-    NodeConfig settings = NodeConfig.read(config);
+    NodeConfig settings = configuration.read();
     LogEncoder.speakFor(settings.id());
     Node node = Node.start(settings, InstantSource.system());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));

@@ -3,6 +3,7 @@ package dev.magpie.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Pem;
 import dev.magpie.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -76,6 +77,23 @@ class SetupCommandTest {
   private Layout layoutOf(String host) throws IOException {
     Path file = dir.resolve(Path.of("fleet/hosts", host, host, "node.toml"));
     return NodeConfig.read(file).settings().layout();
+  }
+
+  @Test
+  void aNameThatIsAddedLaterGetsIntoTheCertificatesOfItsMachinesOnly() throws Exception {
+    setUp("'a', 'b', 'c'");
+    Path voters = dir.resolve("fleet/hosts/v/v/v.pem");
+    String before = Files.readString(voters);
+
+    setUp("'a', 'b', 'c']\ncertificate_names = ['magpie.corp', '10.0.0.9'");
+
+    assertThat(voters).hasContent(before);
+    assertThat(
+            Pem.certificates(dir.resolve("fleet/hosts/a/a/a.pem"))
+                .get(0)
+                .getSubjectAlternativeNames())
+        .extracting(kindAndName -> kindAndName.get(1).toString())
+        .contains("a", "magpie.corp", "10.0.0.9");
   }
 
   private void setUp(String hosts) throws IOException {

@@ -1,19 +1,17 @@
 package dev.magpie.cli.admin;
 
 import dev.magpie.cli.options.JsonOption;
+import dev.magpie.cli.options.NodeConfigOption;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.metadata.voter.SeatGrowth;
 import dev.magpie.server.node.DataDirLock;
 import java.io.Closeable;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "add-voters",
@@ -29,19 +27,11 @@ public final class AddVotersCommand implements Callable<Integer> {
 
   @Mixin private JsonOption json;
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "That of the voter on this machine.")
-  private Path file;
+  @Mixin private final NodeConfigOption configuration = new NodeConfigOption();
 
   @Override
   public Integer call() throws Exception {
-    if (!Files.isRegularFile(file)) {
-      throw new IllegalArgumentException("cannot read " + file);
-    }
-    NodeConfig config = NodeConfig.read(file);
+    NodeConfig config = configuration.read();
     if (Identity.of(config.dataDir()).filter(folder -> folder.format() >= SINCE_FORMAT).isEmpty()) {
       throw new IllegalArgumentException(
           config.dataDir() + " has not run in a cluster of this release yet; start it first");

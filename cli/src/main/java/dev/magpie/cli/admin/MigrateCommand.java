@@ -1,14 +1,15 @@
 package dev.magpie.cli.admin;
 
 import dev.magpie.cli.logging.LogEncoder;
+import dev.magpie.cli.options.NodeConfigOption;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.node.Node;
-import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -28,12 +29,7 @@ import picocli.CommandLine.Spec;
 public final class MigrateCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The node's new file, with voters, and without the two old settings.")
-  private Path config = Path.of("");
+  @Mixin private final NodeConfigOption configuration = new NodeConfigOption();
 
   @Option(names = "--zookeeper", paramLabel = "SERVERS/ROOT", description = "What zookeeper was.")
   private @Nullable String zookeeper;
@@ -54,7 +50,7 @@ public final class MigrateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--bookkeeper must be a URI like zk+hierarchical://host:2181/ledgers");
     }
-    NodeConfig settings = NodeConfig.read(config);
+    NodeConfig settings = configuration.read();
     LogEncoder.speakFor(settings.id());
     try (Node node = Node.start(settings, InstantSource.system())) {
       node.migrate(zookeeper, bookkeeper);

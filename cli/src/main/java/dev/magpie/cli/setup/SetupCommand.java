@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.TextFiles;
 import dev.magpie.server.cluster.FixedSettings;
 import dev.magpie.server.config.Inventory;
@@ -18,7 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateParsingException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -170,8 +173,12 @@ public final class SetupCommand implements Callable<Integer> {
       Path dir = out.resolve("secrets");
       Secrets secrets = Secrets.open(dir);
       SecurityFiles files = SecurityFiles.in(dir, config.id());
-      if (!Files.exists(files.certificate())) {
-        secrets.certify(config.id(), List.of(config.self().host()));
+      if (!Files.exists(files.certificate())
+          || !namesIn(files.certificate()).containsAll(node.certificateNames())) {
+        secrets.certify(
+            config.id(),
+            Stream.concat(Stream.of(config.self().host()), node.certificateNames().stream())
+                .toList());
       }
       for (Path file : List.of(files.ca(), files.certificate(), files.key(), files.tokens())) {
         Files.copy(
@@ -180,6 +187,17 @@ public final class SetupCommand implements Callable<Integer> {
             StandardCopyOption.REPLACE_EXISTING,
             StandardCopyOption.COPY_ATTRIBUTES);
       }
+    }
+  }
+
+  private static List<String> namesIn(Path certificate) throws IOException {
+    try {
+      return Stream.ofNullable(Pem.certificates(certificate).get(0).getSubjectAlternativeNames())
+          .flatMap(Collection::stream)
+          .map(kindAndName -> kindAndName.get(1).toString())
+          .toList();
+    } catch (CertificateParsingException bad) {
+      throw new IOException(certificate + ": " + bad.getMessage(), bad);
     }
   }
 

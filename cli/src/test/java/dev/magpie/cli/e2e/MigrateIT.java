@@ -95,6 +95,9 @@ class MigrateIT {
     List<String> before = services.entriesBelow("/shared");
     List<String> migrate =
         List.of(
+            // The release has fewer of BookKeeper's libraries than the tests have.
+            "-cp",
+            Path.of("target/lib/*").toAbsolutePath().toString(),
             Magpie.class.getName(),
             "migrate",
             "--zookeeper=" + services.zooKeeper() + "/shared/magpie",

@@ -36,6 +36,7 @@ class OpenApiIT {
       Caller caller = new Caller(rig);
       caller.until(200, "GET", "/v1/status");
       caller.call(503, "GET", "/-/ready");
+      caller.call(503, "GET", "/-/safe-to-stop");
       caller.call(503, "GET", "/v1/windows/latest");
       caller.call(200, "GET", "/metrics");
       rig.cluster.start();
@@ -113,6 +114,7 @@ class OpenApiIT {
             "/metrics?only=answer&merchants=1",
             "/-/healthy",
             "/-/ready",
+            "/-/safe-to-stop",
             "/openapi.json",
             "/",
             "/assets/any/app.js")) {

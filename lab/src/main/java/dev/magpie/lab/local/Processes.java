@@ -3,6 +3,7 @@ package dev.magpie.lab.local;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.magpie.server.config.Environment;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,6 +53,8 @@ final class Processes {
     ProcessBuilder builder =
         detached(
             List.of("sh", "-c", launcher, "magpie", "--java-for", config.toString()), arguments);
+    // They may be those of a real node on this machine, with its data folder.
+    new Environment(System.getenv()).names().forEach(builder.environment()::remove);
     String overrides = System.getenv().getOrDefault("MAGPIE_NODE_JAVA_OPTS", "");
     builder.environment().put("MAGPIE_JAVA_OPTS", String.join(" ", options) + " " + overrides);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));

@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 final class ConfigReader {
   private static final String ENDPOINT_KEYS =
       "id host port peer_port storage_port metadata_port quorum_port election_port";
+  private static final String SECURITY_KEYS = "ca certificate key tokens api_certificate api_key";
   private static final Pattern SIZE = Pattern.compile("(\\d{1,18}) ?(?:([KMGT])(i?))?B");
 
   private ConfigReader() {}
@@ -89,7 +90,9 @@ final class ConfigReader {
         // node cannot make up, and it added 17% to the nodes' CPU. Turn it on whenever other
         // machines or users can reach a port; magpie setup does so by itself. See
         // journal/security.md.
-        file.has("security") ? security(file.table("security"), folder) : null);
+        file.has("security") || file.table("security").hasAny(SECURITY_KEYS)
+            ? security(file.table("security"), folder)
+            : null);
   }
 
   static void refuseExternalStores(TomlTable file) {
@@ -104,7 +107,7 @@ final class ConfigReader {
   }
 
   private static SecurityFiles security(TomlTable table, Path folder) {
-    table.only("ca certificate key tokens api_certificate api_key");
+    table.only(SECURITY_KEYS);
     Function<String, Path> path = key -> folder.resolve(table.text(key)).normalize();
     String api = table.has("api_certificate") || table.has("api_key") ? "api_" : "";
     return new SecurityFiles(

@@ -24,8 +24,13 @@ import org.jspecify.annotations.Nullable;
  * @param configDir where it keeps a folder for each of its nodes
  */
 public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
-  /** {@code javaOptions} overrule the launcher's. */
-  public record Node(NodeConfig config, List<String> javaOptions) {}
+  /**
+   * One node of the list.
+   *
+   * @param javaOptions they overrule the launcher's
+   * @param certificateNames by which clients reach it, beside its host
+   */
+  public record Node(NodeConfig config, List<String> javaOptions, List<String> certificateNames) {}
 
   private record Place(TomlTable group, String id, String host, int port, List<String> roles) {
     String zone() {
@@ -64,7 +69,10 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     Path configDir = folder(file, "config_dir", "/etc/magpie");
     List<Place> places = new ArrayList<>();
     for (TomlTable group : file.tables("machines")) {
-      places.addAll(placesOf(group.only("hosts roles zone nodes port small java_options"), file));
+      places.addAll(
+          placesOf(
+              group.only("hosts roles zone nodes port small java_options certificate_names"),
+              file));
     }
     requireOneSpelling(places);
     requireDistinct(places, Place::id, "two nodes would be called ");
@@ -208,7 +216,13 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
     }
     return new Node(
         ConfigReader.read(file.select(SHARED, keys), configDir.resolve(place.id())),
-        place.group().list("java_options", option -> option));
+        place.group().list("java_options", option -> option),
+        // An endpoint refuses what is no host's name.
+        place
+            .group()
+            .list(
+                "certificate_names",
+                name -> new Endpoint(place.id(), name, Ports.from(Ports.DEFAULT)).host()));
   }
 
   private static Map<String, Object> endpointOf(Place place) {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -156,11 +157,23 @@ public record NodeConfig(
 
   /** A relative path starts at the file's folder. */
   public static NodeConfig read(Path file) throws IOException {
-    String toml = TextFiles.read(file);
+    return read(file, new Environment(Map.of()));
+  }
+
+  /**
+   * The variables overrule the file. Without a file, relative paths start at the working folder.
+   */
+  public static NodeConfig read(@Nullable Path file, Environment environment) throws IOException {
+    String toml = file == null ? "" : TextFiles.read(file);
+    Path folder =
+        file == null ? Path.of("").toAbsolutePath() : file.toAbsolutePath().resolveSibling("");
     try {
-      return parse(toml, file.toAbsolutePath().resolveSibling(""));
+      return ConfigReader.read(TomlTable.parse(toml, environment), folder);
     } catch (IllegalArgumentException bad) {
-      throw new IllegalArgumentException(file + ": " + bad.getMessage(), bad);
+      String origin = file == null ? "without --config" : file.toString();
+      String with =
+          environment.names().isEmpty() ? "" : ", with " + String.join(", ", environment.names());
+      throw new IllegalArgumentException(origin + with + ": " + bad.getMessage(), bad);
     }
   }
 

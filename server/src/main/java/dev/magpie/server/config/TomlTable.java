@@ -9,20 +9,27 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A TOML table whose complaints name the key at fault. */
+/** A TOML table, under the variables that overrule its keys. Complaints name the one at fault. */
 final class TomlTable {
   private final String prefix;
   private final JsonNode values;
+  private final Environment environment;
 
-  private TomlTable(String prefix, JsonNode values) {
+  private TomlTable(String prefix, JsonNode values, Environment environment) {
+    this.environment = environment;
     this.prefix = prefix;
     this.values = values;
   }
 
   static TomlTable parse(String toml) {
-    return new TomlTable("", Toml.parse(toml));
+    return parse(toml, new Environment(Map.of()));
+  }
+
+  static TomlTable parse(String toml, Environment environment) {
+    return new TomlTable("", Toml.parse(toml), environment);
   }
 
   /** Refuses any key but these, which are separated by spaces. */
@@ -44,23 +51,28 @@ final class TomlTable {
   TomlTable select(String keys, Map<String, ?> more) {
     ObjectNode copy = values.<ObjectNode>deepCopy().retain(keys.split(" "));
     more.forEach((key, value) -> copy.set(key, Json.MAPPER.valueToTree(value)));
-    return new TomlTable(prefix, copy);
+    return new TomlTable(prefix, copy, environment);
   }
 
   /** A copy with these values in one of its tables. */
   TomlTable with(String table, Map<String, Integer> more) {
     ObjectNode copy = values.deepCopy();
     more.forEach(copy.withObjectProperty(table)::put);
-    return new TomlTable(prefix, copy);
+    return new TomlTable(prefix, copy, environment);
   }
 
   boolean has(String key) {
-    return values.has(key);
+    return variable(key) != null || values.has(key);
+  }
+
+  boolean hasAny(String keys) {
+    return Stream.of(keys.split(" ")).anyMatch(this::has);
   }
 
   String text(String key) {
     NodeConfig.require(has(key), prefix + key + " is missing");
-    return value(key, JsonNode::isTextual, "text in quotes").asText();
+    String variable = variable(key);
+    return variable != null ? variable : value(key, JsonNode::isTextual, "text in quotes").asText();
   }
 
   String text(String key, String fallback) {
@@ -88,7 +100,7 @@ final class TomlTable {
 
   /** Whether the value is this very text. */
   boolean is(String key, String text) {
-    return text.equals(values.path(key).textValue());
+    return text.equals(variable(key) != null ? variable(key) : values.path(key).textValue());
   }
 
   boolean flag(String key) {
@@ -104,22 +116,51 @@ final class TomlTable {
   }
 
   TomlTable table(String key) {
-    return new TomlTable(prefix + key + ".", value(key, JsonNode::isObject, "a table"));
+    // MAGPIE_CLUSTER is a likely name for the cluster's id, so no variable stands for a section.
+    JsonNode table =
+        prefix.isEmpty()
+            ? inFile(key, JsonNode::isObject, "a table")
+            : value(key, JsonNode::isObject, "a table");
+    return new TomlTable(prefix + key + ".", table, environment);
   }
 
   List<TomlTable> tables(String key) {
     List<TomlTable> tables = new ArrayList<>();
     for (JsonNode item : value(key, JsonNode::isArray, "a list of tables")) {
-      NodeConfig.require(item.isObject(), prefix + key + " must be a list of tables");
-      tables.add(new TomlTable(prefix + key + "[" + tables.size() + "].", item));
+      NodeConfig.require(item.isObject(), nameOf(key) + " must be a list of tables");
+      tables.add(new TomlTable(prefix + key + "[" + tables.size() + "].", item, environment));
     }
     return tables;
   }
 
+  private @Nullable String variable(String key) {
+    return environment.valueOf(prefix + key);
+  }
+
+  private String nameOf(String key) {
+    return variable(key) == null ? prefix + key : Environment.nameOf(prefix + key);
+  }
+
   private JsonNode value(String key, Predicate<JsonNode> fits, String kind) {
+    String variable = variable(key);
+    if (variable == null) {
+      return inFile(key, fits, kind);
+    }
+    String complaint = nameOf(key) + " must be " + kind + ", written as in TOML, not " + variable;
+    JsonNode value;
+    try {
+      value = Toml.parse("value = " + variable).path("value");
+    } catch (IllegalArgumentException bad) {
+      throw new IllegalArgumentException(complaint, bad);
+    }
+    NodeConfig.require(fits.test(value), complaint);
+    return value;
+  }
+
+  private JsonNode inFile(String key, Predicate<JsonNode> fits, String kind) {
     JsonNode value = values.path(key);
     NodeConfig.require(
-        !has(key) || fits.test(value), prefix + key + " must be " + kind + ", not " + value);
+        !values.has(key) || fits.test(value), prefix + key + " must be " + kind + ", not " + value);
     return value;
   }
 
@@ -127,7 +168,7 @@ final class TomlTable {
     try {
       return parser.apply(text);
     } catch (IllegalArgumentException bad) {
-      throw new IllegalArgumentException(prefix + key + ": " + bad.getMessage(), bad);
+      throw new IllegalArgumentException(nameOf(key) + ": " + bad.getMessage(), bad);
     }
   }
 }

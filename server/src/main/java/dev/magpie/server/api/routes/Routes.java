@@ -135,6 +135,8 @@ public final class Routes {
     Dashboard dashboard = new Dashboard();
     router.anyone("/-/healthy", (request, none) -> text("healthy"));
     router.anyone("/-/ready", (request, none) -> ready());
+    SharedAnswer safeToStop = new SharedAnswer(this::safeToStop, SURVEY_PAUSE_MS, workers);
+    router.anyone("/-/safe-to-stop", (request, none) -> safeToStop.get());
     router.anyone("/openapi.json", (request, none) -> completedFuture(openApi));
     router.file("/", (request, none) -> completedFuture(dashboard.page(request)));
     router.file(
@@ -220,6 +222,19 @@ public final class Routes {
       throw Refusal.unavailable("this node is not ready; /v1/status says what it waits for");
     }
     return text("ready");
+  }
+
+  private CompletableFuture<Response> safeToStop() {
+    return backend
+        .status()
+        .thenApply(SafeToStop::obstacleIn)
+        .thenCompose(
+            obstacle -> {
+              if (obstacle.isPresent()) {
+                throw Refusal.unavailable("it is not safe to stop this node: " + obstacle.get());
+              }
+              return text("safe to stop");
+            });
   }
 
   private static CompletableFuture<Response> json(CompletableFuture<?> value) {
