@@ -123,6 +123,9 @@ Read these first:
 | Entry | Question | Decided |
 |---|---|---|
 | [security](security.md) † | How are six ports secured? | One TLS hook for all of Netty's, and tokens in a file. † Sessions now have [limits for each source and each token](session-memory.md). |
+| [lean-archive](lean-archive.md) | What does the release archive need? | No RocksDB, but all that its pages link to. |
+| [settings-from-the-environment](settings-from-the-environment.md) | How does a container get its settings? | A variable for each key, typed by the reader's question. Unknown ones only warn. |
+| [safe-to-stop](safe-to-stop.md) | When may a rolling restart go on? | When a fresh status shows that every holder of data has caught up. |
 | [deployment](deployment.md) | How are many machines set up? | From one list, into a folder for each host. |
 | [time](time.md) | What may move the cluster's time? | A slow slew, or a leap after five minutes of unanimous clocks. It never goes back. |
 | [time-floor](time-floor.md) | What keeps a leap through crashes and bad disks? | A floor in the metadata, in place of the voters' files and the rules that read them. |

@@ -34,6 +34,7 @@
       </includes>
       <excludes>
         <exclude>**/__pycache__/**</exclude>
+        <exclude>clients/*/test*/**</exclude>
       </excludes>
       <fileMode>0644</fileMode>
     </fileSet>
