@@ -185,7 +185,7 @@ class Cluster:
     def damage(self, node, logs_only):
         """Harms a third of all files, or only the logs of data, which leaves a store that may still open."""
         for file in sorted(f for f in self.data(node).rglob("*") if f.is_file() and f.stat().st_size):
-            is_log = re.fullmatch(r"\w+\.txn|\d+\.entries|log\.\w+", file.name)
+            is_log = re.fullmatch(r"\w+\.txn|\w+\.data|\d+\.entries|log\.\w+", file.name)
             if file.name == "ballast" or self.rng.random() > ((0.6 if is_log else 0) if logs_only else 0.3):
                 continue
             content = bytearray(file.read_bytes())

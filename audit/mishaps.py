@@ -403,7 +403,7 @@ def trimming(stage):
     while load.poll() is None:
         time.sleep(2)
         with suppress(FileNotFoundError):
-            sizes.append(sum(file.stat().st_size for file in stage.data("n1").glob("storage/*/store/ledgers/*")))
+            sizes.append(sum(file.stat().st_size for file in stage.data("n1").glob("storage/*/store/*/*.*")))
     stage.note(f"sizes {sizes}")
     report, third = json.loads(load.stdout.read().splitlines()[-1]), len(sizes) // 3
     stage.expect("P57", max(sizes[2 * third:]) < 1.25 * max(sizes[:2 * third]), "disk use goes on growing", sizes[::5])

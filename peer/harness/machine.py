@@ -157,9 +157,9 @@ class Machine:
         return {**sample, "stored": self.stored()}
 
     def stored(self):
-        """All that was ever written to Kafka's segments or to Magpie's ledgers. Journals are not kept, so they do not count."""
+        """All that was ever written to Kafka's segments or to Magpie's store."""
         for folder, _, names in os.walk(self.folder / "data"):
-            for path in (os.path.join(folder, name) for name in names if name.endswith((".log", ".entries", ".index"))):
+            for path in (os.path.join(folder, name) for name in names if name.endswith((".log", ".data", ".entries", ".index"))):
                 try:
                     self.log_sizes[path] = os.path.getsize(path)
                 except FileNotFoundError:

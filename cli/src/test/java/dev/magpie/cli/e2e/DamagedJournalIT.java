@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.URI;
 import java.net.URLConnection;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -30,8 +29,7 @@ import org.junit.jupiter.api.Test;
 /** Bits flip in the journals of real nodes. */
 @EndToEnd
 class DamagedJournalIT {
-  private static final int HEADER_BYTES = 512;
-  private static final int PADDING = -256;
+  private static final int LENGTH_OFFSET = 6 * Long.BYTES;
 
   /** The launcher ends a node that runs out of heap, so a damaged length must allocate nothing. */
   @Test
@@ -43,8 +41,8 @@ class DamagedJournalIT {
         LocalNode victim = rig.node(3);
         victim.kill();
         int flipped = 0;
-        for (Path file : journalOf(victim)) {
-          flipped += flipLengths(file);
+        for (Path marker : markersOf(victim)) {
+          flipped += flipLengths(marker);
         }
         assertThat(flipped).isPositive();
 
@@ -71,7 +69,7 @@ class DamagedJournalIT {
       rig.auditResult(window);
       rig.cluster.kill();
       for (LocalNode node : rig.cluster.nodes()) {
-        flipLastTag(journalOf(node));
+        flipLastTag(node);
         node.start();
       }
       eventually(
@@ -162,35 +160,43 @@ class DamagedJournalIT {
   }
 
   /** Then nothing says which entry the journal's last record held. */
-  private static void flipLastTag(List<Path> journal) throws IOException {
-    Path file = Collections.max(journal);
-    byte[] tag = HexFormat.of().parseHex(file.getName(file.getNameCount() - 2).toString());
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[new String(bytes, ISO_8859_1).lastIndexOf(new String(tag, ISO_8859_1))] ^= 1;
-    Files.write(file, bytes);
+  private static void flipLastTag(LocalNode node) throws IOException {
+    Path marker = Collections.max(markersOf(node));
+    byte[] bytes = Files.readAllBytes(fileOf(marker));
+    bytes[new String(bytes, ISO_8859_1).lastIndexOf(tagOf(marker))] ^= 1;
+    Files.write(fileOf(marker), bytes);
   }
 
-  private static List<Path> journalOf(LocalNode node) throws IOException {
+  /** Each stands for a shared file that the next start replays. */
+  private static List<Path> markersOf(LocalNode node) throws IOException {
     try (Stream<Path> files = Files.walk(node.dataDir().resolve("storage"))) {
-      return files.filter(file -> file.toString().endsWith(".txn")).toList();
+      return files.filter(file -> file.toString().endsWith(".needed")).toList();
     }
+  }
+
+  private static Path fileOf(Path marker) {
+    String name = marker.getFileName().toString().replace(".needed", ".data");
+    return marker.resolveSibling("../../shared/" + name);
+  }
+
+  private static String tagOf(Path marker) {
+    String hex = marker.getName(marker.getNameCount() - 2).toString();
+    return new String(HexFormat.of().parseHex(hex), ISO_8859_1);
   }
 
   /** Adds 2^30 to the length of every record, so that any replay meets one. */
-  private static int flipLengths(Path file) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+  private static int flipLengths(Path marker) throws IOException {
+    byte[] bytes = Files.readAllBytes(fileOf(marker));
+    String text = new String(bytes, ISO_8859_1);
+    String tag = tagOf(marker);
     int flipped = 0;
-    for (int at = HEADER_BYTES; at + Long.BYTES <= bytes.limit() && bytes.getInt(at) != 0; ) {
-      int length = bytes.getInt(at);
-      if (length == PADDING) {
-        at += 2 * Integer.BYTES + bytes.getInt(at + Integer.BYTES);
-      } else {
-        bytes.putInt(at, length ^ (1 << 30));
-        at += Integer.BYTES + length;
-        flipped++;
-      }
+    for (int at = text.indexOf(tag);
+        at >= 0 && at + LENGTH_OFFSET < bytes.length;
+        at = text.indexOf(tag, at + 1)) {
+      bytes[at + LENGTH_OFFSET] ^= 0x40;
+      flipped++;
     }
-    Files.write(file, bytes.array());
+    Files.write(fileOf(marker), bytes);
     return flipped;
   }
 }

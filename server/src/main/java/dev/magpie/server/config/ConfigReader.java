@@ -8,6 +8,7 @@ import dev.magpie.server.cluster.FailoverSettings;
 import dev.magpie.server.cluster.Readiness;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.storage.bookie.StorageEngine;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ final class ConfigReader {
         ENDPOINT_KEYS
             + " machine zone roles data_dir listen insecure voters security storage cluster"
             + " otlp standby failure_timeout small");
-    TomlTable storage = file.table("storage").only("copies max_bytes replace_after");
+    TomlTable storage = file.table("storage").only("copies max_bytes replace_after engine");
     TomlTable cluster =
         file.table("cluster")
             .only(
@@ -81,6 +82,7 @@ final class ConfigReader {
         storage.parsed("max_bytes", ConfigReader::bytes, NodeConfig.NO_CAP),
         storage.parsed(
             "replace_after", Durations::parseLimitMs, NodeConfig.DEFAULT_REPLACE_AFTER_MS),
+        storage.parsed("engine", ConfigReader::engine, StorageEngine.DIRECT),
         settings(cluster),
         spanAttributes(file.table("otlp")),
         cluster.parsed(
@@ -187,6 +189,10 @@ final class ConfigReader {
 
   private static Readiness readiness(String name) {
     return named(Readiness.values(), name, "early, follow or replay");
+  }
+
+  private static StorageEngine engine(String name) {
+    return named(StorageEngine.values(), name, "direct, buffered or bookkeeper");
   }
 
   private static Role role(String name) {

@@ -5,6 +5,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.server.cluster.Copies;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.storage.bookie.StorageEngine;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,9 @@ final class ConfigWriter {
       bare("copies", config.copies());
     }
     text("replace_after", Durations.format(config.replaceAfterMs()));
+    if (config.engine() != StorageEngine.DIRECT) {
+      text("engine", config.engine().name().toLowerCase(Locale.ROOT));
+    }
     if (config.maxStoredBytes() != NodeConfig.NO_CAP) {
       text("max_bytes", config.maxStoredBytes() + "B");
     }

@@ -9,6 +9,7 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.cluster.SharedSettings;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.storage.bookie.StorageEngine;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -43,6 +44,7 @@ public record NodeConfig(
     int copies,
     long maxStoredBytes,
     long replaceAfterMs,
+    StorageEngine engine,
     ClusterSettings settings,
     SpanAttributes otlp,
     long resultsRetentionMs,
@@ -102,6 +104,7 @@ public record NodeConfig(
         copies,
         NO_CAP,
         DEFAULT_REPLACE_AFTER_MS,
+        StorageEngine.DIRECT,
         settings,
         SpanAttributes.DEFAULT,
         DEFAULT_RESULTS_RETENTION_MS,
@@ -125,6 +128,7 @@ public record NodeConfig(
         copies,
         maxStoredBytes,
         replaceAfterMs,
+        engine,
         settings,
         otlp,
         resultsRetentionMs,
@@ -148,6 +152,7 @@ public record NodeConfig(
         copies,
         maxStoredBytes,
         replaceAfterMs,
+        engine,
         settings,
         otlp,
         resultsRetentionMs,

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements AutoCloseable {
   private static final long MIN_SEGMENT_AGE_MS = 2000;
   private static final long MAX_SEGMENT_AGE_MS = Durations.parseMs("1h");
+  private static final Set<String> LOGS_OF_RESULTS =
+      Set.of(Context.RESULTS_LOG, Context.SUMMARIES_LOG, Context.BLOCKS_LOG, Context.OVERFLOW_LOG);
 
   static StorageFolder folderOf(NodeConfig config) {
     return new StorageFolder(
@@ -34,7 +37,10 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
             config.listen(),
             config.ports().storage(),
             config.maxStoredBytes(),
-            Duration.ofMillis(config.replaceAfterMs())));
+            Duration.ofMillis(config.replaceAfterMs()),
+            config.engine(),
+            LOGS_OF_RESULTS,
+            System::nanoTime));
   }
 
   static Storage open(NodeConfig config, Metadata metadata, StorageFolder folder)
@@ -78,12 +84,7 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
       return Duration.ofDays(1);
     }
     long retentionMs =
-        List.of(
-                    Context.RESULTS_LOG,
-                    Context.SUMMARIES_LOG,
-                    Context.BLOCKS_LOG,
-                    Context.OVERFLOW_LOG)
-                .contains(log)
+        LOGS_OF_RESULTS.contains(log)
             ? config.resultsRetentionMs()
             : config.settings().retentionMs();
     return Duration.ofMillis(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.cluster.Role;
+import dev.magpie.server.storage.bookie.StorageEngine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,13 +63,14 @@ class NodeConfigTest {
     NodeConfig config =
         parse(
             "voters = [{id = 'v', host = 'h'}]; host = '::1'; port = 9000; machine = 'rack \"4\"';"
-                + " storage.max_bytes = '2GiB';"
+                + " storage.max_bytes = '2GiB'; storage.engine = 'bookkeeper';"
                 + " cluster.partial_after = 'never'");
 
     assertThat(config.roles())
         .containsExactlyInAnyOrder(Role.INGEST, Role.SHARD, Role.STORAGE, Role.API);
     assertThat(config.self().peerAddress()).isEqualTo("[::1]:9100");
     assertThat(config.maxStoredBytes()).isEqualTo(2L << 30);
+    assertThat(config.engine()).isEqualTo(StorageEngine.BOOKKEEPER);
     assertThat(NodeConfig.parse(config.toToml(), FOLDER)).isEqualTo(config);
   }
 

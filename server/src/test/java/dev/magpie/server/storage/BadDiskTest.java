@@ -500,7 +500,7 @@ class BadDiskTest extends StorageFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".entries", ".index", ".txn", ""})
+  @ValueSource(strings = {".entries", ".index", "\\.data", ""})
   void repairsADiskOnWhichTheseFilesAreDamaged(String ending) throws Exception {
     cluster.segmentBytes(1 << 20);
     cluster.start("a", "b", "c");
@@ -528,7 +528,7 @@ class BadDiskTest extends StorageFixture {
     Node node = cluster.node("a");
     await(() -> bytesInEntryLogs(node) > 1_800_000);
     long before = bytesInEntryLogs(node);
-    damage(node, ".entries");
+    damage(node, "\\.data");
 
     await(() -> bytesInEntryLogs(node) > before + 100_000);
     written.check(client.store, 0);
@@ -617,13 +617,13 @@ class BadDiskTest extends StorageFixture {
     switch (fault) {
       case "old" -> a.rollBack();
       case "wiped" -> a.wipe();
-      default -> damage(a, "(.entries|.txn)");
+      default -> damage(a, "(.entries|\\.data)");
     }
     cluster.start("a", "c");
   }
 
   private static long bytesInEntryLogs(Node node) {
-    return node.files(".entries").stream().mapToLong(file -> file.toFile().length()).sum();
+    return node.files("\\.data").stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
   /** Overwrites a few bytes in every 10 KB. */

@@ -10,6 +10,7 @@ import dev.magpie.server.cluster.Member;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.storage.bookie.StorageEngine;
 import dev.magpie.server.storage.bookie.StorageNode;
 import dev.magpie.server.storage.bookie.StorageSettings;
 import java.io.IOException;
@@ -33,8 +34,8 @@ import java.util.concurrent.locks.LockSupport;
  * every beat. It prints the CPU time and the wake-ups of each kind of thread. See
  * journal/storage-cpu.md.
  *
- * <p>The arguments are an empty folder, the bytes of an entry (0 for idle logs), and the
- * microseconds that a group takes to make one.
+ * <p>The arguments are an empty folder, the bytes of an entry (0 for idle logs), the microseconds
+ * that a group takes to make one, and the {@link StorageEngine}.
  */
 final class StorageBench {
   private static final int NODES = 5;
@@ -56,7 +57,7 @@ final class StorageBench {
   private StorageBench() {}
 
   public static void main(String[] args) throws Exception {
-    List<LedgerLogStore> stores = startNodes(Path.of(args[0]));
+    List<LedgerLogStore> stores = startNodes(Path.of(args[0]), StorageEngine.valueOf(args[3]));
     byte[] entry = new byte[Integer.parseInt(args[1])];
     new Random().nextBytes(entry);
     Queue<Long> delays = new ConcurrentLinkedQueue<>();
@@ -81,7 +82,8 @@ final class StorageBench {
     Runtime.getRuntime().halt(0);
   }
 
-  private static List<LedgerLogStore> startNodes(Path folder) throws Exception {
+  private static List<LedgerLogStore> startNodes(Path folder, StorageEngine engine)
+      throws Exception {
     SortedMap<String, Member> members = new TreeMap<>();
     for (int i = 0; i < NODES; i++) {
       String id = "n" + i;
@@ -100,7 +102,14 @@ final class StorageBench {
       StorageNode.start(
           store,
           new StorageSettings(
-              folder.resolve(id), "127.0.0.1", port, Long.MAX_VALUE, Duration.ofDays(1)));
+              folder.resolve(id),
+              "127.0.0.1",
+              port,
+              Long.MAX_VALUE,
+              Duration.ofDays(1),
+              engine,
+              Set.of(),
+              System::nanoTime));
       stores.add(store);
     }
     for (LedgerLogStore store : stores) {

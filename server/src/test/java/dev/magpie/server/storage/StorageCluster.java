@@ -17,6 +17,7 @@ import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.storage.bookie.Disk;
+import dev.magpie.server.storage.bookie.StorageEngine;
 import dev.magpie.server.storage.bookie.StorageNode;
 import dev.magpie.server.storage.bookie.StorageSettings;
 import dev.magpie.server.storage.manifest.Manifest;
@@ -174,6 +175,8 @@ public final class StorageCluster implements AutoCloseable {
                   port,
                   maxStoredBytes,
                   replaceAfter,
+                  StorageEngine.DIRECT,
+                  Set.of(),
                   () -> nanoTime.getAsLong() + skipped.toNanos()));
     }
 

@@ -127,7 +127,7 @@ final class CommonFaults {
     int forMs = scene.random.nextInt(1_000, 6_000);
     boolean cut = scene.random.nextBoolean();
     // Nearly all calls are the journals', so the other files need to be singled out.
-    String pattern = scene.oneOf(FaultyDisk.EVERYWHERE, "*/journal/*", "*/ledgers/*", "voter*");
+    String pattern = scene.oneOf(FaultyDisk.EVERYWHERE, "*/shared/*", "*/ledgers/*", "voter*");
     scene.awaitHealth();
     scene.begin(
         "%s in %s on all disks%s%s"

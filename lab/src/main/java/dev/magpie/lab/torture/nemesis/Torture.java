@@ -19,6 +19,7 @@ import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.storage.bookie.StorageEngine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,6 +194,7 @@ public record Torture(
               Copies.AUTO,
               NodeConfig.NO_CAP,
               REPLACE_AFTER_MS,
+              StorageEngine.DIRECT,
               settings,
               SpanAttributes.DEFAULT,
               NodeConfig.DEFAULT_RESULTS_RETENTION_MS,

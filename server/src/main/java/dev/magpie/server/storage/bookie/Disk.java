@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -124,12 +125,12 @@ public final class Disk implements AutoCloseable {
    * manifests may lack a ledger, which would then be taken for garbage.
    */
   void keepLedgers() throws IOException {
-    link("*", folder.resolve("kept"));
+    link(LedgerFiles.ledgersIn(ledgers()), folder.resolve("kept"));
   }
 
   /** The same for a ledger that its log has gone on without. */
   void keepAsLost(long ledger) throws IOException {
-    link(ledger + ".*", lostSegments());
+    link(Set.of(ledger), lostSegments());
     hasLostSegments = true;
   }
 
@@ -142,13 +143,24 @@ public final class Disk implements AutoCloseable {
     return folder.resolve("lost-segments");
   }
 
-  private void link(String glob, Path kept) throws IOException {
+  private void link(Set<Long> ledgers, Path kept) throws IOException {
     Files.createDirectories(kept);
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(ledgers(), glob)) {
-      for (Path file : files) {
-        if (Files.notExists(kept.resolve(file.getFileName()))) {
-          Files.createLink(kept.resolve(file.getFileName()), file);
-        }
+    Set<Path> paths = new HashSet<>();
+    // These may hold entries that no index has yet.
+    Set<Long> shared = SharedFiles.neededBy(journals());
+    for (long ledger : ledgers) {
+      LedgerFiles ledgerFiles = new LedgerFiles(ledgers(), ledger);
+      paths.addAll(ledgerFiles.paths());
+      try {
+        ledgerFiles.pointers().values().forEach(pointer -> shared.add(pointer.file()));
+      } catch (LedgerFiles.DamagedException mayLeadAnywhere) {
+        shared.addAll(SharedFiles.allBeside(ledgers()));
+      }
+    }
+    shared.forEach(file -> paths.add(SharedFiles.pathOf(ledgers(), file)));
+    for (Path file : paths) {
+      if (Files.notExists(kept.resolve(file.getFileName())) && !Files.notExists(file)) {
+        Files.createLink(kept.resolve(file.getFileName()), file);
       }
     }
     sync(kept);
@@ -163,6 +175,11 @@ public final class Disk implements AutoCloseable {
   /** The journal's space comes back a file at a time, so its files are small beside the disk. */
   int fileMegabytes() {
     return (int) Math.max(1, Math.min(32, Math.min(totalBytes, maxStoredBytes) / 64 / MB));
+  }
+
+  /** The most that a start should have to read of the shared files. */
+  long replayBytes() {
+    return Math.max(2 * MB, Math.min(256 * MB, Math.min(totalBytes, maxStoredBytes) / 32));
   }
 
   long storedBytes() {
@@ -201,7 +218,7 @@ public final class Disk implements AutoCloseable {
   }
 
   /**
-   * Whether an entry may be written. It takes its size twice: in the journal, then in a ledger.
+   * Whether an entry may be written. It may take its size twice: in the journal, then in a ledger.
    *
    * <p>Markers, seals and results are small, and so go on for longest. So do write-backs, without
    * which no log can be taken over. The last few megabytes, which are less than the ballast gives

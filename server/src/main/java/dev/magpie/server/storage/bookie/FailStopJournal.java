@@ -1,8 +1,12 @@
 package dev.magpie.server.storage.bookie;
 
+import static com.google.common.base.Verify.verify;
+import static dev.magpie.server.storage.bookie.JournalRecord.HEADER_BYTES;
+
 import dev.magpie.server.log.LogStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -28,7 +32,7 @@ import org.apache.bookkeeper.util.DiskChecker;
  * last sync of a full file, and then calls the entries in that file synced. It may also acknowledge
  * entries in a full file when it has synced only the next one.
  */
-final class FailStopJournal extends Journal {
+final class FailStopJournal extends Journal implements StoreJournal {
   private static final int FILE_HEADER_BYTES = 512;
   private static final long GROUP_WAIT_NANOS = 2_000_000;
 
@@ -69,6 +73,7 @@ final class FailStopJournal extends Journal {
     }
   }
 
+  private final long tag;
   private final Consumer<IOException> onFailure;
   private final List<BufferedChannel> files = new CopyOnWriteArrayList<>();
   // Of two syncs of one file, only one hears of a failure. It must report it before the other ends.
@@ -80,12 +85,15 @@ final class FailStopJournal extends Journal {
    * @param queued appends never block while there are no more than this many under way
    * @param onFailure hears of a failed sync before any append that it concerns is answered
    */
-  FailStopJournal(Path folder, int fileMegabytes, int queued, Consumer<IOException> onFailure)
+  FailStopJournal(
+      Path folder, long tag, int fileMegabytes, int queued, Consumer<IOException> onFailure)
       throws IOException {
-    this(folder, configuration(fileMegabytes, queued), onFailure);
+    this(folder, tag, configuration(fileMegabytes, queued), onFailure);
+    start();
   }
 
-  private FailStopJournal(Path folder, ServerConfiguration conf, Consumer<IOException> onFailure)
+  private FailStopJournal(
+      Path folder, long tag, ServerConfiguration conf, Consumer<IOException> onFailure)
       throws IOException {
     super(
         0,
@@ -95,7 +103,39 @@ final class FailStopJournal extends Journal {
         NullStatsLogger.INSTANCE,
         PooledByteBufAllocator.DEFAULT,
         () -> onFailure.accept(new IOException("its journal cannot be written")));
+    this.tag = tag;
     this.onFailure = onFailure;
+  }
+
+  @Override
+  public Appended append(JournalRecord header, ByteBuf entry, Consumer<Boolean> whenDone)
+      throws InterruptedException {
+    verify(!header.stays(), "this journal deletes its files");
+    int size = header.entryBytes();
+    // Nobody would release an empty record that the journal holds when it stops.
+    ByteBuf record =
+        size == 0
+            ? Unpooled.buffer(HEADER_BYTES)
+            : PooledByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + size);
+    header.writeTo(record, tag).writeBytes(entry, entry.readerIndex(), size);
+    logAddEntry(
+        0,
+        header.number(),
+        record,
+        false,
+        (code, ledger, id, bookie, unused) -> whenDone.accept(code == 0),
+        this);
+    return new Appended(record, null);
+  }
+
+  @Override
+  public Mark mark() {
+    Checkpoint checkpoint = newCheckpoint();
+    long oldestFile = inUse();
+    return () -> {
+      needed.headSet(oldestFile).clear();
+      checkpointComplete(checkpoint, true);
+    };
   }
 
   /** Called for each new file, once its header is written. */
@@ -130,17 +170,12 @@ final class FailStopJournal extends Journal {
   }
 
   /** The number of the file that it has last written a record to, or 0 before the first. */
-  long inUse() {
+  private long inUse() {
     return getLastLogMark().getCurMark().getLogFileId();
   }
 
-  /** Call once a checkpoint covers the earlier files, and before it is completed. */
-  void needsNothingBefore(long file) {
-    needed.headSet(file).clear();
-  }
-
-  /** A file that a replay would need, but that somebody else has deleted. */
-  Optional<Path> deletedFile() {
+  @Override
+  public Optional<Path> deletedFile() {
     // A checkpoint may delete one while we look.
     return Stream.concat(needed.stream(), Stream.of(inUse()))
         .filter(file -> Files.notExists(pathOf(file)))

@@ -94,7 +94,8 @@ final class JournalReplay implements Closeable {
       throws IOException {
     try (JournalReplay replay = new JournalReplay(tag, disk, givesUpReading);
         Stream<Path> files = Files.list(journal)) {
-      List<Path> inOrder = files.sorted().toList();
+      List<Path> inOrder =
+          files.map(replay::withRecords).filter(file -> !Files.notExists(file)).sorted().toList();
       replay.scan(inOrder);
       for (Path file : inOrder) {
         replay.syncTail(file);
@@ -123,6 +124,12 @@ final class JournalReplay implements Closeable {
     for (LedgerFiles.Appender appender : appenders.values()) {
       appender.close();
     }
+  }
+
+  private Path withRecords(Path file) {
+    return SharedFiles.isMarker(file)
+        ? SharedFiles.pathOf(ledgers, SharedFiles.numberOf(file))
+        : file;
   }
 
   private void scan(List<Path> files) throws IOException {
@@ -192,9 +199,14 @@ final class JournalReplay implements Closeable {
     } else if (LedgerEntry.isIntact(entry)
         || !isTorn(file, at + HEADER_BYTES, record.entryBytes())) {
       found.add(record.number());
-      keep(record, entry);
+      keep(record, entry, record.stays() ? pointerTo(record, path, at).toBytes() : entry);
     }
     return HEADER_BYTES + record.entryBytes();
+  }
+
+  private static Pointer pointerTo(JournalRecord record, Path file, long at) {
+    return new Pointer(
+        SharedFiles.numberOf(file), Math.toIntExact(at + HEADER_BYTES), record.entryBytes());
   }
 
   /** Whether a sector's worth of zeros reaches into these bytes. */
@@ -209,7 +221,8 @@ final class JournalReplay implements Closeable {
   }
 
   /** An entry that has rotted is marked in its ledger's index, and casts no doubt on the others. */
-  private void keep(JournalRecord record, ByteBuf entry) throws IOException {
+  private void keep(JournalRecord record, ByteBuf entry, ByteBuf entryOrPointer)
+      throws IOException {
     LedgerFiles files = new LedgerFiles(ledgers, record.ledger());
     Long before = owed.get(record.ledger());
     if (before == null && files.isBlockedByDamage()) {
@@ -218,7 +231,7 @@ final class JournalReplay implements Closeable {
       }
       files.salvage();
     }
-    owed.put(record.ledger(), (before == null ? files.rollBack() : before) - record.entryBytes());
+    owed.put(record.ledger(), (before == null ? files.rollBack() : before) - record.ledgerBytes());
     LedgerFiles.Appender appender = appenders.get(record.ledger());
     Copy offered = LedgerEntry.isIntact(entry) ? Copy.ofIntact(entry) : Copy.NONE;
     boolean replayed = appender != null && appender.has(record.entryId());
@@ -233,7 +246,7 @@ final class JournalReplay implements Closeable {
     if (offered == Copy.NONE) {
       appender.markLost(record.entryId());
     } else {
-      appender.append(entry);
+      appender.append(new long[] {record.entryId()}, entryOrPointer);
     }
   }
 

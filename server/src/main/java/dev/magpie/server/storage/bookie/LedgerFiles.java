@@ -18,7 +18,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -27,8 +29,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One ledger on disk. {@code ID.entries} holds its entries in the order of their arrival, and
- * {@code ID.index} has a slot for each entry id that says where that entry is.
+ * One ledger on disk. {@code ID.entries} holds its entries, or a {@link Pointer} to each, in the
+ * order of their arrival, and {@code ID.index} has a slot for each entry id that says where that
+ * entry is.
  *
  * <p>Invariant: a slot is written only after its entry is synced, and the slot of an entry that
  * never came is marked as such. Once the journal has been replayed, a slot that leads to no intact
@@ -50,6 +53,10 @@ record LedgerFiles(Path folder, long ledger) {
 
     static Slot readFrom(ByteBuffer bytes) {
       return new Slot(bytes.getLong(), bytes.getLong());
+    }
+
+    boolean holdsPointer() {
+      return size == Pointer.BYTES && liesWithin(Long.MAX_VALUE);
     }
 
     boolean liesWithin(long fileBytes) {
@@ -84,13 +91,13 @@ record LedgerFiles(Path folder, long ledger) {
       entries.position(end);
     }
 
-    /** Writes the entries, and gives the offset of the first. */
-    long append(ByteBuf... batch) throws IOException {
+    /** Writes the entries or pointers with these ids, and gives the offset of the first. */
+    long append(long[] ids, ByteBuf... batch) throws IOException {
       long first = end;
       ByteBuffer[] buffers = new ByteBuffer[batch.length];
       for (int i = 0; i < batch.length; i++) {
         buffers[i] = batch[i].nioBuffer();
-        slots.put(LedgerEntry.idOf(batch[i]), new Slot(end, buffers[i].remaining()));
+        slots.put(ids[i], new Slot(end, buffers[i].remaining()));
         end += buffers[i].remaining();
       }
       while (buffers[batch.length - 1].hasRemaining()) {
@@ -160,7 +167,23 @@ record LedgerFiles(Path folder, long ledger) {
   }
 
   ByteBuf read(long entryId, Slot slot) throws IOException {
+    if (!slot.holdsPointer()) {
+      return read(entryId, entriesFile(), slot);
+    }
     try (FileChannel entries = FileChannel.open(entriesFile(), READ)) {
+      return read(entryId, pointerAt(entries, slot));
+    } catch (NoSuchFileException e) {
+      throw new DamagedException(ledger, e);
+    }
+  }
+
+  ByteBuf read(long entryId, Pointer pointer) throws IOException {
+    Path shared = SharedFiles.pathOf(folder, pointer.file());
+    return read(entryId, shared, new Slot(pointer.offset(), pointer.size()));
+  }
+
+  private ByteBuf read(long entryId, Path file, Slot slot) throws IOException {
+    try (FileChannel entries = FileChannel.open(file, READ)) {
       if (!slot.liesWithin(Long.MAX_VALUE)) {
         throw new DamagedException(ledger, null);
       }
@@ -183,6 +206,33 @@ record LedgerFiles(Path folder, long ledger) {
     } catch (NoSuchFileException e) {
       throw new DamagedException(ledger, e);
     }
+  }
+
+  /** By entry id, those that the index leads to. */
+  Map<Long, Pointer> pointers() throws IOException {
+    Map<Long, Pointer> pointers = new LinkedHashMap<>();
+    try (FileChannel entries = FileChannel.open(entriesFile(), READ);
+        FileChannel index = FileChannel.open(indexFile(), READ)) {
+      for (long first = 0, until = slots(); first < until; first += SLOTS_AT_ONCE) {
+        ByteBuffer run = readSlots(index, first, until);
+        for (long id = first; run.hasRemaining(); id++) {
+          Slot slot = Slot.readFrom(run);
+          if (slot.holdsPointer()) {
+            pointers.put(id, pointerAt(entries, slot));
+          }
+        }
+      }
+      return pointers;
+    } catch (NoSuchFileException e) {
+      return Map.of();
+    }
+  }
+
+  /** What lies beyond the file's end reads as zeros, which lead nowhere. */
+  private Pointer pointerAt(FileChannel entries, Slot slot) throws DamagedException {
+    ByteBuffer bytes = ByteBuffer.allocate(Pointer.BYTES);
+    fill(entries, bytes, slot.offset());
+    return Pointer.readFrom(bytes.clear());
   }
 
   /** Whether the entries go on beyond those in the index. Meaningless while some await a commit. */

@@ -2,6 +2,7 @@ package dev.magpie.server.storage.bookie;
 
 import static com.google.common.base.Verify.verify;
 import static dev.magpie.server.storage.bookie.JournalRecord.HEADER_BYTES;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -10,12 +11,11 @@ import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.bookie.LedgerFiles.Appender;
 import dev.magpie.server.storage.bookie.LedgerFiles.DamagedException;
 import dev.magpie.server.storage.bookie.LedgerFiles.Slot;
+import dev.magpie.server.storage.bookie.StoreJournal.Appended;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -31,17 +31,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A bookie's entries: in BookKeeper's journal at first, and soon in their {@link LedgerFiles}.
+ * A bookie's entries: in its {@link StoreJournal} at first, and soon in their {@link LedgerFiles}.
  *
  * <p>An entry is acknowledged once the journal has synced it. One thread then writes it to its
- * ledger's file. Another makes <em>checkpoints</em>: it syncs and indexes what was written, and
- * only then lets the journal's old files go. So a slow sync of the ledgers holds up no append.
+ * ledger's file, or only a {@link Pointer} if the entry {@link EntryPlacement stays} in the
+ * journal's. Another makes <em>checkpoints</em>: it syncs and indexes what was written, and only
+ * then lets the journal's old files go. So a slow sync of the ledgers holds up no append.
  *
  * <p>The first failure of any write or sync ends the store for good: it acknowledges nothing more,
  * and completes no checkpoint. Nothing is retried, since a sync that succeeds after one has failed
@@ -62,23 +62,35 @@ final class LedgerStore implements AutoCloseable {
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 4);
   private static final int MAX_UNINDEXED = 1 << 17;
 
-  /** An entry that is not in its ledger's index yet. It is in memory until it has a slot. */
+  /**
+   * An entry that is not in its ledger's index yet. It is in memory until it has a slot, or until
+   * it is synced where its pointer leads.
+   */
   private static final class Pending {
     final long ledger;
     final long id;
     final long number;
-    final ByteBuf record;
+    final int ledgerBytes;
+    // It is synced elsewhere on this disk already.
+    boolean moved;
+    @Nullable ByteBuf record;
+    @Nullable Pointer pointer;
     @Nullable Slot slot;
 
-    Pending(ByteBuf entry, long number, ByteBuf record) {
-      this.ledger = LedgerEntry.ledgerOf(entry);
-      this.id = LedgerEntry.idOf(entry);
-      this.number = number;
-      this.record = record;
+    Pending(JournalRecord header) {
+      this.ledger = header.ledger();
+      this.id = header.entryId();
+      this.number = header.number();
+      this.ledgerBytes = header.ledgerBytes();
     }
 
     ByteBuf entry() {
-      return record.slice(HEADER_BYTES, record.writerIndex() - HEADER_BYTES);
+      ByteBuf bytes = requireNonNull(record);
+      return bytes.slice(HEADER_BYTES, bytes.writerIndex() - HEADER_BYTES);
+    }
+
+    ByteBuf entryOrPointer() {
+      return pointer == null ? entry() : pointer.toBytes();
     }
   }
 
@@ -89,8 +101,10 @@ final class LedgerStore implements AutoCloseable {
   private final Disk disk;
   private final Path folder;
   private final long checkpointBytes;
-  private final long tag = newTag();
-  private final FailStopJournal journal;
+  private final EntryPlacement placement;
+  private final SharedFiles shared;
+  private final Compactor compactor;
+  private final StoreJournal journal;
   private final FileWatch watch;
   private final Set<Long> ledgers = ConcurrentHashMap.newKeySet();
   private final Set<Long> toDelete = ConcurrentHashMap.newKeySet();
@@ -108,32 +122,42 @@ final class LedgerStore implements AutoCloseable {
   private long bytesSinceCheckpoint;
   private long records;
   private volatile long synced;
-  private long checkpointed;
+  private volatile long checkpointed;
   private boolean stopping;
 
   // Guarded by the first: what was written since the last checkpoint began.
   private final Map<Long, Appender> appenders = new HashMap<>();
   private final List<Pending> written = new ArrayList<>();
 
+  private boolean mayFreeSharedFiles = true;
   private long filesCheckedAt = System.nanoTime();
   private long checkpointAt = System.nanoTime();
 
   /** Replays the journals of earlier runs, and begins its own. */
-  LedgerStore(Disk disk) throws IOException {
+  LedgerStore(Disk disk, StorageSettings settings) throws IOException {
     this.disk = disk;
     folder = disk.ledgers();
-    checkpointBytes = (2L * disk.fileMegabytes()) << 20;
-    replayJournals(disk);
+    int fileBytes = disk.fileMegabytes() << 20;
+    StorageEngine engine = settings.engine();
+    checkpointBytes = engine == StorageEngine.BOOKKEEPER ? 2L * fileBytes : disk.replayBytes();
+    placement = new EntryPlacement(settings);
+    OldJournals.replayAll(disk);
     disk.discarded().clear();
     ledgers.addAll(LedgerFiles.ledgersIn(folder));
     watch = new FileWatch(folder);
     ledgers.forEach(ledger -> watch.lookAt(filesOf(ledger)));
+    shared = new SharedFiles(folder);
+    compactor = new Compactor(this, shared, fileBytes / 4);
+    long tag = newTag();
     // The tag is in the folder's name, where damage to a file's bytes cannot change it.
     Path own = disk.journals().resolve(HexFormat.of().toHexDigits(tag));
     Files.createDirectory(own);
     disk.syncFolders();
-    journal = new FailStopJournal(own, disk.fileMegabytes(), MAX_UNINDEXED + 16, this::fail);
-    journal.start();
+    journal =
+        engine == StorageEngine.BOOKKEEPER
+            ? new FailStopJournal(own, tag, disk.fileMegabytes(), MAX_UNINDEXED + 16, this::fail)
+            : new SharedJournal(
+                own, tag, shared, fileBytes, engine == StorageEngine.DIRECT, this::fail);
     threads.forEach(Thread::start);
   }
 
@@ -149,16 +173,64 @@ final class LedgerStore implements AutoCloseable {
    */
   synchronized void add(ByteBuf entry, boolean isWriteBack, Consumer<Boolean> whenDone)
       throws IOException, InterruptedException {
+    take(entry, isWriteBack, placement.staysInJournal(entry), whenDone);
+  }
+
+  /**
+   * Has the next checkpoint put an entry that was read from the index into its ledger's own file.
+   * Says no if the index is about to get a later one under that id.
+   */
+  synchronized boolean addAgain(ByteBuf entry) throws IOException, InterruptedException {
+    if (pendingAs(LedgerEntry.ledgerOf(entry), LedgerEntry.idOf(entry)) != null) {
+      return false;
+    }
+    take(entry, true, false, ok -> {}).moved = true;
+    return true;
+  }
+
+  private Pending take(
+      ByteBuf entry, boolean isWriteBack, boolean stays, Consumer<Boolean> whenDone)
+      throws IOException, InterruptedException {
     checkKeepingUp();
-    if (!disk.admit(entry.readableBytes(), unwrittenBytes, isWriteBack)) {
+    int size = entry.readableBytes();
+    if (!disk.admit(size, unwrittenBytes, isWriteBack)) {
       throw new IOException("the disk is full");
     }
-    Pending added = new Pending(entry, records, recordOf(entry));
-    pending.computeIfAbsent(added.ledger, unused -> new TreeMap<>()).put(added.id, added);
+    long ledger = LedgerEntry.ledgerOf(entry);
+    long id = LedgerEntry.idOf(entry);
+    JournalRecord header =
+        new JournalRecord(records, synced, checkpointed, ledger, id, size, stays);
+    Pending added = new Pending(header);
+    Appended appended =
+        log(
+            header,
+            entry,
+            ok -> {
+              if (ok && stays) {
+                dropFromMemory(added);
+              }
+              whenDone.accept(ok);
+            });
+    added.record = appended.record();
+    added.pointer = appended.pointer();
+    pending.computeIfAbsent(ledger, unused -> new TreeMap<>()).put(id, added);
     unwritten.add(added);
-    unwrittenBytes += added.record.writerIndex();
-    bytesSinceCheckpoint += added.record.writerIndex();
-    log(added.record, whenDone);
+    unwrittenBytes += HEADER_BYTES + size;
+    bytesSinceCheckpoint += HEADER_BYTES + size;
+    return added;
+  }
+
+  private synchronized void dropFromMemory(Pending entry) {
+    if (entry.record != null) {
+      unwrittenBytes -= entry.record.writerIndex();
+      entry.record.release();
+      entry.record = null;
+    }
+  }
+
+  private @Nullable Pending pendingAs(long ledger, long entryId) {
+    TreeMap<Long, Pending> entries = pending.get(ledger);
+    return entries == null ? null : entries.get(entryId);
   }
 
   /** Like {@link #add}, for an entry that is served already, but may not be synced yet. */
@@ -179,10 +251,10 @@ final class LedgerStore implements AutoCloseable {
   }
 
   /** Gives its number. */
-  private synchronized long logEmptyRecord(Consumer<Boolean> whenDone) throws InterruptedException {
-    ByteBuf record = Unpooled.buffer(HEADER_BYTES);
-    new JournalRecord(records, synced, checkpointed, 0, 0, 0).writeTo(record, tag);
-    log(record, whenDone);
+  private synchronized long logEmptyRecord(Consumer<Boolean> whenDone)
+      throws IOException, InterruptedException {
+    JournalRecord header = new JournalRecord(records, synced, checkpointed, 0, 0, 0, false);
+    log(header, Unpooled.EMPTY_BUFFER, whenDone).record().release();
     return records - 1;
   }
 
@@ -192,25 +264,40 @@ final class LedgerStore implements AutoCloseable {
    * @throws DamagedException if there is such a sign. Any other failure says nothing of the entry.
    */
   @Nullable ByteBuf read(long ledger, long entryId) throws IOException {
-    Slot slot = null;
+    long checkpointedBefore = checkpointed;
+    try {
+      return readOnce(ledger, entryId);
+    } catch (DamagedException e) {
+      if (checkpointed == checkpointedBefore) {
+        throw e;
+      }
+      // It may have been moved meanwhile, and its old file deleted. That happens only once.
+      return readOnce(ledger, entryId);
+    }
+  }
+
+  private @Nullable ByteBuf readOnce(long ledger, long entryId) throws IOException {
+    Pending entry;
     synchronized (this) {
       checkRunning();
-      TreeMap<Long, Pending> entries = pending.get(ledger);
-      Pending entry = entries == null ? null : entries.get(entryId);
-      if (entry != null) {
-        slot = entry.slot;
-        if (slot == null) {
-          return entry.entry().copy();
-        }
+      entry = pendingAs(ledger, entryId);
+      if (entry != null && entry.record != null) {
+        return entry.entry().copy();
       }
     }
-    return slot == null ? filesOf(ledger).read(entryId) : filesOf(ledger).read(entryId, slot);
+    if (entry == null) {
+      return filesOf(ledger).read(entryId);
+    }
+    return entry.pointer != null
+        ? filesOf(ledger).read(entryId, entry.pointer)
+        : filesOf(ledger).read(entryId, requireNonNull(entry.slot));
   }
 
   /** Whether the journal has synced every entry of the ledger that is served. */
   synchronized boolean hasSynced(long ledger) {
     TreeMap<Long, Pending> entries = pending.get(ledger);
-    return entries == null || entries.values().stream().allMatch(entry -> entry.number < synced);
+    return entries == null
+        || entries.values().stream().allMatch(entry -> entry.moved || entry.number < synced);
   }
 
   /** Whether the ledger's index has lost its end, and with it the sign that some entries came. */
@@ -260,88 +347,32 @@ final class LedgerStore implements AutoCloseable {
     appenders.values().forEach(this::closeQuietly);
     synchronized (this) {
       // With the references that a journal holds when it stops.
-      unwritten.forEach(entry -> entry.record.release(entry.record.refCnt()));
+      for (Pending entry : unwritten) {
+        if (entry.record != null && entry.record.refCnt() > 0) {
+          entry.record.release(entry.record.refCnt());
+        }
+      }
       unwritten.clear();
     }
   }
 
-  /** Only while no store is open on the disk. */
-  static void replayJournals(Disk disk) throws IOException {
-    Files.createDirectories(disk.ledgers());
-    Files.createDirectories(disk.journals());
-    Path replayed = disk.store().resolve("replayed");
-    Disk.delete(replayed);
-    try (DirectoryStream<Path> journals =
-        Files.newDirectoryStream(disk.journals(), "[0-9a-f]".repeat(16))) {
-      for (Path old : journals) {
-        String name = old.getFileName().toString();
-        long itsTag = HexFormat.fromHexDigitsToLong(name);
-        JournalReplay.Outcome outcome = replay(disk, old, itsTag);
-        // It is moved first, since a journal that was half deleted would look damaged.
-        if (outcome == JournalReplay.Outcome.WHOLE) {
-          Files.move(old, replayed);
-        } else {
-          LOG.error(
-              "The journal or an index is damaged; what is lost will be fetched from other nodes");
-          Files.createDirectories(disk.setAside());
-          disk.syncFolders();
-          Disk.delete(disk.setAside().resolve(name));
-          Files.move(old, disk.setAside().resolve(name));
-        }
-        disk.syncFolders();
-        Disk.delete(replayed);
-      }
-    }
-  }
-
-  /** A read that fails may work at a later start. After several such starts, it is damage. */
-  private static JournalReplay.Outcome replay(Disk disk, Path journal, long itsTag)
-      throws IOException {
-    try {
-      JournalReplay.Outcome outcome = JournalReplay.replay(journal, itsTag, disk, false);
-      if (outcome == JournalReplay.Outcome.UNREADABLE && !disk.keepsFailingReads()) {
-        throw new IOException("its journal cannot be read");
-      }
-      return outcome;
-    } catch (DamagedException e) {
-      if (!disk.keepsFailingReads()) {
-        throw e;
-      }
-      LOG.error("A ledger's file cannot be read; what is lost will be fetched from other nodes");
-      return JournalReplay.replay(journal, itsTag, disk, true);
-    }
-  }
-
-  private ByteBuf recordOf(ByteBuf entry) {
-    int size = entry.readableBytes();
-    ByteBuf record = PooledByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + size);
-    return new JournalRecord(
-            records,
-            synced,
-            checkpointed,
-            LedgerEntry.ledgerOf(entry),
-            LedgerEntry.idOf(entry),
-            size)
-        .writeTo(record, tag)
-        .writeBytes(entry, entry.readerIndex(), size);
-  }
-
   /** The journal answers in the order of the records. */
-  private void log(ByteBuf record, Consumer<Boolean> whenDone) throws InterruptedException {
-    long number = records++;
-    journal.logAddEntry(
-        0,
-        number,
-        record,
-        false,
-        (code, ledger, id, bookie, unused) -> {
-          boolean ok = code == 0 && failure.get() == null;
-          if (ok) {
-            synced = number + 1;
-          }
-          whenDone.accept(ok);
-        },
-        this);
+  private Appended log(JournalRecord header, ByteBuf entry, Consumer<Boolean> whenDone)
+      throws IOException, InterruptedException {
+    Appended appended =
+        journal.append(
+            header,
+            entry,
+            done -> {
+              boolean ok = done && failure.get() == null;
+              if (ok) {
+                synced = header.number() + 1;
+              }
+              whenDone.accept(ok);
+            });
+    // Only now, since a number that no record has would look like damage.
+    records++;
+    return appended;
   }
 
   /** Writes what the journal has synced, so that a ledger's file holds nothing else. */
@@ -363,8 +394,7 @@ final class LedgerStore implements AutoCloseable {
       Map<Long, Long> offsets = new HashMap<>();
       try {
         for (Map.Entry<Long, List<Pending>> batch : byLedger.entrySet()) {
-          ByteBuf[] entries = batch.getValue().stream().map(Pending::entry).toArray(ByteBuf[]::new);
-          offsets.put(batch.getKey(), appenderOf(batch.getKey()).append(entries));
+          offsets.put(batch.getKey(), write(batch.getKey(), batch.getValue()));
         }
       } catch (IOException | RuntimeException e) {
         fail(e);
@@ -374,13 +404,24 @@ final class LedgerStore implements AutoCloseable {
     }
   }
 
+  /** Gives the offset of the first. */
+  private long write(long ledger, List<Pending> entries) throws IOException {
+    for (Pending entry : entries) {
+      if (entry.pointer != null) {
+        shared.count(ledger, entry.pointer);
+      }
+    }
+    long[] ids = entries.stream().mapToLong(entry -> entry.id).toArray();
+    return appenderOf(ledger)
+        .append(ids, entries.stream().map(Pending::entryOrPointer).toArray(ByteBuf[]::new));
+  }
+
   private synchronized void markWritten(int count, Map<Long, Long> offsets) {
     for (int i = 0; i < count; i++) {
       Pending entry = unwritten.remove();
-      int size = entry.record.writerIndex() - HEADER_BYTES;
+      int size = entry.ledgerBytes;
       entry.slot = new Slot(offsets.merge(entry.ledger, (long) size, Long::sum) - size, size);
-      unwrittenBytes -= entry.record.writerIndex();
-      entry.record.release();
+      dropFromMemory(entry);
       written.add(entry);
     }
   }
@@ -402,7 +443,9 @@ final class LedgerStore implements AutoCloseable {
     if (Futures.millisSince(filesCheckedAt) >= CHECK_FILES_EVERY_MS) {
       filesCheckedAt = System.nanoTime();
       journal.deletedFile().ifPresent(watch::expect);
+      shared.deletedFile().ifPresent(watch::expect);
       watch.lookAtAll();
+      mayFreeSharedFiles = true;
     }
     Path gone = watch.gone();
     if (gone != null) {
@@ -416,6 +459,11 @@ final class LedgerStore implements AutoCloseable {
     if (isCheckpointDue()) {
       checkpoint();
     }
+    if (mayFreeSharedFiles) {
+      mayFreeSharedFiles = shared.countEarlierLedgers(POLL_MS / 2);
+      shared.deleteUnused();
+      mayFreeSharedFiles |= compactor.step();
+    }
   }
 
   private synchronized boolean isCheckpointDue() {
@@ -425,13 +473,13 @@ final class LedgerStore implements AutoCloseable {
             || Futures.millisSince(checkpointAt) >= CHECKPOINT_EVERY_MS);
   }
 
-  private void checkpoint() throws IOException, InterruptedException {
+  /** Only on the thread that tends the files. */
+  void checkpoint() throws IOException, InterruptedException {
     synchronized (this) {
       bytesSinceCheckpoint = 0;
     }
     checkpointAt = System.nanoTime();
-    Checkpoint mark = journal.newCheckpoint();
-    long oldestFile = journal.inUse();
+    StoreJournal.Mark mark = journal.mark();
     // The journal moves its mark before it answers, so the answers must catch up with the mark.
     long covered = report() + 1;
     commit();
@@ -443,8 +491,8 @@ final class LedgerStore implements AutoCloseable {
     }
     // A replay must know that the records in the files that are about to go are not missed.
     report();
-    journal.needsNothingBefore(oldestFile);
-    journal.checkpointComplete(mark, true);
+    mark.releaseEarlierFiles();
+    mayFreeSharedFiles = true;
   }
 
   /** Writes a record without an entry, waits until it is synced, and gives its number. */
@@ -494,6 +542,8 @@ final class LedgerStore implements AutoCloseable {
         if (!appenders.containsKey(ledger)) {
           filesOf(ledger).delete();
           watch.forget(filesOf(ledger));
+          shared.forget(ledger);
+          mayFreeSharedFiles = true;
           ledgers.remove(ledger);
           toDelete.remove(ledger);
         }
@@ -527,7 +577,7 @@ final class LedgerStore implements AutoCloseable {
     }
   }
 
-  private LedgerFiles filesOf(long ledger) {
+  LedgerFiles filesOf(long ledger) {
     return new LedgerFiles(folder, ledger);
   }
 

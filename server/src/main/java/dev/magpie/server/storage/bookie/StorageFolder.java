@@ -42,7 +42,7 @@ public final class StorageFolder implements AutoCloseable {
   private static void replayIfThereIsRoom(Disk disk) {
     try {
       if (disk.hasRoom()) {
-        LedgerStore.replayJournals(disk);
+        OldJournals.replayAll(disk);
       }
     } catch (IOException | RuntimeException e) {
       LOG.debug("Could not replay the journal", e);

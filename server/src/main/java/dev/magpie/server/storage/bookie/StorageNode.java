@@ -184,6 +184,7 @@ public final class StorageNode implements AutoCloseable {
           disk.discard(ledger);
         }
       }
+      SharedFiles.deleteUnusedOn(disk);
     } catch (IOException | ExecutionException | RuntimeException e) {
       LOG.debug("Could not delete what has expired", e);
     }

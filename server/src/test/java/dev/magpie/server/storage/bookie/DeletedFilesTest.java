@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeletedFilesTest {
@@ -29,12 +30,13 @@ class DeletedFilesTest {
   private static final int SIZE = 100;
 
   /** It may be deleted on all machines at once, so the stop itself must lose nothing. */
-  @Test
+  @ParameterizedTest
+  @EnumSource(names = {"DIRECT", "BOOKKEEPER"})
   @Tag("slow")
-  void aStoreWhoseJournalIsDeletedStopsAndKeepsAllThatItAcknowledged(@TempDir Path folder)
-      throws Exception {
+  void aStoreWhoseJournalIsDeletedStopsAndKeepsAllThatItAcknowledged(
+      StorageEngine engine, @TempDir Path folder) throws Exception {
     Set<Long> acknowledged = new ConcurrentSkipListSet<>();
-    try (TestBookie bookie = new TestBookie(folder)) {
+    try (TestBookie bookie = new TestBookie(folder, engine)) {
       assertThat(bookie.add(LEDGER, 0, SIZE).get()).isTrue();
       acknowledged.add(0L);
       deleteJournal(bookie);
@@ -51,32 +53,36 @@ class DeletedFilesTest {
           .hasMessageContaining("was deleted");
     }
 
-    try (TestBookie bookie = new TestBookie(folder)) {
+    try (TestBookie bookie = new TestBookie(folder, engine)) {
       for (long id : acknowledged) {
         assertThat(bookie.ask(LEDGER, id, SIZE)).as("entry %d", id).isEqualTo(Knows.HAS_IT);
       }
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @EnumSource(names = {"DIRECT", "BOOKKEEPER"})
   @Tag("slow")
-  void aStoreThatIsClosedBeforeItHasNoticedKeepsThemToo(@TempDir Path folder) throws Exception {
-    try (TestBookie bookie = new TestBookie(folder)) {
+  void aStoreThatIsClosedBeforeItHasNoticedKeepsThemToo(StorageEngine engine, @TempDir Path folder)
+      throws Exception {
+    try (TestBookie bookie = new TestBookie(folder, engine)) {
       assertThat(bookie.add(LEDGER, 0, SIZE).get()).isTrue();
       deleteJournal(bookie);
     }
 
-    try (TestBookie bookie = new TestBookie(folder)) {
+    try (TestBookie bookie = new TestBookie(folder, engine)) {
       assertThat(bookie.ask(LEDGER, 0, SIZE)).isEqualTo(Knows.HAS_IT);
     }
   }
 
   /** The entries fill one file of the journal, and are too few to bring a checkpoint about. */
-  @Test
+  @ParameterizedTest
+  @EnumSource(names = {"DIRECT", "BOOKKEEPER"})
   @Tag("slow")
-  void evenIfItsJournalHasBegunAnotherFileSince(@TempDir Path folder) throws Exception {
+  void evenIfItsJournalHasBegunAnotherFileSince(StorageEngine engine, @TempDir Path folder)
+      throws Exception {
     int size = 300_000;
-    try (TestBookie bookie = new TestBookie(folder)) {
+    try (TestBookie bookie = new TestBookie(folder, engine)) {
       assertThat(bookie.add(LEDGER, 0, size).get()).isTrue();
       deleteJournal(bookie);
       try {
@@ -88,7 +94,7 @@ class DeletedFilesTest {
       }
     }
 
-    try (TestBookie bookie = new TestBookie(folder)) {
+    try (TestBookie bookie = new TestBookie(folder, engine)) {
       assertThat(bookie.ask(LEDGER, 0, size)).isEqualTo(Knows.HAS_IT);
     }
   }

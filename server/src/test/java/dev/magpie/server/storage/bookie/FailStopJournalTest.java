@@ -41,7 +41,7 @@ class FailStopJournalTest {
       process.destroyForcibly().waitFor();
     }
     disk.cutPower(0);
-    try (TestBookie bookie = new TestBookie(data)) {
+    try (TestBookie bookie = new TestBookie(data, StorageEngine.BOOKKEEPER)) {
       assertThat(bookie.ask(LEDGER, 1, SIZE)).isEqualTo(Knows.HAS_IT);
     }
   }
@@ -51,7 +51,7 @@ class FailStopJournalTest {
     Path data = Path.of(new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine());
     CompletableFuture<Boolean> stalled = new CompletableFuture<>();
     CompletableFuture<Boolean> resumed = new CompletableFuture<>();
-    TestBookie bookie = new TestBookie(data);
+    TestBookie bookie = new TestBookie(data, StorageEngine.BOOKKEEPER);
     bookie.add(
         LEDGER,
         0,

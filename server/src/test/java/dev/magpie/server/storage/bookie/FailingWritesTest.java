@@ -48,7 +48,9 @@ class FailingWritesTest {
   void nothingAcknowledgedIsLostAndNothingLooksDamaged(@TempDir Path folder) throws Exception {
     List<Callable<Integer>> sweeps = new ArrayList<>();
     for (Fault fault : List.of(WRITE_EIO, TORN_WRITE, SHORT_WRITE, SYNC_LOSES_WRITES)) {
-      sweeps.add(() -> sweep(fault, folder.resolve(fault.name())));
+      for (StorageEngine engine : List.of(StorageEngine.DIRECT, StorageEngine.BOOKKEEPER)) {
+        sweeps.add(() -> sweep(engine, fault, folder.resolve(engine + "-" + fault)));
+      }
     }
     // Side by side, since each mostly waits.
     ExecutorService threads = Executors.newCachedThreadPool();
@@ -61,16 +63,16 @@ class FailingWritesTest {
     }
   }
 
-  private static int sweep(Fault fault, Path folder) throws Exception {
+  private static int sweep(StorageEngine engine, Fault fault, Path folder) throws Exception {
     Path earlier = folder.resolve("earlier");
-    try (TestBookie bookie = new TestBookie(earlier)) {
+    try (TestBookie bookie = new TestBookie(earlier, engine)) {
       for (int n = 0; n < EARLIER; n++) {
         assertThat(bookie.add(ledgerOf(n), n / 2, SIZE).get()).isTrue();
       }
     }
     Path root = folder.resolve("disk");
     FaultyDisk disk = FaultyDisk.under(root, folder.resolve("faults"));
-    Process process = start(FailingWritesTest.class, disk);
+    Process process = start(FailingWritesTest.class, disk, engine.name());
     try (PrintWriter orders = new PrintWriter(process.outputWriter(UTF_8), true);
         BufferedReader answers = process.inputReader(UTF_8)) {
       StringBuilder said = new StringBuilder();
@@ -86,11 +88,18 @@ class FailingWritesTest {
         Disk.delete(data);
       } while (disk.failures() > 0);
       System.out.printf("%s: swept %d calls%n", fault, call - 1);
-      // These come from FailStopJournal's hooks, which a new BookKeeper might cease to call.
+      // With BookKeeper, these come from FailStopJournal's hooks, which a new BookKeeper might
+      // cease to call.
       switch (fault) {
         case SYNC_LOSES_WRITES ->
             assertThat(said).contains("stopped: its journal cannot be synced");
-        case SHORT_WRITE -> assertThat(said).contains("header was cut short");
+        case SHORT_WRITE -> {
+          if (engine == StorageEngine.BOOKKEEPER) {
+            assertThat(said).contains("header was cut short");
+          } else {
+            assertThat(said).doesNotContain("stopped");
+          }
+        }
         default -> assertThat(said).contains("stopped: its journal cannot be written");
       }
       return call - 1;
@@ -99,7 +108,7 @@ class FailingWritesTest {
     }
   }
 
-  static Process start(Class<?> main, FaultyDisk disk) throws IOException {
+  static Process start(Class<?> main, FaultyDisk disk, String... args) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -108,6 +117,7 @@ class FailingWritesTest {
                 System.getProperty("java.class.path"),
                 main.getName())
             .redirectErrorStream(true);
+    builder.command().addAll(List.of(args));
     builder.environment().putAll(disk.environment());
     return builder.start();
   }
@@ -137,15 +147,16 @@ class FailingWritesTest {
 
   /** Makes a run in each folder that it is told, and another if that fails, as a node does. */
   public static void main(String[] args) throws Exception {
+    StorageEngine engine = StorageEngine.valueOf(args[0]);
     BufferedReader orders = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String data = orders.readLine(); data != null; data = orders.readLine()) {
       Set<Integer> acknowledged = ConcurrentHashMap.newKeySet();
-      try (TestBookie bookie = new TestBookie(Path.of(data))) {
+      try (TestBookie bookie = new TestBookie(Path.of(data), engine)) {
         write(bookie, acknowledged);
       } catch (IOException stopped) {
         System.out.println("stopped: " + stopped.getMessage());
         try {
-          new TestBookie(Path.of(data)).close();
+          new TestBookie(Path.of(data), engine).close();
         } catch (IOException e) {
           // A torn write fails a second call. The check makes the start that must work.
         }
@@ -156,36 +167,28 @@ class FailingWritesTest {
 
   private static void write(TestBookie bookie, Set<Integer> acknowledged) throws Exception {
     List<CompletableFuture<Void>> answers = new ArrayList<>();
-    while (journalFilesOf(bookie).isEmpty()) {
-      pause(bookie);
-    }
+    bookie.await(() -> !journalFilesOf(bookie).isEmpty());
     List<Path> first = journalFilesOf(bookie);
+    // The shared files take one write for a burst, where BookKeeper takes several.
+    int burst = bookie.settings.engine() == StorageEngine.BOOKKEEPER ? BURST : BURST / 2;
     for (int i = EARLIER; i < ENTRIES; i++) {
       int n = i;
       answers.add(
           bookie
               .add(ledgerOf(n), n / 2, SIZE)
               .thenAccept(synced -> acknowledged.addAll(synced ? Set.of(n) : Set.of())));
-      while (n % BURST == BURST - 1 && !answers.stream().allMatch(CompletableFuture::isDone)) {
-        pause(bookie);
-      }
+      bookie.await(
+          () -> n % burst < burst - 1 || answers.stream().allMatch(CompletableFuture::isDone));
     }
-    // The checkpoint is over once it has deleted the journal's first file.
-    while (journalFilesOf(bookie).containsAll(first)) {
-      pause(bookie);
-    }
+    // The checkpoint is over once it has let go of the journal's first file.
+    bookie.await(() -> !journalFilesOf(bookie).containsAll(first));
     bookie.run.checkRunning();
   }
 
   private static List<Path> journalFilesOf(TestBookie bookie) {
     return Folders.walk(bookie.disk.journals()).stream()
-        .filter(file -> file.toString().endsWith(".txn"))
+        .filter(file -> file.toString().endsWith(".txn") || SharedFiles.isMarker(file))
         .toList();
-  }
-
-  private static void pause(TestBookie bookie) throws Exception {
-    bookie.run.checkRunning();
-    Thread.sleep(2);
   }
 
   private static long ledgerOf(int n) {

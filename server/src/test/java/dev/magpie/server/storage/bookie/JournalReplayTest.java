@@ -46,7 +46,7 @@ class JournalReplayTest {
       bookie.run.close();
       bookie.disk.discard(DELETED);
 
-      try (LedgerStore next = new LedgerStore(bookie.disk)) {
+      try (LedgerStore next = new LedgerStore(bookie.disk, bookie.settings)) {
         assertThat(next.ledgers()).containsExactly(LIVE);
         assertThat(bookie.disk.hasSetAside()).isFalse();
       }

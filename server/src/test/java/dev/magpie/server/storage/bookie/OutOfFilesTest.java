@@ -69,7 +69,7 @@ final class OutOfFilesTest {
       // After a restart, the entry is in a file that is not open.
       try (BookieRun run = new BookieRun(settings, disk, SELF)) {
         // The journal opens its file on its own thread, and rightly stops the bookie if it cannot.
-        while (Folders.walk(disk.store()).stream().noneMatch(OutOfFilesTest::isBegunJournal)) {
+        while (Folders.walk(disk.store()).stream().noneMatch(OutOfFilesTest::isSecondJournal)) {
           Thread.sleep(10);
         }
         System.out.println("never written: " + read(run, 1));
@@ -96,8 +96,8 @@ final class OutOfFilesTest {
     }
   }
 
-  private static boolean isBegunJournal(Path file) {
-    return file.toString().endsWith(".txn") && file.toFile().length() > 512;
+  private static boolean isSecondJournal(Path file) {
+    return file.toString().endsWith("2.data") && file.toFile().length() > 512;
   }
 
   private static List<FileInputStream> openAllFiles() {

@@ -19,9 +19,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * One store goes through run after run that a random fault ends, often while it still replays the
@@ -37,15 +38,18 @@ class RepeatedCrashesTest {
   private static final int RUNS_A_STORE = 15;
   private static final List<Fault> FAULTS =
       List.copyOf(EnumSet.range(Fault.WRITE_EIO, Fault.SYNC_LOSES_WRITES));
-  private static final List<String> FILES = List.of("*", "*", "*.txn", "*.entries", "*.index");
 
-  @Test
+  @ParameterizedTest
+  @EnumSource(names = {"DIRECT", "BOOKKEEPER"})
   @Timeout(900)
-  void nothingAcknowledgedIsLostAndNothingLooksDamaged(@TempDir Path folder) throws Exception {
+  void nothingAcknowledgedIsLostAndNothingLooksDamaged(StorageEngine engine, @TempDir Path folder)
+      throws Exception {
+    List<String> patterns =
+        List.of("*", "*", "*" + TestBookie.journalEnding(engine), "*.entries", "*.index");
     Random random = new Random(SEED);
     Path data = folder.resolve("disk/data");
     FaultyDisk disk = FaultyDisk.under(folder.resolve("disk"), folder.resolve("faults"));
-    Process process = FailingWritesTest.start(RepeatedCrashesTest.class, disk);
+    Process process = FailingWritesTest.start(RepeatedCrashesTest.class, disk, engine.name());
     Set<String> acknowledged = new HashSet<>();
     int struck = 0;
     int total = 0;
@@ -58,7 +62,7 @@ class RepeatedCrashesTest {
           acknowledged.clear();
         }
         Fault fault = FAULTS.get(random.nextInt(FAULTS.size()));
-        String files = FILES.get(random.nextInt(FILES.size()));
+        String files = patterns.get(random.nextInt(patterns.size()));
         disk.failOnly(1 + random.nextInt(files.equals("*") ? 60 : 12), fault, files);
         orders.println(first + " " + random.nextLong() + " " + data);
         List<String> saved = FailingWritesTest.awaitAnswer(answers, new StringBuilder());
@@ -101,7 +105,7 @@ class RepeatedCrashesTest {
       int first = Integer.parseInt(order[0]);
       Random random = new Random(Long.parseLong(order[1]));
       Set<Integer> acknowledged = ConcurrentHashMap.newKeySet();
-      try (TestBookie bookie = new TestBookie(Path.of(order[2]))) {
+      try (TestBookie bookie = new TestBookie(Path.of(order[2]), StorageEngine.valueOf(args[0]))) {
         for (int next = first; next < first + ENTRIES_A_RUN; next++) {
           int n = random.nextInt(8) == 0 ? random.nextInt(next + 1) : next;
           bookie

@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever rots in a store, it opens, and serves each entry or says that it is damaged. */
@@ -28,18 +30,28 @@ class RottenFilesTest {
   @TempDir
   Path folder;
 
+  private StorageEngine engine = StorageEngine.DIRECT;
+
   @ParameterizedTest
-  @ValueSource(strings = {".txn", ".entries", ".index"})
-  void aFlippedBitInAnyFieldIsHarmlessOrKnown(String ending) throws Exception {
-    byte[] bytes = write(ending, SIZE);
+  @CsvSource({
+    ".txn, 8",
+    ".entries, 8",
+    ".index, 8",
+    ".data, 5000",
+    ".entries, 5000",
+    ".index, 5000"
+  })
+  void aFlippedBitInAnyFieldIsHarmlessOrKnown(String ending, int size) throws Exception {
+    byte[] bytes = write(ending, size);
     int damaged = 0;
-    for (int i = 0; i < Math.min(bytes.length - 1, 4096); i++) {
+    for (int i = 0;
+        i < (ending.equals(".data") ? bytes.length : Math.min(bytes.length - 1, 4096));
+        i++) {
       int at = i;
-      // Of the long runs of zeros that pad a journal, a few bytes will do.
-      if (at < 64
-          || at % 97 == 0
-          || !isZeros(bytes, Math.max(0, at - 8), Math.min(bytes.length, at + 8))) {
-        List<Knows> answers = answersAfter(ending, SIZE, flip(at));
+      if (ending.equals(".data")
+          ? at % 997 == 0 || isInLaterHeader(bytes, at)
+          : isNearData(bytes, at)) {
+        List<Knows> answers = answersAfter(ending, size, flip(at));
         assertThat(answers).as("byte %d", at).isSubsetOf(Knows.HAS_IT, Knows.DAMAGED);
         assertThat(answers).as("byte %d", at).filteredOn(Knows.DAMAGED::equals).hasSizeLessThan(2);
         damaged += answers.contains(Knows.DAMAGED) ? 1 : 0;
@@ -48,12 +60,13 @@ class RottenFilesTest {
     assertThat(damaged).isGreaterThan(40);
   }
 
-  @Test
-  void anIndexThatIsZeroedOrCutShortIsKnown() throws Exception {
-    write(".index", SIZE);
-    assertThat(answersAfter(".index", SIZE, bytes -> new byte[bytes.length]))
+  @ParameterizedTest
+  @ValueSource(ints = {SIZE, 5000})
+  void anIndexThatIsZeroedOrCutShortIsKnown(int size) throws Exception {
+    write(".index", size);
+    assertThat(answersAfter(".index", size, bytes -> new byte[bytes.length]))
         .containsOnly(Knows.DAMAGED);
-    assertThat(answersAfter(".index", SIZE, bytes -> Arrays.copyOf(bytes, 32)))
+    assertThat(answersAfter(".index", size, bytes -> Arrays.copyOf(bytes, 32)))
         .containsExactly(Knows.HAS_IT, Knows.HAS_IT, Knows.DAMAGED);
   }
 
@@ -66,26 +79,29 @@ class RottenFilesTest {
         .containsExactly(Knows.HAS_IT, Knows.HAS_IT, Knows.DAMAGED);
   }
 
-  @Test
-  void aLostBlockInTheJournalIsKnownAndHidesNothingAfterIt() throws Exception {
-    int at = startOf(1, write(".txn", 2000), 2000) / 512 * 512;
-    assertThat(answersAfter(".txn", 2000, zero(at, at + 512)))
+  @ParameterizedTest
+  @CsvSource({".txn, 2000", ".data, 2000", ".data, 5000"})
+  void aLostBlockInTheJournalIsKnownAndHidesNothingAfterIt(String ending, int size)
+      throws Exception {
+    int at = startOf(1, write(ending, size), size) / 512 * 512;
+    assertThat(answersAfter(ending, size, zero(at, at + 512)))
         .containsExactly(Knows.HAS_IT, Knows.DAMAGED, Knows.HAS_IT);
   }
 
   /** A power cut does this to every machine at once, so it must not hold recovery up. */
-  @Test
-  void aTornEndIsNotDamage() throws Exception {
-    byte[] journal = write(".txn", 2000);
-    int last = startOf(2, journal, 2000);
-    for (int at = last / 512 * 512; at < last + 2000; at += 512) {
+  @ParameterizedTest
+  @CsvSource({".txn, 2000", ".data, 2000", ".data, 5000"})
+  void aTornEndIsNotDamage(String ending, int size) throws Exception {
+    byte[] journal = write(ending, size);
+    int last = startOf(2, journal, size);
+    for (int at = last / 512 * 512; at < last + size; at += 512) {
       int cut = at;
       for (UnaryOperator<byte[]> tear :
           List.<UnaryOperator<byte[]>>of(
               zero(cut, cut + 512),
               zero(cut + 30, journal.length),
               bytes -> Arrays.copyOf(bytes, cut))) {
-        assertThat(answersAfter(".txn", 2000, tear))
+        assertThat(answersAfter(ending, size, tear))
             .containsExactly(Knows.HAS_IT, Knows.HAS_IT, Knows.MAY_HAVE_LOST_IT);
       }
     }
@@ -130,12 +146,13 @@ class RottenFilesTest {
   /** Leaves a store in which the entries are only in the journal, or else only outside it. */
   private byte[] write(String ending, int size) throws Exception {
     Path good = folder.resolve("good");
-    try (TestBookie bookie = new TestBookie(good)) {
+    engine = ending.equals(".txn") ? StorageEngine.BOOKKEEPER : StorageEngine.DIRECT;
+    try (TestBookie bookie = new TestBookie(good, engine)) {
       for (int id = 0; id < ENTRIES; id++) {
         assertThat(bookie.add(LEDGER, id, size).get()).isTrue();
       }
     }
-    if (ending.equals(".txn")) {
+    if (ending.equals(TestBookie.journalEnding(engine))) {
       Disk.delete(good.resolve("cluster-test/store/ledgers"));
     } else {
       new TestBookie(good).close();
@@ -151,8 +168,8 @@ class RottenFilesTest {
     Folders.copy(folder.resolve("good"), bad);
     Path file = fileOf(bad, ending);
     Files.write(file, damage.apply(Files.readAllBytes(file)));
-    new TestBookie(bad).close();
-    try (TestBookie bookie = new TestBookie(bad)) {
+    new TestBookie(bad, engine).close();
+    try (TestBookie bookie = new TestBookie(bad, engine)) {
       return List.of(
           bookie.ask(LEDGER, 0, size), bookie.ask(LEDGER, 1, size), bookie.ask(LEDGER, 2, size));
     }
@@ -182,6 +199,23 @@ class RottenFilesTest {
       Arrays.fill(bytes, from, to, (byte) 0);
       return bytes;
     };
+  }
+
+  /** Of the long runs of zeros that pad a journal, a few bytes will do. */
+  private static boolean isNearData(byte[] bytes, int at) {
+    return at < 64
+        || at % 97 == 0
+        || !isZeros(bytes, Math.max(0, at - 8), Math.min(bytes.length, at + 8));
+  }
+
+  /**
+   * The headers of the last record and entry, and of the one before, which that calls synced. Each
+   * takes two blocks.
+   */
+  private static boolean isInLaterHeader(byte[] journal, int at) {
+    return IntStream.of(1, 2)
+        .map(id -> at - (journal.length - (ENTRIES - id) * 2 * BlockFile.BLOCK_BYTES))
+        .anyMatch(within -> within >= 0 && within < JournalRecord.HEADER_BYTES + 36);
   }
 
   private static boolean isZeros(byte[] bytes, int from, int to) {

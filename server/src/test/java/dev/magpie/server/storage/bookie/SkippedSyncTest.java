@@ -13,9 +13,10 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** After a failed sync, the journal's last records can be read although they are not on disk. */
 @Tag("slow")
@@ -23,11 +24,13 @@ class SkippedSyncTest {
   private static final long LEDGER = 100_000;
   private static final int SIZE = 10_000;
 
-  @Test
+  @ParameterizedTest
+  @EnumSource(names = {"DIRECT", "BOOKKEEPER"})
   @Timeout(60)
-  void aPowerCutDuringTheNextReplayDoesNotLookLikeDamage(@TempDir Path folder) throws Exception {
+  void aPowerCutDuringTheNextReplayDoesNotLookLikeDamage(StorageEngine engine, @TempDir Path folder)
+      throws Exception {
     FaultyDisk disk = FaultyDisk.under(folder.resolve("disk"), folder.resolve("faults"));
-    Process process = FailingWritesTest.start(SkippedSyncTest.class, disk);
+    Process process = FailingWritesTest.start(SkippedSyncTest.class, disk, engine.name());
     try (PrintWriter orders = new PrintWriter(process.outputWriter(UTF_8), true);
         BufferedReader answers = process.inputReader(UTF_8)) {
       StringBuilder said = new StringBuilder();
@@ -38,7 +41,7 @@ class SkippedSyncTest {
         disk.heal();
         orders.println(data);
         FailingWritesTest.awaitAnswer(answers, said);
-        disk.fail(Fault.SYNC_SKIPS_WRITES, "*.txn");
+        disk.fail(Fault.SYNC_SKIPS_WRITES, "*" + TestBookie.journalEnding(engine));
         orders.println("add an entry");
         FailingWritesTest.awaitAnswer(answers, said);
         assertThat(disk.failures()).isPositive();
@@ -63,9 +66,10 @@ class SkippedSyncTest {
   }
 
   public static void main(String[] args) throws Exception {
+    StorageEngine engine = StorageEngine.valueOf(args[0]);
     BufferedReader orders = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String data = orders.readLine(); data != null; data = orders.readLine()) {
-      try (TestBookie bookie = new TestBookie(Path.of(data))) {
+      try (TestBookie bookie = new TestBookie(Path.of(data), engine)) {
         bookie.add(LEDGER, 0, SIZE).join();
         awaitNextOrder(orders);
         bookie.add(LEDGER, 1, SIZE, synced -> {});
@@ -75,7 +79,7 @@ class SkippedSyncTest {
       }
       awaitNextOrder(orders);
       try {
-        new TestBookie(Path.of(data)).close();
+        new TestBookie(Path.of(data), engine).close();
       } catch (IOException stopped) {
         // That is the aim.
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import dev.magpie.server.storage.StorageCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,7 +37,9 @@ class SpentReserveTest {
   @Test
   void sealsLeaveRoomForATakeover(@TempDir Path folder) throws IOException {
     try (Disk disk = new Disk(folder, StorageCluster.ID, Long.MAX_VALUE);
-        LedgerStore store = new LedgerStore(disk)) {
+        LedgerStore store =
+            new LedgerStore(
+                disk, new StorageSettings(folder, "127.0.0.1", 1, Long.MAX_VALUE, Duration.ZERO))) {
       // Nothing measures the disk again, so what it admits here counts as written.
       for (int bytes = SEAL_BYTES << 20; bytes >= SEAL_BYTES; bytes /= 2) {
         while (!disk.isSpent() && disk.admit(bytes, 0, false)) {

@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.bookie;
 
+import dev.magpie.server.Folders;
 import dev.magpie.server.storage.StorageCluster;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.Bookies.Added;
@@ -10,24 +11,42 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One run of a real bookie, without the network. Its journal has files of 1 MB. */
 final class TestBookie implements AutoCloseable {
+  static final String LONG_LIVED_LOG = "results";
   private static final Addressee SELF = new Addressee(StorageCluster.ID, "a");
 
+  final StorageSettings settings;
   final Disk disk;
   final BookieRun run;
 
   TestBookie(Path folder) throws IOException {
-    this(folder, 1);
+    this(folder, StorageEngine.DIRECT);
+  }
+
+  TestBookie(Path folder, StorageEngine engine) throws IOException {
+    this(folder, engine, 1);
   }
 
   /** Tries so many times to open the store, as a node goes on doing. */
-  TestBookie(Path folder, int starts) throws IOException {
-    StorageSettings settings = new StorageSettings(folder, "127.0.0.1", 1, 64 << 20, Duration.ZERO);
+  TestBookie(Path folder, StorageEngine engine, int starts) throws IOException {
+    settings =
+        new StorageSettings(
+            folder,
+            "127.0.0.1",
+            1,
+            64 << 20,
+            Duration.ZERO,
+            engine,
+            Set.of(LONG_LIVED_LOG),
+            System::nanoTime);
     disk = new Disk(folder, StorageCluster.ID, settings.maxStoredBytes());
     try {
       run = open(settings, disk, starts);
@@ -46,6 +65,27 @@ final class TestBookie implements AutoCloseable {
         throw e;
       }
       return open(settings, disk, starts - 1);
+    }
+  }
+
+  /** How the names of the files end that hold this engine's journal. */
+  static String journalEnding(StorageEngine engine) {
+    return engine == StorageEngine.BOOKKEEPER ? ".txn" : ".data";
+  }
+
+  /** Oldest first. */
+  List<Path> journalFiles() {
+    return Folders.walk(disk.store()).stream()
+        .filter(file -> file.toString().endsWith(journalEnding(settings.engine())))
+        .sorted()
+        .toList();
+  }
+
+  /** Throws if the store stops first. */
+  void await(BooleanSupplier condition) throws IOException, InterruptedException {
+    while (!condition.getAsBoolean()) {
+      run.checkRunning();
+      Thread.sleep(2);
     }
   }
 

@@ -27,25 +27,31 @@ class UnreadableBlockTest {
   private static final long LEDGER = 100_000;
   // Their slots fill three blocks.
   private static final int ENTRIES = 600;
-  private static final int SIZE = 1000;
   private static final int STARTS = 10;
 
   @ParameterizedTest
-  @CsvSource({".index, 0, 256", ".index, 9000, 88", ".entries, 621599, 3"})
-  void theStoreOpensAndSaysWhatItHasLost(String ending, long offset, int lost, @TempDir Path folder)
-      throws Exception {
+  @CsvSource({
+    "1000, ledgers/100000.index, 0, 256",
+    "1000, ledgers/100000.index, 9000, 88",
+    "1000, ledgers/100000.entries, 621599, 3",
+    "5000, ledgers/100000.entries, 9599, 88",
+    "5000, shared/0000000000000001.data, 4096, 1"
+  })
+  void theStoreOpensAndSaysWhatItHasLost(
+      int size, String file, long offset, int lost, @TempDir Path folder) throws Exception {
     Path data = folder.resolve("disk");
     try (TestBookie bookie = new TestBookie(data)) {
-      add(bookie, IntStream.range(0, ENTRIES).boxed().toList());
+      add(bookie, size, IntStream.range(0, ENTRIES).boxed().toList());
     }
     // The start indexes those. This one stays in the journal.
     try (TestBookie bookie = new TestBookie(data)) {
-      add(bookie, List.of(ENTRIES));
+      add(bookie, size, List.of(ENTRIES));
     }
     FaultyDisk disk = FaultyDisk.under(data, folder.resolve("faults"));
-    disk.spoil(data.resolve("cluster-test/store/ledgers/" + LEDGER + ending), offset);
+    disk.spoil(data.resolve("cluster-test/store/" + file), offset);
 
-    Process process = FailingWritesTest.start(UnreadableBlockTest.class, disk);
+    Process process =
+        FailingWritesTest.start(UnreadableBlockTest.class, disk, String.valueOf(size));
     try (PrintWriter orders = new PrintWriter(process.outputWriter(UTF_8), true);
         BufferedReader answers = process.inputReader(UTF_8)) {
       orders.println(data);
@@ -61,21 +67,22 @@ class UnreadableBlockTest {
   /** Opens the store that it is told, and gives it again what it calls damaged, as repair does. */
   public static void main(String[] args) throws Exception {
     Path data = Path.of(new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine());
+    int size = Integer.parseInt(args[0]);
     List<Integer> damaged;
-    try (TestBookie bookie = new TestBookie(data, STARTS)) {
-      damaged = damagedIn(bookie);
-      add(bookie, damaged);
+    try (TestBookie bookie = new TestBookie(data, StorageEngine.DIRECT, STARTS)) {
+      damaged = damagedIn(bookie, size);
+      add(bookie, size, damaged);
     }
     try (TestBookie bookie = new TestBookie(data)) {
       System.out.println(
-          FailingWritesTest.DONE + List.of(damaged.size(), damagedIn(bookie).size()));
+          FailingWritesTest.DONE + List.of(damaged.size(), damagedIn(bookie, size).size()));
     }
   }
 
-  private static List<Integer> damagedIn(TestBookie bookie) throws IOException {
+  private static List<Integer> damagedIn(TestBookie bookie, int size) throws IOException {
     List<Integer> damaged = new ArrayList<>();
     for (int id = 0; id <= ENTRIES; id++) {
-      Knows knows = bookie.ask(LEDGER, id, SIZE);
+      Knows knows = bookie.ask(LEDGER, id, size);
       assertThat(knows).isIn(Knows.HAS_IT, Knows.DAMAGED);
       if (knows == Knows.DAMAGED) {
         damaged.add(id);
@@ -84,10 +91,10 @@ class UnreadableBlockTest {
     return damaged;
   }
 
-  private static void add(TestBookie bookie, List<Integer> ids) throws Exception {
+  private static void add(TestBookie bookie, int size, List<Integer> ids) throws Exception {
     List<CompletableFuture<Boolean>> answers = new ArrayList<>();
     for (int id : ids) {
-      answers.add(bookie.add(LEDGER, id, SIZE));
+      answers.add(bookie.add(LEDGER, id, size));
     }
     assertThat(answers).allMatch(CompletableFuture::join);
   }
