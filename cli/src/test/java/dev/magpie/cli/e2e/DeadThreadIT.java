@@ -22,11 +22,14 @@ class DeadThreadIT {
   /** One of each kind: plain, scheduled, Netty's, and the engines' with handlers of their own. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"seats", "voter-links", "magpie-io", "zkNetty", "main-EventThread", "ForceWrite"})
+      strings = {"seats", "voter-links", "magpie-io", "zkNetty", "main-EventThread", "ForceWrite", "storage-journal"})
   void aThreadThatDiesEndsTheProcess(String name) throws Exception {
     assumeTrue(Runtime.version().feature() < 20, "this JDK cannot stop a thread");
     try (Rig rig = new Rig(1, 1)) {
       LocalNode node = rig.node(1);
+      if (name.equals("ForceWrite")) {
+        Rig.edit(node, toml -> toml.replace("[storage]", "[storage]\nengine = \"bookkeeper\""));
+      }
       node.launchWith(List.of(), List.of(NodeWithAssassin.class.getName()));
       rig.cluster.start();
       rig.awaitPublished(rig.now() + 1);
