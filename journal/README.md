@@ -52,7 +52,7 @@ Read these first:
 | Entry | Question | Decided |
 |---|---|---|
 | [choice-of-log](choice-of-log.md) † | BookKeeper or Kafka? | BookKeeper's bookies, with our own writer. † The files below its journal are [now ours too](ledger-files.md). |
-| [ledger-files](ledger-files.md) | Which store survives full, failing and rotting disks? | Two plain files for each ledger below BookKeeper's journal, and no compaction. |
+| [ledger-files](ledger-files.md) † | Which store survives full, failing and rotting disks? | Two plain files for each ledger below BookKeeper's journal, and no compaction. † Events now [stay in the journal's files](write-once.md). |
 | [old-disk-storage](old-disk-storage.md) | What if a storage node returns with an old disk? | Believe its "no" only for ledgers made since it started. |
 | [four-copies](four-copies.md) | What if a machine goes back with its memory, or two disks at once? | Four copies with receipts at three, entries chained by their checksums, and reads with proof. |
 | [former-members](former-members.md) | What if the metadata loses a segment whose members are down? | No entry counts in it until the members before it know of it. |
@@ -110,6 +110,7 @@ Read these first:
 | [measured-again](measured-again.md) | Did the rules for overload cost anything? | No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy. |
 | [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |
 | [storage-protocol](storage-protocol.md) | How does a bookie's answer prove which request it is for? | By frames of our own, in place of BookKeeper's client and server. |
+| [write-once](write-once.md) | Can the journal also be the store? | Yes, with pointers in the ledgers' files. It halves the disk's traffic, and takes a quarter of the CPU for writing. |
 | [storage-cpu](storage-cpu.md) | How far is storage from the hardware? | Sending a beat's entries together and a protocol of our own nearly halved it. It is still twice the roofline of a journal with ledgers. |
 | [crash-of-all](crash-of-all.md) | Where does the time go after a crash of all nodes? | Journals are now replayed during the election. Most of the rest is cold code and the backlog. |
 | [append-path](append-path.md) † | What does an entry cost on its way to the disks? | Mostly wake-ups. The beat is now 50 ms everywhere, and the writers share their sockets' thread. That halved it; the aim was a third. † Two changes that it dropped [are now in](storage-cpu.md). |

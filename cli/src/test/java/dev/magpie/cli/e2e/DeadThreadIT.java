@@ -22,7 +22,15 @@ class DeadThreadIT {
   /** One of each kind: plain, scheduled, Netty's, and the engines' with handlers of their own. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"seats", "voter-links", "magpie-io", "zkNetty", "main-EventThread", "ForceWrite", "storage-journal"})
+      strings = {
+        "seats",
+        "voter-links",
+        "magpie-io",
+        "zkNetty",
+        "main-EventThread",
+        "ForceWrite",
+        "storage-journal"
+      })
   void aThreadThatDiesEndsTheProcess(String name) throws Exception {
     assumeTrue(Runtime.version().feature() < 20, "this JDK cannot stop a thread");
     try (Rig rig = new Rig(1, 1)) {

@@ -3,6 +3,7 @@
  * role storage runs it.
  *
  * <p>Begin with {@link StorageNode}, which keeps a {@link GuardedBookie} and its {@link Repair}
- * running. The bookie keeps its entries in a {@link LedgerStore}.
+ * running. The bookie keeps its entries in a {@link LedgerStore}, whose journal writes the {@link
+ * SharedFiles}.
  */
 package dev.magpie.server.storage.bookie;
