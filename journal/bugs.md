@@ -354,6 +354,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A store that stopped on a full disk never deleted what had expired](bug-stopped-store-keeps-garbage.md)
 - [A node that was stopping sealed windows that its senders could no longer reach](bug-stopping-node-seals.md)
 - [A storage node did not notice that some of its files were deleted](bug-storage-files-deleted-unnoticed.md)
+- [Windows that lacked stranded senders were not marked as cut short](bug-stranded-senders-forgotten.md)
 - [Senders that were slow to leave an isolated node missed their window](bug-stranded-senders-redated.md)
 - [Clients moved to another cluster, and counted their events as saved](bug-strays-to-other-cluster.md)
 - [A stream never got past a result that was given up](bug-stream-stops-at-lost-result.md)

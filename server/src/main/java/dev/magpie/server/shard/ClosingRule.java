@@ -55,7 +55,7 @@ final class ClosingRule {
   private static final long RETRY_MS = 3000;
 
   /** Above two such pauses, since a try may go to a node that is still down. */
-  private static final long PATIENCE_MS = 4500;
+  static final long PATIENCE_MS = 4500;
 
   /** Senders catch up within this multiple of an outage, if a quarter of the capacity is spare. */
   private static final long CATCH_UP = 5;

@@ -30,6 +30,9 @@ final class Shortfalls {
   /** Enough to learn of a silent node before a window closes. Its session may last much longer. */
   private static final long ROLL_CALL_LEAD_MS = 1300;
 
+  /** While senders are stranded, the roll is called this often, to learn when the outage ends. */
+  private static final long WATCH_MS = 1000;
+
   private final Context context;
   private final Layout layout;
   private final GroupState state;
@@ -74,6 +77,9 @@ final class Shortfalls {
       absentees.suspect(liveSenders(), outageMs, true);
     }
     lookForMissingNodes(nowMs);
+    if (!absentees.stranded().isEmpty() && nowMs - rollCall.findings().calledMs() >= WATCH_MS) {
+      rollCall.call();
+    }
   }
 
   /** A node that is cut off or starting cannot report whom it refuses. */
@@ -143,7 +149,11 @@ final class Shortfalls {
         sources.merge(laggard.source(), new Named(source, from), Shortfalls::join);
       }
     }
-    for (Absentees.Lack lack : absentees.lacks()) {
+    List<Laggard> overdue = laggards.stream().filter(one -> one.marked() && !negligible).toList();
+    List<Absentees.Lack> lacks = absentees.lacks();
+    lacks.addAll(
+        absentees.stranded().noteClosing(oldestOpen, overdue, rollCall.findings().outageMs()));
+    for (Absentees.Lack lack : lacks) {
       if (lack.lastWindow() < oldestOpen) {
         continue;
       }
