@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts each acknowledged event exactly, in the window that its receipt gives it. A window's tally
@@ -29,8 +30,6 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
   private static final int QUEUED_BATCHES = 1 << 17;
   // The workers poll, since waking one for each batch would be charged to the clients' threads.
   private static final int POLL_MS = 5;
-
-  private static final long BYTES_PER_MERCHANT = 80;
 
   private record Saved(SentBatch batch, Receipt receipt) {}
 
@@ -139,9 +138,7 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
     }
 
     synchronized long heldBytes() {
-      return tallies.values().stream()
-          .mapToLong(t -> Integer.BYTES * t.events() + BYTES_PER_MERCHANT * t.merchants())
-          .sum();
+      return tallies.values().stream().mapToLong(ExactTally::heapBytes).sum();
     }
 
     synchronized ExactTally take(long window) {
@@ -175,13 +172,13 @@ final class ReceiptTally implements BatchListener, AutoCloseable {
         tallies.computeIfAbsent(own, first -> new ExactTally()).add(batch);
         return;
       }
-      Map<Integer, Long> redated = new HashMap<>();
-      receipt.redated().forEach(event -> redated.put(event.index(), event.window()));
+      Receipt.@Nullable Redated[] redated = new Receipt.Redated[batch.size()];
+      receipt.redated().forEach(event -> redated[event.index()] = event);
       ExactTally tally = null;
       long tallyWindow = 0;
       for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-        Long moved = redated.isEmpty() ? null : redated.get(event.index());
-        long window = moved == null ? layout.windowOf(event.timeMs()) : moved;
+        Receipt.Redated moved = redated[event.index()];
+        long window = moved == null ? layout.windowOf(event.timeMs()) : moved.window();
         if (window <= takenUpTo) {
           int shard = layout.shardOf(batch.id().source(), event.merchant());
           boolean wasOpen = openShards.getOrDefault(window, Set.of()).contains(shard);

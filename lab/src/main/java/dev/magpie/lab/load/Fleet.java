@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A real client for each source, all on a few threads. */
 public final class Fleet implements AutoCloseable {
-  private static final int SOURCES_PER_THREAD = 2_000;
+  /** All send at a window's end, and the result waits for the last. Real ones do not take turns. */
+  private static final int SOURCES_PER_THREAD = 600;
+
   private static final long MIN_BUFFER_BYTES = 64 << 10;
   private static final long CONNECT_WITHIN_MS = 15_000;
   private static final int CONNECTS_AT_ONCE = 200;

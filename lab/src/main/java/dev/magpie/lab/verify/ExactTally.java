@@ -7,6 +7,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.WindowResult;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExactTally {
   public record Count(String merchant, long count) {}
+
+  private static final long BYTES_PER_MERCHANT = 80;
 
   private final NameCounts merchants = new NameCounts();
   private final Map<String, Latencies> regions = new HashMap<>();
@@ -81,8 +84,12 @@ public final class ExactTally {
     int[] names = batch.listedMerchants();
     int[] counts = new int[names.length];
     Latencies[] byRegion = new Latencies[batch.regions().size()];
+    BitSet flagged = new BitSet();
+    for (int i = 0; i < batch.numbers().flaggedCount(); i++) {
+      flagged.set(batch.numbers().flagged(i) >>> Byte.SIZE);
+    }
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
-      if (event.index() == 0 || suspects != null || batch.flagsOf(event.index()) != 0) {
+      if (event.index() == 0 || suspects != null || flagged.get(event.index())) {
         add(batch, event, false);
         continue;
       }
@@ -160,6 +167,12 @@ public final class ExactTally {
   /** Zero if the events were counted without their sources. */
   public int sources() {
     return sources.size();
+  }
+
+  /** Roughly. */
+  public long heapBytes() {
+    return BYTES_PER_MERCHANT * merchants()
+        + regions.values().stream().mapToLong(Latencies::heapBytes).sum();
   }
 
   public int merchants() {

@@ -6,13 +6,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Every latency of one region, at four bytes each. A sum of many tallies counts each small value
- * instead, so that a window of billions fits the heap. Not thread-safe.
+ * Every latency of one region, exactly. Each takes four bytes until there are many, and then the
+ * usual ones become a count for each microsecond. Not thread-safe.
  */
 public final class Latencies {
   private static final int MAX_CHUNK = 1 << 15;
   private static final int DIGIT_BITS = 11;
-  private static final int COUNTED_BELOW = 1 << 20;
+
+  /** The counts fit a processor's own cache, and as many latencies are counted at a time. */
+  private static final int COUNTED_BELOW_US = 1 << 18;
 
   // Invariant: a chunk in this list is full and never changes, so tallies may share it.
   private final List<int[]> chunks = new ArrayList<>();
@@ -20,8 +22,10 @@ public final class Latencies {
   private int openSize;
   // Those that do not fit an int: 36 minutes and more.
   private final List<Long> huge = new ArrayList<>();
-  // By value, how many there are besides those in the chunks. Empty until that saves memory.
-  private long[] counts = new long[0];
+  private int[] countsByUs = {};
+  // The chunks before this one were left over from counting.
+  private int siftedChunks;
+  private long unsifted;
   private long size;
 
   Latencies() {}
@@ -33,7 +37,7 @@ public final class Latencies {
       return;
     }
     if (openSize == open.length) {
-      chunks.add(open);
+      addChunk(open);
       open = new int[Math.min(MAX_CHUNK, 2 * open.length)];
       openSize = 0;
     }
@@ -41,33 +45,44 @@ public final class Latencies {
   }
 
   void addAll(Latencies other) {
+    other.allChunks().forEach(this::addChunk);
+    if (countsByUs.length == 0) {
+      countsByUs = other.countsByUs.clone();
+    } else if (other.countsByUs.length > 0) {
+      Arrays.setAll(countsByUs, us -> Math.addExact(countsByUs[us], other.countsByUs[us]));
+    }
     huge.addAll(other.huge);
     size += other.size;
-    if (size <= 4L * COUNTED_BELOW) {
-      chunks.addAll(other.allChunks());
-      return;
-    }
-    if (counts.length == 0) {
-      counts = new long[COUNTED_BELOW];
-      chunks.replaceAll(this::countSmallValues);
-    }
-    other.allChunks().forEach(chunk -> chunks.add(countSmallValues(chunk)));
-    for (int value = 0; value < other.counts.length; value++) {
-      counts[value] += other.counts[value];
-    }
   }
 
-  /** Returns the others. */
-  private int[] countSmallValues(int[] chunk) {
-    IntStream.Builder large = IntStream.builder();
-    for (int value : chunk) {
-      if (value < COUNTED_BELOW) {
-        counts[value]++;
-      } else {
-        large.add(value);
+  private void addChunk(int[] chunk) {
+    chunks.add(chunk);
+    unsifted += chunk.length;
+    if (unsifted < COUNTED_BELOW_US) {
+      return;
+    }
+    int[] counts = countsByUs.length == 0 ? new int[COUNTED_BELOW_US] : countsByUs;
+    IntStream.Builder rest = IntStream.builder();
+    List<int[]> fresh = chunks.subList(siftedChunks, chunks.size());
+    for (int[] values : fresh) {
+      for (int us : values) {
+        if (us < counts.length) {
+          counts[us] = Math.incrementExact(counts[us]);
+        } else {
+          rest.add(us);
+        }
       }
     }
-    return large.build().toArray();
+    fresh.clear();
+    chunks.add(rest.build().toArray());
+    countsByUs = counts;
+    siftedChunks = chunks.size();
+    unsifted = 0;
+  }
+
+  long heapBytes() {
+    long listed = open.length + chunks.stream().mapToLong(chunk -> chunk.length).sum();
+    return Integer.BYTES * (listed + countsByUs.length);
   }
 
   public long size() {
@@ -97,21 +112,20 @@ public final class Latencies {
 
   private long[] countDigits(long prefix, int shift) {
     long[] digits = new long[1 << DIGIT_BITS];
-    for (int[] chunk : allChunks()) {
-      for (int value : chunk) {
-        addDigit(digits, prefix, value >> shift, 1);
+    for (int us = 0; us < countsByUs.length; us++) {
+      if (us >> shift >> DIGIT_BITS == prefix) {
+        digits[us >> shift & ((1 << DIGIT_BITS) - 1)] += countsByUs[us];
       }
     }
-    for (int value = 0; value < counts.length; value++) {
-      addDigit(digits, prefix, value >> shift, counts[value]);
+    for (int[] chunk : allChunks()) {
+      for (int value : chunk) {
+        int top = value >> shift;
+        if (top >> DIGIT_BITS == prefix) {
+          digits[top & ((1 << DIGIT_BITS) - 1)]++;
+        }
+      }
     }
     return digits;
-  }
-
-  private static void addDigit(long[] digits, long prefix, int top, long times) {
-    if (top >> DIGIT_BITS == prefix) {
-      digits[top & ((1 << DIGIT_BITS) - 1)] += times;
-    }
   }
 
   private List<int[]> allChunks() {

@@ -7,14 +7,36 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ExactTallyTest {
+  @Test
+  void latenciesKeepTheirExactRanksWhenTheyAreCountedAndMerged() {
+    long[] values =
+        new Random(1).doubles(1_500_000).mapToLong(share -> (long) Math.exp(14 * share)).toArray();
+    Latencies all = new Latencies();
+    int from = 0;
+    for (int to : new int[] {1000, 600_000, 700_000, values.length}) {
+      Latencies part = new Latencies();
+      Arrays.stream(values, from, to).forEach(part::add);
+      all.addAll(part);
+      from = to;
+    }
+
+    Arrays.sort(values);
+    for (int rank = values.length; rank > 0; rank -= 14_999) {
+      assertThat(all.smallest(rank)).isEqualTo(values[rank - 1]);
+    }
+    assertThat(all.heapBytes()).isLessThan(2L * values.length);
+  }
+
   @Test
   void aWholeBatchCountsAsItsEventsDoOneByOne() {
     BatchBuilder builder = new BatchBuilder();
