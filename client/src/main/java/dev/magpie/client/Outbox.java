@@ -40,8 +40,9 @@ final class Outbox {
    *
    * @param earliestMs the time of the earliest event since the cut before
    * @param latestMs the time of the event that was recorded last
+   * @param disorderMs the most by which an event since the cut before was older than an earlier one
    */
-  record Recorded(long accepted, long earliestMs, long latestMs) {}
+  record Recorded(long accepted, long earliestMs, long latestMs, long disorderMs) {}
 
   private static final int FULL_EVENTS = 10_000;
   private static final int FULL_BYTES = 256 << 10;
@@ -95,6 +96,8 @@ final class Outbox {
   private long stragglersBeforeMs = Long.MIN_VALUE;
   private long earliestSinceCutMs = Long.MAX_VALUE;
   private long latestMs;
+  private long newestMs = Long.MIN_VALUE;
+  private long disorderSinceCutMs;
   private boolean closed;
   private boolean abandoned;
 
@@ -140,6 +143,8 @@ final class Outbox {
       return Admission.DROPPED;
     }
     latestMs = timeMs;
+    newestMs = Math.max(newestMs, timeMs);
+    disorderSinceCutMs = Math.max(disorderSinceCutMs, newestMs - timeMs);
     accepted++;
     pending++;
     if (draft.events.size() >= FULL_EVENTS || draft.bytes >= FULL_BYTES) {
@@ -224,7 +229,10 @@ final class Outbox {
   synchronized Recorded cut(long stragglersBeforeMs) {
     this.stragglersBeforeMs = stragglersBeforeMs;
     cut();
-    Recorded recorded = new Recorded(accepted, earliestSinceCutMs, latestMs);
+    Recorded recorded = new Recorded(accepted, earliestSinceCutMs, latestMs, disorderSinceCutMs);
+    disorderSinceCutMs = 0;
+    // Or one event that is dated far ahead would make all others seem out of order.
+    newestMs = Math.min(newestMs, latestMs);
     earliestSinceCutMs = Long.MAX_VALUE;
     return recorded;
   }

@@ -14,6 +14,12 @@ final class Rhythm {
   private static final long FIRST_AFTER_WINDOW_MS = 10;
   private static final long LAST_AFTER_WINDOW_MS = 30;
 
+  // A client whose batches have so many events also cuts one this long before a window's end. That
+  // halves what the cluster must save between the end and the result.
+  private static final long MANY_EVENTS = 512;
+  private static final long LEAST_BEFORE_END_CUT_MS = 70;
+  private static final long MOST_BEFORE_END_CUT_MS = 190;
+
   // Receipts that take longer than this are a sign of a busy cluster.
   private static final long PROMPT_MS = 200;
   // For this long, events of the last window may still be recorded, and must not miss its seal.
@@ -22,6 +28,8 @@ final class Rhythm {
   private final long intervalMs;
   private final long phaseMs;
   private final long afterWindowMs;
+  private final long beforeEndCutMs;
+  private boolean cutsMany;
   private long windowMs;
   private long lastCutMs;
 
@@ -29,6 +37,8 @@ final class Rhythm {
     this.intervalMs = intervalMs;
     phaseMs = toStep(random.nextLong(intervalMs));
     afterWindowMs = toStep(random.nextLong(FIRST_AFTER_WINDOW_MS, LAST_AFTER_WINDOW_MS + STEP_MS));
+    beforeEndCutMs =
+        LEAST_BEFORE_END_CUT_MS + phaseMs % (MOST_BEFORE_END_CUT_MS - LEAST_BEFORE_END_CUT_MS);
   }
 
   private static long toStep(long timeMs) {
@@ -58,6 +68,11 @@ final class Rhythm {
     return true;
   }
 
+  /** Tells how many events the client gathers in an interval. */
+  void learnRate(double eventsPerMs) {
+    cutsMany = eventsPerMs * intervalMs >= MANY_EVENTS;
+  }
+
   /** The first cut after now, by the monotonic clock. */
   long nextCutMs(long nowMs, long wallClockMs) {
     long regularInMs = intervalMs - Math.floorMod(nowMs - phaseMs, intervalMs);
@@ -69,7 +84,11 @@ final class Rhythm {
     if (sinceEndCutMs + regularInMs < slackMs(intervalMs)) {
       regularInMs += intervalMs;
     }
-    return nowMs + (endCutInMs - regularInMs < slackMs(intervalMs) ? endCutInMs : regularInMs);
+    if (endCutInMs - regularInMs >= slackMs(intervalMs)) {
+      return nowMs + regularInMs;
+    }
+    long earlyCutInMs = endCutInMs - beforeEndCutMs;
+    return nowMs + (cutsMany && earlyCutInMs > slackMs(intervalMs) ? earlyCutInMs : endCutInMs);
   }
 
   /**

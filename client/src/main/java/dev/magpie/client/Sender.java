@@ -413,6 +413,7 @@ final class Sender implements Host.Guest, EventLoop.Client {
   private void cut(long nowMs) {
     long wallClockMs = host.wallClockMs();
     watermark.noteCut(nowMs, wallClockMs, outbox.cut(rhythm.stragglersBeforeMs(wallClockMs)));
+    rhythm.learnRate(watermark.eventsPerMs());
     if (watermark.ms() < rhythm.stragglersBeforeMs(wallClockMs)) {
       // The result of the window that has ended waits for the watermark.
       cutAtMs = Math.min(cutAtMs, rhythm.stragglerCutMs(nowMs, wallClockMs));

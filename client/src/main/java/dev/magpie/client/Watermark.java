@@ -23,11 +23,17 @@ final class Watermark {
   private double recentEvents;
   private double recentMs;
   private double lagMs;
+  private double disorderMs;
   private long markMs = Batch.NO_WATERMARK;
 
   /** As of the last cut. */
   long ms() {
     return markMs;
+  }
+
+  /** Of the last few seconds. */
+  double eventsPerMs() {
+    return recentEvents / Math.max(1, recentMs);
   }
 
   void noteCut(long nowMs, long wallClockMs, Outbox.Recorded recorded) {
@@ -38,12 +44,19 @@ final class Watermark {
       // By how much the last cut would have been wrong without a lag.
       double missedMs = (double) presentMs - (double) recorded.earliestMs();
       lagMs = Math.min(MAX_LAG_MS, Math.max(lagMs * kept, missedMs));
+      disorderMs *= kept;
     }
+    disorderMs = Math.min(MAX_LAG_MS, Math.max(disorderMs, (double) recorded.disorderMs()));
     double silentMs = (double) wallClockMs - (double) recorded.latestMs();
     boolean heldUp =
         silentMs < MAX_LAG_MS && silentMs * recentEvents > SUSPICIOUS_EVENTS * recentMs;
     presentMs = heldUp ? recorded.latestMs() : wallClockMs;
     markMs = Math.max(presentMs - Math.round(lagMs), wallClockMs - MAX_LAG_MS);
+    if (recorded.accepted() > 0 && recorded.latestMs() <= wallClockMs) {
+      // However late it records, an application is done with all before its last event, but for
+      // how far it is seen to record out of order.
+      markMs = Math.max(markMs, recorded.latestMs() - Math.round(2 * disorderMs));
+    }
     cutAtMs = nowMs;
     accepted = recorded.accepted();
   }

@@ -292,6 +292,34 @@ class SenderTest {
   }
 
   @Test
+  void anEarlierHoldUpDoesNotDelayTheWatermarkOfAnApplicationThatRecordsInOrder() {
+    World world = new World(1, 100);
+    for (long timeMs = 0; timeMs < 12_000; timeMs++) {
+      long lagMs = timeMs < 9_500 ? 300 : 0;
+      world.host.run(Math.max(0, timeMs + lagMs + timeMs / 9_000 * lagMs - world.host.nowMs()));
+      world.record(timeMs, "r");
+    }
+    world.assertWatermarksHoldFor(10_000);
+    assertThat(world.doneAtMs(10_000)).isLessThan(10_150);
+  }
+
+  @Test
+  void aBusyClientSendsMostOfAWindowsLastEventsBeforeItsEnd() {
+    for (long seed = 0; seed < 30; seed++) {
+      World world = new World(seed, 500);
+      while (world.host.nowMs() < 11_000) {
+        world.record("r");
+        world.record("r");
+        world.host.run(1);
+      }
+      assertThat(world.host.stored.values())
+          .hasSizeLessThanOrEqualTo(26)
+          .filteredOn(stored -> stored.atMs() > 10_000)
+          .allMatch(stored -> stored.batch().earliestMs() >= 9_770);
+    }
+  }
+
+  @Test
   void aBacklogsWatermarksAreTrueOfItsLaterBatches() {
     World world = new World(1, 500);
     world.load(1_000);
