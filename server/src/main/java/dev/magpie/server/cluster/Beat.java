@@ -24,13 +24,8 @@ public final class Beat {
     return ENTRIES_MS - Math.floorMod(timeMs, ENTRIES_MS);
   }
 
-  /**
-   * How long to hold pieces for another node's group. In a large cluster they all leave just ahead
-   * of a beat, since the owner would only keep them until then. In a small one they leave at once.
-   */
-  public static long holdMs(ClusterView view, long timeMs) {
-    return view.members().size() > Crowd.LARGE
-        ? PERIOD_MS - Math.floorMod(timeMs + LEAD_MS, PERIOD_MS)
-        : 0;
+  /** How long until a message must leave that is to reach a group's owner for its next beat. */
+  public static long untilLastCallMs(long timeMs) {
+    return PERIOD_MS - Math.floorMod(timeMs + LEAD_MS, PERIOD_MS);
   }
 }

@@ -5,6 +5,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Beat;
+import dev.magpie.server.cluster.Crowd;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Refused;
 import dev.magpie.server.runtime.Retry;
@@ -26,6 +27,12 @@ final class Courier {
   private static final long TICK_MS = 5;
   private static final long RETRY_PAUSE_MS = 50;
   private static final int MESSAGE_BYTES = 1 << 20;
+
+  /** For so long after the owner's last answer, more pieces are expected. */
+  private static final long BUSY_MS = 2 * Beat.PERIOD_MS;
+
+  /** For so long after a window's end, its result may be waiting for any piece. */
+  private static final long CLOSING_MS = 200;
 
   private record Parcel(Batch batch, long deadlineMs, CompletableFuture<OpenWindows> answer) {}
 
@@ -50,6 +57,7 @@ final class Courier {
   private final List<Trip> trips = new ArrayList<>();
   private long failedEpoch = -1;
   private long pauseEndMs;
+  private volatile long busyUntilMs = Long.MIN_VALUE;
 
   Courier(Context context, OwnerRoutes routes, Loop loop, int group) {
     this.context = context;
@@ -73,8 +81,22 @@ final class Courier {
     }
   }
 
+  /**
+   * A busy owner keeps pieces until its next beat anyway, so they leave together just ahead of it.
+   * That is not worth the delay for a lone piece, while a window closes or while the owner fails,
+   * except in a large cluster, where each owner hears from many nodes.
+   */
   private long holdMs() {
-    return Beat.holdMs(context.directory().view(), context.timeMs());
+    long timeMs = context.timeMs();
+    long holdMs = Beat.untilLastCallMs(timeMs);
+    if (context.directory().view().members().size() > Crowd.LARGE) {
+      return holdMs;
+    }
+    long windowMs = context.layout().windowMs();
+    long intoWindowMs = Math.floorMod(timeMs, windowMs);
+    return loop.nowMs() < busyUntilMs && intoWindowMs >= CLOSING_MS
+        ? Math.min(holdMs, windowMs - intoWindowMs)
+        : 0;
   }
 
   private void tick() {
@@ -123,6 +145,7 @@ final class Courier {
     if (!trips.remove(trip)) {
       return;
     }
+    busyUntilMs = loop.nowMs() + BUSY_MS;
     for (int i = 0; i < trip.parcels.size(); i++) {
       Parcel parcel = trip.parcels.get(i);
       Refused refused = outcomes.refused().get(i);
@@ -144,6 +167,7 @@ final class Courier {
 
   private void sendAgain(Parcel parcel, Trip failed, String reason) {
     failedEpoch = failed.epoch;
+    busyUntilMs = Long.MIN_VALUE;
     pauseEndMs = loop.nowMs() + RETRY_PAUSE_MS;
     if (loop.nowMs() < parcel.deadlineMs()) {
       waiting.add(parcel);
