@@ -18,7 +18,7 @@ public final class BatchBuilder {
 
   private static final byte[] NO_FLAGS = {};
 
-  private final ByteSink events = new ByteSink(256);
+  private final ByteSink events;
   private final List<String> regions = new ArrayList<>();
   private final Map<String, Integer> furtherRegions = new HashMap<>();
   // By event, up to at least the last that has any.
@@ -29,6 +29,15 @@ public final class BatchBuilder {
   // The next event is most likely of this region, and the list may have left the cache.
   private @Nullable String lastRegion;
   private int lastRegionIndex;
+
+  public BatchBuilder() {
+    this(256);
+  }
+
+  /** With room for so many {@link #eventBytes} at first. */
+  public BatchBuilder(int expectedBytes) {
+    events = new ByteSink(expectedBytes);
+  }
 
   public void add(Event event) {
     byte[] merchant = event.merchant().getBytes(UTF_8);

@@ -58,6 +58,22 @@ public final class Words {
     return Long.numberOfTrailingZeros(borrows & ~word & TOP_BITS) >>> 3;
   }
 
+  /** How many decimal digits the word begins with. */
+  public static int countDigits(long word) {
+    long ones = TOP_BITS >>> 7;
+    long values = word ^ ('0' * ones);
+    // A byte above 9 reaches its top bit, and no byte below the first of them carries.
+    return Long.numberOfTrailingZeros(((values + 0x76 * ones) | values) & TOP_BITS) >>> 3;
+  }
+
+  /** The number that the word's first 1 to 8 bytes spell, which must be decimal digits. */
+  public static long valueOfDigits(long word, int count) {
+    long digits = (word & 0x0F0F_0F0F_0F0F_0F0FL) << (Long.SIZE - Byte.SIZE * count);
+    long pairs = (10 * digits + (digits >>> 8)) & 0x00FF_00FF_00FF_00FFL;
+    long fours = (100 * pairs + (pairs >>> 16)) & 0x0000_FFFF_0000_FFFFL;
+    return (10_000 * fours + (fours >>> 32)) & 0xFFFF_FFFFL;
+  }
+
   /** The number that four bytes begin with. {@code ends} has those top bits that they lack. */
   static int varintIn(int bytes, int ends) {
     int own = bytes & (ends ^ (ends - 1));

@@ -29,7 +29,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +68,28 @@ class BinaryTest extends ServedApi {
     }
     int seconds = (int) ((System.nanoTime() - startNanos) / 1_000_000_000);
     assertThat(backend.hintsAsked.get()).isBetween(1, seconds + 1);
+  }
+
+  @Test
+  void receiptsStayWholeAndInOrderWhenTheyFillTheSocket() throws Exception {
+    int batches = 8000;
+    // Each window's step takes seven bytes, so the receipts exceed any socket's buffers.
+    List<Receipt.Redated> redated =
+        IntStream.range(0, 110).mapToObj(i -> new Receipt.Redated(i, (i + 1L) << 45)).toList();
+    Receipt receipt = new Receipt(redated.size(), redated);
+    backend.saver = batch -> CompletableFuture.completedFuture(receipt);
+    Socket socket = open();
+    int sent = 0;
+    // One at a time, so that each receipt is the only one owed, until the node stops reading.
+    do {
+      say(socket, frame(batch(sent++, 1)));
+    } while (sent < batches && backend.received.poll(300, TimeUnit.MILLISECONDS) != null);
+
+    for (int sequence = 0; sequence < sent; sequence++) {
+      Reply.Saved saved = (Reply.Saved) read(socket);
+      assertThat(saved.sequence()).isEqualTo(sequence);
+      assertThat(saved.receipt()).isEqualTo(receipt);
+    }
   }
 
   @Test

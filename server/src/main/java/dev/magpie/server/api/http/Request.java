@@ -1,5 +1,6 @@
 package dev.magpie.server.api.http;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Limits;
@@ -33,8 +34,15 @@ public record Request(
     Grant grant,
     SocketAddress caller,
     @Nullable Credit credit) {
+  private static final CharMatcher UNREMARKABLE = CharMatcher.inRange('&', '~');
+
   public Request with(Credit granted) {
     return new Request(method, path, query, headers, body, grant, caller, granted);
+  }
+
+  /** The same head, with as much of its body as has come. */
+  public Request with(byte[] bytes, Grant admitted) {
+    return new Request(method, path, query, headers, bytes, admitted, caller, credit);
   }
 
   public static Request of(HttpRequest head, byte[] body, Grant grant, SocketAddress caller) {
@@ -64,6 +72,9 @@ public record Request(
    * has a fragment, is refused: a name in it would be taken for another.
    */
   private static String escaped(String target) {
+    if (UNREMARKABLE.matchesAllOf(target)) {
+      return target;
+    }
     StringBuilder text = new StringBuilder(target.length());
     ByteBuffer meant = ByteBuffer.allocate(target.length());
     for (int i = 0; i < target.length(); i++) {

@@ -17,6 +17,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -47,6 +48,8 @@ final class Gate implements HeldBytes.Holder {
     // senders that give up and call again must not use up the slots.
     private final AtomicInteger abandonedSends = new AtomicInteger();
     private final int mostAbandonedSends;
+    // The latest that was found to be local. Most requests repeat it.
+    private volatile String localAuthority = "";
 
     Port(InetSocketAddress address, @Nullable ApiSecurity security, Limits limits) {
       this.address = address;
@@ -109,8 +112,11 @@ final class Gate implements HeldBytes.Holder {
       admit(words.length == 2 && words[0].equalsIgnoreCase("Bearer") ? words[1] : null, scope);
       return;
     }
-    if (port.address.getAddress().isLoopbackAddress()) {
-      requireLocal(headers.get("Host", ""));
+    if (port.address.getAddress().isLoopbackAddress()
+        && !headers.contains(HttpHeaderNames.HOST, port.localAuthority, false)) {
+      String authority = headers.get(HttpHeaderNames.HOST, "");
+      requireLocal(authority);
+      port.localAuthority = authority;
     }
     if (scope == Scope.INGEST) {
       admitSend();

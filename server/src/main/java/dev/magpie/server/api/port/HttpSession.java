@@ -28,6 +28,8 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -36,10 +38,12 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +59,10 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   private static final HttpRequest NO_REQUEST =
       new DefaultHttpRequest(HTTP_1_1, HttpMethod.GET, "/");
 
+  private static final AsciiString CACHE_CONTROL = AsciiString.cached("Cache-Control");
+  private static final AsciiString TYPE_OPTIONS = AsciiString.cached("X-Content-Type-Options");
+  private static final AsciiString NO_SNIFFING = AsciiString.cached("nosniff");
+
   private final Connection connection;
   private final Channel channel;
   private final SocketAddress caller;
@@ -68,6 +76,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
 
   private HttpRequest head = NO_REQUEST;
+  private @Nullable Request parsedHead;
   private int bodyLimit;
   private boolean hasEvents;
   // Whether the body may yet ask for credit by its beginning, and so wait in its socket.
@@ -212,16 +221,19 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   }
 
   private Request requestSoFar() {
-    return Request.of(head, body.toBytes(), connection.gate().grant(), caller);
+    return Objects.requireNonNull(parsedHead).with(body.toBytes(), connection.gate().grant());
   }
 
   private CompletableFuture<Response> handle(@Nullable Credit credit) {
     if (credit == null) {
       return router.answer(requestSoFar());
     }
+    Request request = requestSoFar().with(credit);
+    // The credit pays for the body. Kept until its answer, it would be copied by the collector.
+    body.dropBytes();
     // It may be refused before anyone has used the credit.
     return CompletableFuture.completedFuture(credit)
-        .thenCompose(same -> router.answer(requestSoFar().with(credit)))
+        .thenCompose(same -> router.answer(request))
         .whenComplete((response, failure) -> credit.cancel());
   }
 
@@ -232,6 +244,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
     Grpc.route(request);
     // Before any of the body is taken, so that strangers cannot use up the room for bodies.
     Request bare = Request.of(request, StreamedBody.END, Grant.ANYONE, caller);
+    parsedHead = bare;
     router.checkCluster(bare);
     Scope scope = router.scopeFor(bare);
     hasEvents = scope == Scope.INGEST && request.method().equals(HttpMethod.POST);
@@ -381,9 +394,9 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   }
 
   private HttpResponse withHeaders(HttpResponse start, Response response) {
-    start.headers().set("Cache-Control", "no-store").set("X-Content-Type-Options", "nosniff");
+    start.headers().add(CACHE_CONTROL, HttpHeaderValues.NO_STORE).add(TYPE_OPTIONS, NO_SNIFFING);
     response.headers().forEach(start.headers()::set);
-    String origin = head.headers().get("Origin");
+    String origin = head.headers().get(HttpHeaderNames.ORIGIN);
     if (router.mayRead(origin)) {
       start
           .headers()
@@ -405,6 +418,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
   private void answered() {
     closeStream();
     head = NO_REQUEST;
+    parsedHead = null;
     hasEvents = false;
     if (lastRequest) {
       connection.finish();
@@ -479,6 +493,7 @@ final class HttpSession extends ChannelInboundHandlerAdapter implements HeldByte
     }
     // From now on the session counts only as an idle connection.
     head = NO_REQUEST;
+    parsedHead = null;
     closeStream();
     pipelined.forEach(ReferenceCountUtil::release);
     pipelined.clear();

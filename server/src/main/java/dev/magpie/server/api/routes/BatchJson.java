@@ -46,13 +46,17 @@ final class BatchJson {
 
   /** A batch as far as it has been read. */
   static final class Fields {
-    final BatchBuilder events = new BatchBuilder();
+    final BatchBuilder events;
     String source = "";
     String session = "";
     long sequence;
     boolean mayDiffer;
     long watermarkMs = Batch.NO_WATERMARK;
     long stampMs = Batch.NO_STAMP;
+
+    Fields(int jsonBytes) {
+      events = new BatchBuilder(Math.min(Batch.MAX_BYTES, jsonBytes / 3));
+    }
 
     void checkRoom() {
       if (events.size() == Batch.MAX_EVENTS || events.eventBytes() > Batch.MAX_BYTES) {
@@ -69,7 +73,7 @@ final class BatchJson {
   }
 
   private final JsonParser json;
-  private final Fields batch = new Fields();
+  private final Fields batch = new Fields(0);
 
   private BatchJson(JsonParser json) {
     this.json = json;

@@ -6,8 +6,6 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.credit.Claim;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the claim of a batch in JSON, without parsing its events. */
@@ -18,7 +16,8 @@ public final class JsonClaims {
   /** The first time is looked for only in so much, since it is only a hint. */
   private static final int START_BYTES = 1024;
 
-  private static final Pattern TIME = Pattern.compile("\"time_ms\"\\s*:\\s*(\\d{1,15})");
+  private static final String TIME_KEY = "\"time_ms\"";
+  private static final int MAX_TIME_DIGITS = 15;
 
   private JsonClaims() {}
 
@@ -37,10 +36,23 @@ public final class JsonClaims {
   }
 
   private static Claim claim(Request request, String source, byte[] json, int bytes) {
-    Matcher time =
-        TIME.matcher(new String(json, 0, Math.min(START_BYTES, json.length), ISO_8859_1));
-    long firstMs = time.find() ? Long.parseLong(time.group(1)) : Claim.UNKNOWN_TIME;
-    return new Claim(request.grant().token(), source, idOf(source, json), bytes, firstMs);
+    return new Claim(request.grant().token(), source, idOf(source, json), bytes, firstTimeIn(json));
+  }
+
+  private static long firstTimeIn(byte[] json) {
+    int end = Math.min(START_BYTES, json.length);
+    int key = new String(json, 0, end, ISO_8859_1).indexOf(TIME_KEY);
+    int from = key < 0 ? end : key + TIME_KEY.length();
+    while (from < end && (json[from] == ':' || Character.isWhitespace(json[from]))) {
+      from++;
+    }
+    end = Math.min(end, from + MAX_TIME_DIGITS);
+    long timeMs = 0;
+    int at = from;
+    for (; at < end && json[at] >= '0' && json[at] <= '9'; at++) {
+      timeMs = 10 * timeMs + json[at] - '0';
+    }
+    return at > from ? timeMs : Claim.UNKNOWN_TIME;
   }
 
   private static @Nullable BatchId idOf(String source, byte[] json) {

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Words;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ final class PlainBatchJson {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int MAX_DIGITS = 18;
   private static final int END = -1;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> 10 * power).limit(Long.BYTES + 1).toArray();
 
   private static final Key[] BATCH_KEYS = keysOf(BatchJson.BATCH_KEYS);
   private static final Key[] EVENT_KEYS = keysOf(BatchJson.EVENT_KEYS);
@@ -38,14 +41,23 @@ final class PlainBatchJson {
   }
 
   private final byte[] json;
-  private final BatchJson.Fields batch = new BatchJson.Fields();
+  private final BatchJson.Fields batch;
   // The regions so far, each in a slot that its last bytes pick, and where each stood in the input.
   private final String[] regions = new String[32];
   private final int[] regionOffsets = new int[regions.length];
   private int at;
+  // Of the event before. Most events repeat its region, and all its text between their values.
+  private String lastRegion = "";
+  private int lastRegionAt;
+  private int lastRegionLength;
+  private int valueCount;
+  private final int[] valueKeys = new int[EVENT_KEYS.length];
+  private final int[] gapOffsets = new int[EVENT_KEYS.length];
+  private final int[] gapLengths = new int[EVENT_KEYS.length];
 
   private PlainBatchJson(byte[] json) {
     this.json = json;
+    batch = new BatchJson.Fields(json.length);
   }
 
   private static Key[] keysOf(List<String> names) {
@@ -97,7 +109,6 @@ final class PlainBatchJson {
 
   /** Its values are checked when the batch is made. */
   private void readEvent() {
-    take('{');
     long timeMs = 0;
     int merchant = 0;
     int merchantLength = 0;
@@ -105,8 +116,7 @@ final class PlainBatchJson {
     long latencyUs = 0;
     boolean failed = false;
     int seen = 0;
-    do {
-      int key = readKey(EVENT_KEYS, seen);
+    for (int place = 0, key; (key = nextEventKey(place, seen)) != END; place++) {
       seen |= 1 << key;
       // In the order of the keys.
       switch (key) {
@@ -115,7 +125,7 @@ final class PlainBatchJson {
           merchant = string();
           merchantLength = at - 1 - merchant;
         }
-        case 2 -> region = regionFrom(string());
+        case 2 -> region = region();
         case 3 -> latencyUs = number();
         case 4 -> failed = flag();
         default -> {
@@ -123,9 +133,66 @@ final class PlainBatchJson {
           skipValue();
         }
       }
-    } while (hasMoreBefore('}'));
+    }
     require(Integer.numberOfTrailingZeros(~seen) >= BatchJson.REQUIRED_EVENT_KEYS);
     batch.events.add(timeMs, json, merchant, merchantLength, region, latencyUs, failed);
+  }
+
+  /** As {@link #readKey}, from an event's start or from the end of a value. */
+  private int nextEventKey(int place, int seen) {
+    if (place < valueCount && passes(gapOffsets[place], gapLengths[place])) {
+      return valueKeys[place];
+    }
+    if (place > 0 && peekIs('}')) {
+      at++;
+      return END;
+    }
+    return learnEventKey(place, seen);
+  }
+
+  private boolean peekIs(char expected) {
+    return at < json.length && json[at] == expected;
+  }
+
+  /** The places after this one are forgotten, so those that are known never repeat a key. */
+  private int learnEventKey(int place, int seen) {
+    int from = at;
+    if (place == 0) {
+      take('{');
+    } else if (!hasMoreBefore('}')) {
+      return END;
+    }
+    int key = readKey(EVENT_KEYS, seen);
+    if (place < valueKeys.length) {
+      valueKeys[place] = key;
+      gapOffsets[place] = from;
+      gapLengths[place] = at - from;
+      valueCount = place + 1;
+    }
+    return key;
+  }
+
+  /** Moves past a repetition of this earlier text, if one follows and it is 8 to 16 bytes long. */
+  private boolean passes(int offset, int length) {
+    int last = length - Long.BYTES;
+    if (last < 0
+        || last > Long.BYTES
+        || at + length > json.length
+        || Words.get(json, at) != Words.get(json, offset)
+        || Words.get(json, at + last) != Words.get(json, offset + last)) {
+      return false;
+    }
+    at += length;
+    return true;
+  }
+
+  private String region() {
+    if (!passes(lastRegionAt, lastRegionLength)) {
+      lastRegionAt = at;
+      lastRegion = regionFrom(string());
+      lastRegionLength = at - lastRegionAt;
+    }
+    return lastRegion;
   }
 
   /** Reads up to the value. Returns the key's index, or the number of keys for an unknown one. */
@@ -202,6 +269,14 @@ final class PlainBatchJson {
     int start = at;
     int end = start;
     long value = 0;
+    for (int digits = Long.BYTES; digits == Long.BYTES && end + Long.BYTES <= json.length; ) {
+      long word = Words.get(json, end);
+      digits = Words.countDigits(word);
+      if (digits > 0) {
+        value = value * POWERS_OF_TEN[digits] + Words.valueOfDigits(word, digits);
+        end += digits;
+      }
+    }
     for (int digit; end < json.length && (digit = (char) (json[end] - '0')) <= 9; end++) {
       value = 10 * value + digit;
     }
