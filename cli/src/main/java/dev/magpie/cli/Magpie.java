@@ -11,6 +11,8 @@ import dev.magpie.cli.admin.RegionsCommand;
 import dev.magpie.cli.admin.RemoveCommand;
 import dev.magpie.cli.admin.ReplaceVoterCommand;
 import dev.magpie.cli.admin.UpgradeCommand;
+import dev.magpie.cli.backup.BackupCommand;
+import dev.magpie.cli.backup.RestoreCommand;
 import dev.magpie.cli.lab.BenchCommand;
 import dev.magpie.cli.lab.DemoCommand;
 import dev.magpie.cli.lab.FoldCommand;
@@ -79,6 +81,8 @@ public final class Magpie {
           GiveUpCommand.class,
           LeapCommand.class,
           UpgradeCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           MigrateCommand.class,
           BridgeCommand.class,
           LoadCommand.class,

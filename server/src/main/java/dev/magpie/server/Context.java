@@ -49,6 +49,9 @@ public record Context(
   /** And this one, for the rare result that is too large for its own entry. */
   public static final String OVERFLOW_LOG = "overflow";
 
+  /** And this one, only if a backup was restored. */
+  public static final String RESTORED_LOG = "restored";
+
   public static String groupLog(int group) {
     return "group-" + group;
   }
@@ -64,7 +67,7 @@ public record Context(
   public static List<String> allLogsOf(Layout layout) {
     return Stream.concat(
             logsOf(layout).stream(),
-            Stream.of(SUMMARIES_LOG, BLOCKS_LOG, OVERFLOW_LOG, HISTORY_LOG))
+            Stream.of(SUMMARIES_LOG, BLOCKS_LOG, OVERFLOW_LOG, HISTORY_LOG, RESTORED_LOG))
         .toList();
   }
 

@@ -46,6 +46,7 @@ class OpenApiIT {
       long window = writes(rig, caller);
       rig.awaitPublished(window + 2);
       reads(caller, window);
+      restore(caller, window);
       nodes(rig, caller);
       assertThat(caller.contract.succeeded)
           .containsExactlyInAnyOrderElementsOf(
@@ -142,6 +143,26 @@ class OpenApiIT {
     caller.call(400, "DELETE", "/v1/nodes/%ff");
     caller.call(400, "POST", "/v1/nodes/%ff/give-up");
     caller.call(404, "GET", "/assets/any/none.js");
+  }
+
+  private static void restore(Caller caller, long window) throws Exception {
+    caller.until(200, "GET", "/v1/summary?from=" + window + "&to=" + window);
+    caller.until(200, "GET", "/v1/summary?from=0&to=0");
+    caller.until(200, "GET", "/v1/restore");
+    String plan =
+        "{'backup':'b','window_ms':1000,'runs':[{'kind':'results','from':%d,'windows':1,'pieces':1}]}"
+            .replace('\'', '"');
+    caller.call(400, "PUT", "/v1/restore", "{}");
+    caller.call(409, "PUT", "/v1/restore", plan.formatted(window));
+    eventually(() -> caller.call(200, "PUT", "/v1/restore", plan.formatted(7)));
+    String piece =
+        "{'backup':'b','index':0,'results':['{\\'window\\':%d,\\'start_ms\\':%<d000}']}"
+            .replace('\'', '"');
+    eventually(() -> caller.call(400, "POST", "/v1/restore", piece.formatted(8)));
+    eventually(
+        () ->
+            assertThat(caller.call(200, "POST", "/v1/restore", piece.formatted(7)))
+                .contains("\"done\":true"));
   }
 
   /** A fourth node takes the third's seat, and the third is then given up and removed. */

@@ -12,6 +12,7 @@ import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.cluster.RegionRegistry;
 import dev.magpie.server.credit.Credits;
 import dev.magpie.server.metrics.Page;
+import dev.magpie.server.restore.Restores;
 import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.time.ClusterClock;
@@ -48,6 +49,14 @@ public interface Backend {
 
   /** The cluster's first window, whether or not its result has expired. */
   long firstWindow();
+
+  /**
+   * The first window of a restored backup, or else the cluster's own. Once this has completed, the
+   * other methods know of a restore that concerns the given window.
+   */
+  CompletableFuture<Long> lookForRestored(long window);
+
+  Restores restores();
 
   /** The time of day that the cluster agrees on. */
   long timeMs();

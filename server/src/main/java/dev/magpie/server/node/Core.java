@@ -19,6 +19,8 @@ import dev.magpie.server.publish.Publisher;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.query.Queries;
 import dev.magpie.server.query.ScanThreads;
+import dev.magpie.server.restore.RestoredPast;
+import dev.magpie.server.restore.Restores;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
@@ -65,6 +67,8 @@ public final class Core {
   private final Replays replays;
   private final Rollups rollups;
   private final Queries queries;
+  private final Restores restores;
+  private final RestoredPast past;
   private final @Nullable FailoverController failover;
 
   /**
@@ -104,7 +108,9 @@ public final class Core {
     groups.rollCall().serve(credits::heldAgoMs);
     spanAttributes = new AttributeDecider(context, groupLoops.get(0));
     replays = new Replays(context, control);
-    rollups = new Rollups(context, rollupLoop, feed);
+    restores = new Restores(context, documents, feed);
+    past = new RestoredPast(context, documents, rollupLoop, feed);
+    rollups = new Rollups(context, rollupLoop, feed, past);
     queries = new Queries(context, control, scanThreads, feed);
     NodeFold.serve(context, control, groups);
     SecondRound.serve(context, groups);
@@ -150,6 +156,14 @@ public final class Core {
     return queries;
   }
 
+  public Restores restores() {
+    return restores;
+  }
+
+  public RestoredPast past() {
+    return past;
+  }
+
   public Replays replays() {
     return replays;
   }
@@ -181,6 +195,7 @@ public final class Core {
         Tenure tenure = new Tenure(log, epoch, control, context.directory()::isReplaced);
         Publisher.start(context, documents, tenure, feed, name -> regions.knowsAll(List.of(name)));
         rollups.accompany(tenure);
+        restores.accompany(tenure, rollups::hasRestoredHistoryExpired);
         return tenure;
       }
       groupTenures.removeIf(Tenure::hasEnded);

@@ -22,6 +22,8 @@ import dev.magpie.server.metrics.Acks;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.net.NettyPeers;
 import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.restore.RestoredPast;
+import dev.magpie.server.restore.Restores;
 import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.Retry;
@@ -91,6 +93,20 @@ final class NodeBackend implements Backend {
   @Override
   public long firstWindow() {
     return parts().core().context().firstWindow();
+  }
+
+  @Override
+  public CompletableFuture<Long> lookForRestored(long window) {
+    return past().lookFor(window);
+  }
+
+  @Override
+  public Restores restores() {
+    return parts().core().restores();
+  }
+
+  private RestoredPast past() {
+    return parts().core().past();
   }
 
   @Override
@@ -172,12 +188,14 @@ final class NodeBackend implements Backend {
 
   @Override
   public CompletableFuture<Published> published() {
-    return feed().confirmedLatest().thenApply(latest -> new Published(feed().oldestKept(), latest));
+    return feed()
+        .confirmedLatest()
+        .thenApply(latest -> new Published(past().oldestResult(), latest));
   }
 
   @Override
   public Published known() {
-    return new Published(feed().oldestKept(), feed().latest());
+    return new Published(past().oldestResult(), feed().latest());
   }
 
   @Override
@@ -187,7 +205,7 @@ final class NodeBackend implements Backend {
 
   @Override
   public CompletableFuture<List<byte[]>> results(long from, long to) {
-    return feed().read(from, to);
+    return past().results(from, to);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.log.LostEntries;
 import dev.magpie.server.publish.ResultFeed;
 import dev.magpie.server.publish.SummaryWriter;
+import dev.magpie.server.restore.RestoredPast;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Peers;
@@ -40,12 +41,14 @@ final class Archive {
   private final Context context;
   private final Loop loop;
   private final ResultFeed feed;
+  private final RestoredPast past;
   private final Cache<FixedRange, RangeSummary> cache;
   private final HistoryLog history;
   private final LossChecks losses;
   private final AtomicLong durableBlocks = new AtomicLong();
 
-  Archive(Context context, Loop loop, ResultFeed feed) {
+  Archive(Context context, Loop loop, ResultFeed feed, RestoredPast past) {
+    this.past = past;
     this.context = context;
     this.loop = loop;
     this.feed = feed;
@@ -111,17 +114,36 @@ final class Archive {
    * is. All their windows must be published.
    */
   CompletableFuture<List<Optional<RangeSummary>>> find(List<? extends FixedRange> blocks) {
-    return Futures.valuesOf(
-            blocks.stream()
-                .map(one -> one instanceof Block block ? find(block) : find((Period) one))
-                .toList())
+    return Futures.valuesOf(blocks.stream().map(this::findAny).toList())
         .thenApplyAsync(found -> found, loop);
   }
 
   /** The window must be published. */
   CompletableFuture<WindowResult> resultOf(long window) {
-    return feed.read(window, window)
+    return past.results(window, window)
         .thenApplyAsync(results -> Json.read(results.get(0), WindowResult.class), loop);
+  }
+
+  List<? extends FixedRange> childrenOf(FixedRange range) {
+    if (range instanceof RestoredRange) {
+      long first = context.firstWindow();
+      return RestoredRange.cut(
+          range.start(),
+          range.end(),
+          start -> past.endOfPart(first + start, first + range.end()) - first);
+    }
+    return ((LoggedRange) range).children();
+  }
+
+  private CompletableFuture<Optional<RangeSummary>> findAny(FixedRange range) {
+    if (range instanceof RestoredRange) {
+      long from = context.firstWindow() + range.start();
+      long end = context.firstWindow() + range.end();
+      return past.endOfPart(from, end) < end
+          ? completedFuture(Optional.empty())
+          : past.summaryOf(from, end).thenApply(Optional::of);
+    }
+    return range instanceof Block block ? find(block) : find((Period) range);
   }
 
   /** The one way in which a block is made, by the publisher and by readers alike. */
@@ -183,7 +205,7 @@ final class Archive {
   private boolean isDurable(FixedRange range) {
     return range instanceof Period period
         ? history.isDurable(period)
-        : isWindow(range) || range.index() < durableBlocks.get();
+        : !(range instanceof Block block) || isWindow(block) || block.index() < durableBlocks.get();
   }
 
   private static boolean isWindow(FixedRange range) {

@@ -82,6 +82,7 @@ final class ArchiveWalk {
 
   private CompletableFuture<RangeSummary> make(FixedRange block) {
     List<RangeSummary> children = new ArrayList<>();
-    return walk(block.children(), children::add).thenApply(done -> archive.make(block, children));
+    return walk(archive.childrenOf(block), children::add)
+        .thenApply(done -> archive.make(block, children));
   }
 }

@@ -82,7 +82,7 @@ final class Archivist {
     }
   }
 
-  private <R extends FixedRange> void store(
+  private <R extends LoggedRange> void store(
       SideLog into, R next, Function<R, CompletableFuture<byte[]>> make) {
     if (context.firstWindow() + next.end() - 1 > feed.latest()
         || !into.isReady()
@@ -132,7 +132,7 @@ final class Archivist {
         .thenApply(done -> fold(period, parts));
   }
 
-  private CompletableFuture<byte[]> foldChildren(FixedRange range) {
+  private CompletableFuture<byte[]> foldChildren(LoggedRange range) {
     return archive
         .find(range.children())
         .thenApply(
@@ -142,7 +142,7 @@ final class Archivist {
             });
   }
 
-  private byte[] fold(FixedRange range, List<RangeSummary> parts) {
+  private byte[] fold(LoggedRange range, List<RangeSummary> parts) {
     try {
       return storedFormOf(archive.make(range, parts));
     } catch (Refusal tooLarge) {

@@ -8,7 +8,7 @@ import java.util.List;
  * the same few blocks, and a block is always the fold of its eight children. So an answer does not
  * depend on which blocks happen to be stored or cached.
  */
-record Block(long start, int level) implements FixedRange {
+record Block(long start, int level) implements LoggedRange {
   static final int CHILDREN = 8;
   static final int MAX_LEVEL = 20;
 

@@ -30,12 +30,14 @@ record Grid(long step, List<FixedRange> parts, LongUnaryOperator pointOf) {
       if ((least.inHours() ? length : windows) >= least.length()
           && pointOf.applyAsLong(span.keptEnd() - 1) - pointOf.applyAsLong(span.keptFrom())
               < MAX_POINTS) {
-        return new Grid(
-            windows,
-            byHours
-                ? span.periods(hours, level)
-                : List.copyOf(span.blocks(hours.firstWindow(), level)),
-            pointOf);
+        LongUnaryOperator pointEnd =
+            window -> {
+              long next = (pointOf.applyAsLong(window) + 1) * length;
+              return byHours
+                  ? new Hours(hours.windowMs(), window).startOf(next)
+                  : hours.firstWindow() + next;
+            };
+        return new Grid(windows, span.parts(hours, byHours, level, pointEnd), pointOf);
       }
     }
   }

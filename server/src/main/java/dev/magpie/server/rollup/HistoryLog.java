@@ -48,8 +48,16 @@ final class HistoryLog {
    * the clock or an outage expires nothing.
    */
   long oldestKept(long oldestResult) {
+    return Math.max(hours.firstWindow(), horizon(oldestResult));
+  }
+
+  /** The same, but it may lie before the cluster's first window. */
+  long horizon(long oldestResult) {
+    if (oldestResult == hours.firstWindow()) {
+      return Long.MIN_VALUE;
+    }
     long beyondMs = feed.retentionMs() < MONTH_MS ? 0 : BEYOND_RESULTS_MS;
-    return Math.max(hours.firstWindow(), oldestResult - beyondMs / hours.windowMs());
+    return oldestResult - beyondMs / hours.windowMs();
   }
 
   long durable() {

@@ -5,7 +5,7 @@ import dev.magpie.server.Context;
 /**
  * A cluster's windows by UTC hour, counted from 1970. A window belongs to the hour of its start.
  */
-record Hours(long windowMs, long firstWindow) {
+public record Hours(long windowMs, long firstWindow) {
   static final long HOUR_MS = 3_600_000;
 
   static Hours of(Context context) {
@@ -21,12 +21,12 @@ record Hours(long windowMs, long firstWindow) {
     return hourOf(firstWindow);
   }
 
-  long hourOf(long window) {
+  public long hourOf(long window) {
     return Math.floorDiv(window * windowMs, HOUR_MS);
   }
 
   /** The cluster's first window in this hour or a later one. */
-  long startOf(long hour) {
+  public long startOf(long hour) {
     return Math.max(firstWindow, -Math.floorDiv(-hour * HOUR_MS, windowMs));
   }
 

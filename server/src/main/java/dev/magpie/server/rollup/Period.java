@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
  * A UTC hour, or an aligned run of 6 hours, a day, 8 days or 64 days, without the time before the
  * cluster's first window. Whole hours of up to 400 days make fewer than 50 of these.
  */
-record Period(Hours hours, long firstHour, int level) implements FixedRange {
+record Period(Hours hours, long firstHour, int level) implements LoggedRange {
   static final int MAX_LEVEL = 4;
 
   /** In hours. The levels above {@link #MAX_LEVEL} are only steps of a series. */
@@ -80,7 +80,7 @@ record Period(Hours hours, long firstHour, int level) implements FixedRange {
   }
 
   @Override
-  public List<? extends FixedRange> children() {
+  public List<? extends LoggedRange> children() {
     return level == 0
         ? Block.cover(start(), end(), Block.MAX_LEVEL)
         : cover(hours, firstHour, endHour(), level - 1);

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
 import dev.magpie.server.publish.ResultFeed;
+import dev.magpie.server.restore.RestoredPast;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.Retry;
 import dev.magpie.server.takeover.Tenure;
@@ -33,7 +34,7 @@ public final class Rollups {
   /** A summary lists hardly more merchants. */
   private static final int MAX_REPORTED = 4000;
 
-  private static final int MAX_DAYS = 400;
+  public static final int MAX_DAYS = 400;
   private static final int MAX_WAITING = 32;
   private static final long ANSWER_CACHE_BYTES = 4 << 20;
 
@@ -52,6 +53,7 @@ public final class Rollups {
   private final Context context;
   private final Loop loop;
   private final ResultFeed feed;
+  private final RestoredPast past;
   private final Archive archive;
 
   // These belong to the loop.
@@ -60,16 +62,22 @@ public final class Rollups {
   private final Map<Question<?>, CompletableFuture<Answer>> open = new HashMap<>();
   private final Queue<Runnable> waiting = new ArrayDeque<>();
 
-  public Rollups(Context context, Loop loop, ResultFeed feed) {
+  public Rollups(Context context, Loop loop, ResultFeed feed, RestoredPast past) {
+    this.past = past;
     this.context = context;
     this.loop = loop;
     this.feed = feed;
-    this.archive = new Archive(context, loop, feed);
+    this.archive = new Archive(context, loop, feed, past);
   }
 
   /** Stores blocks and trims for as long as this node is the publisher. */
   public void accompany(Tenure publisher) {
     publisher.schedule(0, () -> new Archivist(context, publisher, feed, archive, loop).start());
+  }
+
+  /** Whether the history from before the cluster's first window may be deleted. */
+  public boolean hasRestoredHistoryExpired() {
+    return archive.history().horizon(feed.resultsTrimmableBelow()) > context.firstWindow();
   }
 
   /** Both ends are included. */
@@ -99,6 +107,10 @@ public final class Rollups {
     return ask(from, to, span -> new ReportQuestion(span, step, (int) merchants));
   }
 
+  public CompletableFuture<Answer> summary(long from, long to) {
+    return ask(from, to, SummaryQuestion::new);
+  }
+
   private long longestRange() {
     return TimeUnit.DAYS.toMillis(MAX_DAYS) / context.layout().windowMs() + 1;
   }
@@ -111,7 +123,8 @@ public final class Rollups {
     }
     // "Not published" is never said from a view that may lag.
     return (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
-        .thenComposeAsync(latest -> answer(from, to, about), loop);
+        .thenCompose(latest -> past.lookFor(from))
+        .thenComposeAsync(earliest -> answer(from, to, about), loop);
   }
 
   /** If windows expire while they are read, a second try names them as expired. */
@@ -127,10 +140,12 @@ public final class Rollups {
   }
 
   private Span spanOf(long from, long to) {
-    Span span = Span.of(from, to, context.firstWindow(), archive.oldestKept(), feed.latest());
+    long first = from < context.firstWindow() ? past.firstWindow() : context.firstWindow();
+    Span span = Span.of(from, to, first, past.oldestSummary(), feed.latest());
     HistoryLog history = archive.history();
     return history.isKept()
-        ? span.withHistory(Hours.of(context), history.oldestKept(feed.oldestKept()))
+        ? span.withHistory(
+            new Hours(context.layout().windowMs(), first), history.horizon(feed.oldestKept()))
         : span;
   }
 

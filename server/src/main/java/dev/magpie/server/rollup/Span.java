@@ -9,6 +9,7 @@ import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.RangeSummary.Run;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The windows that were asked for, {@code [from, end)}, cut into runs, of which any may be empty:
@@ -67,9 +68,28 @@ public record Span(
 
   /** The parts of which a rollup is folded. */
   List<? extends FixedRange> parts(Hours hours) {
-    return needsHistory
-        ? periods(hours, Period.MAX_LEVEL)
-        : blocks(hours.firstWindow(), Block.MAX_LEVEL);
+    return parts(
+        hours, needsHistory, needsHistory ? Period.MAX_LEVEL : Block.MAX_LEVEL, any -> keptEnd);
+  }
+
+  /**
+   * The cluster's own windows as periods or as blocks, of at most this level. Restored ones come
+   * before them, and each of those parts ends where the function says, given its first window.
+   */
+  List<FixedRange> parts(Hours hours, boolean byHours, int maxLevel, LongUnaryOperator endFrom) {
+    long first = hours.firstWindow();
+    long ownFrom = clamp(first, keptFrom, keptEnd);
+    List<FixedRange> parts =
+        new ArrayList<>(
+            RestoredRange.cut(
+                keptFrom - first,
+                ownFrom - first,
+                start -> endFrom.applyAsLong(first + start) - first));
+    if (ownFrom < keptEnd) {
+      Span own = new Span(from, expiredFrom, ownFrom, keptEnd, publishedEnd, end, needsHistory);
+      parts.addAll(byHours ? own.periods(hours, maxLevel) : own.blocks(first, maxLevel));
+    }
+    return parts;
   }
 
   /** Periods for the whole hours, and blocks for the windows before and after those. */

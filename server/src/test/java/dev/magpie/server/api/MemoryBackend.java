@@ -17,6 +17,7 @@ import dev.magpie.server.credit.Credits;
 import dev.magpie.server.credit.TestCredits;
 import dev.magpie.server.metrics.Page;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.restore.Restores;
 import dev.magpie.server.rollup.LatencyQuestion;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.time.ClusterClock;
@@ -99,6 +100,16 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public CompletableFuture<Withdrawal> withdraw(Batch batch) {
     return CompletableFuture.completedFuture(new Withdrawal(List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Long> lookForRestored(long window) {
+    return CompletableFuture.completedFuture(firstWindow());
+  }
+
+  @Override
+  public Restores restores() {
+    throw Refusal.unavailable("this backend restores nothing");
   }
 
   @Override

@@ -138,6 +138,8 @@ class SecuredApiTest extends ServedApi {
     "POST /v1/nodes/n2/give-up, admin",
     "POST /v1/clock/leap, admin",
     "POST /v1/upgrade/finalize, admin",
+    "PUT /v1/restore, admin",
+    "POST /v1/restore, admin",
     "POST /-/healthy, admin",
     "PATCH /not/yet/written, admin"
   })

@@ -11,11 +11,13 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.Directory;
+import dev.magpie.server.cluster.Documents;
 import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.log.LogException;
 import dev.magpie.server.log.LogStore;
 import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.log.LostEntries;
+import dev.magpie.server.restore.RestoredPast;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.rollup.Rollups;
 import dev.magpie.server.runtime.HeapShares;
@@ -68,7 +70,7 @@ public final class ArchiveRig {
             Runnable::run,
             new HeapShares(2L << 30));
     feed = new ResultFeed(context, loop, retentionMs);
-    rollups = new Rollups(context, loop, feed);
+    rollups = newRollups();
   }
 
   /** Forgets all but the logs, and stores nothing until {@link #archive} is called. */
@@ -77,7 +79,16 @@ public final class ArchiveRig {
     tenure.end("it restarts");
     feed = new ResultFeed(context, loop, retentionMs);
     feed.learnFromLog(latest, null, expired);
-    rollups = new Rollups(context, loop, feed);
+    rollups = newRollups();
+  }
+
+  private Rollups newRollups() {
+    Documents none =
+        Reflection.newProxy(
+            Documents.class,
+            (proxy, method, arguments) ->
+                CompletableFuture.completedFuture(Documents.Document.NONE));
+    return new Rollups(context, loop, feed, new RestoredPast(context, none, loop, feed));
   }
 
   /** Stores blocks and periods from now on. */

@@ -41,6 +41,11 @@ final class RangeReads {
         backend.rollups().rollup(range.from(), range.to(), LatencyParameters.of(request)));
   }
 
+  CompletableFuture<Response> summary(Request request) {
+    Range range = new WindowParameters(backend).range(request);
+    return respond(false, backend.rollups().summary(range.from(), range.to()));
+  }
+
   CompletableFuture<Response> series(Request request) {
     Range range = new WindowParameters(backend).range(request);
     return respond(

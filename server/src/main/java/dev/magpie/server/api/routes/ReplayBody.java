@@ -59,7 +59,21 @@ final class ReplayBody implements StreamedBody {
     if (!replays.tryTake(1)) {
       throw Refusal.overloaded("this node is serving too many replays");
     }
-    return completedFuture(groups)
+    return completedFuture(range.from())
+        .thenCompose(backend::lookForRestored)
+        .thenApply(
+            restoredFrom -> {
+              if (Math.max(range.from(), restoredFrom)
+                  <= Math.min(range.to(), backend.firstWindow() - 1)) {
+                throw new Refusal(
+                    Refusal.EXPIRED,
+                    null,
+                    "the windows before "
+                        + backend.firstWindow()
+                        + " were restored from a backup, which holds no events");
+              }
+              return groups;
+            })
         .thenCompose(
             all ->
                 body.readFrom(

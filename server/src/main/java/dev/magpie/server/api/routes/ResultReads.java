@@ -87,11 +87,13 @@ final class ResultReads {
 
   /** A time ago will name another window soon, so that answer must not be cached. */
   CompletableFuture<Response> window(WindowName name) {
-    CompletableFuture<Response> result = window(new WindowParameters(backend).window(name));
+    long window = new WindowParameters(backend).window(name);
+    CompletableFuture<Response> result =
+        backend.lookForRestored(window).thenCompose(first -> window(window, first));
     return name.form() == WindowName.Form.AGO ? result : result.thenApply(ResultReads::immutable);
   }
 
-  private CompletableFuture<Response> window(long window) {
+  private CompletableFuture<Response> window(long window, long first) {
     Published known = backend.known();
     if (known.first() <= window && window <= known.latest()) {
       return single(window);
@@ -104,14 +106,13 @@ final class ResultReads {
                 throw notFound("window " + window + " has not been published yet");
               }
               if (window < published.first()) {
-                throw beforeOldest(window, published);
+                throw beforeOldest(window, first, published);
               }
               return single(window);
             });
   }
 
-  private Refusal beforeOldest(long window, Published published) {
-    long first = backend.firstWindow();
+  private static Refusal beforeOldest(long window, long first, Published published) {
     return window < first
         ? notFound("window " + window + " lies before this cluster's first, " + first)
         : new Refusal(
@@ -122,6 +123,10 @@ final class ResultReads {
 
   CompletableFuture<Response> range(Request request) {
     WindowParameters.Range range = new WindowParameters(backend).openRange(request);
+    return backend.lookForRestored(range.from()).thenCompose(looked -> range(range));
+  }
+
+  private CompletableFuture<Response> range(WindowParameters.Range range) {
     Published known = backend.known();
     boolean covered = known.first() <= known.latest() && range.to() <= known.latest();
     return (covered ? completedFuture(known) : backend.published())
@@ -146,14 +151,16 @@ final class ResultReads {
     } else {
       start = backend.published().thenApply(Published::latest);
     }
-    return start.thenApply(
-        window ->
-            Response.streamed(
-                    "text/event-stream", new EventStream(backend, this, window, keepAliveMs))
-                .with("X-Accel-Buffering", "no")
-                // Lets a reader tell that results are overdue without trusting any one clock.
-                .with(Headers.TIME, Long.toString(backend.timeMs()))
-                .with("Date", HTTP_DATE.format(Instant.now())));
+    return start
+        .thenCompose(window -> backend.lookForRestored(window).thenApply(looked -> window))
+        .thenApply(
+            window ->
+                Response.streamed(
+                        "text/event-stream", new EventStream(backend, this, window, keepAliveMs))
+                    .with("X-Accel-Buffering", "no")
+                    // Lets a reader tell that results are overdue without trusting any one clock.
+                    .with(Headers.TIME, Long.toString(backend.timeMs()))
+                    .with("Date", HTTP_DATE.format(Instant.now())));
   }
 
   /** Some results from {@code from} on, which must be published. */

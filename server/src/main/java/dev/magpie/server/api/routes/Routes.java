@@ -97,6 +97,7 @@ public final class Routes {
     router.read("/v1/changes", (request, none) -> results.changes());
     router.read("/v1/stream", (request, none) -> results.stream(request));
     router.read("/v1/rollup", (request, none) -> ranges.rollup(request));
+    router.read("/v1/summary", (request, none) -> ranges.summary(request));
     router.read("/v1/series", (request, none) -> ranges.series(request));
     router.read("/v1/report", (request, none) -> ranges.report(request, workers));
     router.read("/v1/merchants", ranges::merchant);
@@ -128,6 +129,7 @@ public final class Routes {
     router.admin("POST", "/v1/clock/leap", (request, none) -> leap(request));
     router.admin("POST", "/v1/upgrade/finalize", (request, none) -> finalizeUpgrade());
     router.admin("PUT", "/v1/voters/*", this::replaceVoter);
+    RestoreRoutes.addTo(router, backend, workers);
   }
 
   private void forAnyone() {

@@ -75,9 +75,11 @@ final class Scrapes {
   private CompletableFuture<?> catchUp(boolean forAnswer) {
     try {
       Backend.Published known = backend.known();
+      // Restored results were counted by the cluster that published them.
+      long first = Math.max(known.first(), backend.firstWindow());
       return CompletableFuture.allOf(
-          tally.catchUp(known.first(), known.latest(), workers),
-          forAnswer ? histograms.catchUp(known.first(), known.latest()) : completedFuture(null));
+          tally.catchUp(first, known.latest(), workers),
+          forAnswer ? histograms.catchUp(first, known.latest()) : completedFuture(null));
     } catch (Refusal notJoinedOrNoReader) {
       return completedFuture(null);
     }

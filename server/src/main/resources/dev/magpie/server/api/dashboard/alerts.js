@@ -10,7 +10,7 @@ import { marksOf } from "./scene.js";
 const ABSENCES = {
   expired: "expired",
   not_stored: "no summary was stored",
-  lost: "lost with disks that were given up",
+  lost: "lost with disks that were given up, or since a backup",
   not_published: "not published yet",
   before_first: "before the cluster's first window",
 };
@@ -190,7 +190,7 @@ function lostResults() {
   const windows = [...lost].sort((a, b) => a - b);
   const span = spanOf({ from: windows[0], to: windows.at(-1) });
   return alert("partial", `Lost: ${counted(lost.size, "result")}`, [
-    `They lie within ${span}, and were on disks that an operator has given up.`,
+    `They lie within ${span}, and were on disks that an operator has given up, or are not in the backup that was restored.`,
   ]);
 }
 
