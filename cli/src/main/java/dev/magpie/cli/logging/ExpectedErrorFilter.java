@@ -6,6 +6,7 @@ import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.FilterReply;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -38,18 +39,17 @@ public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
           new Expected(
               "^org\\.apache\\.",
               "",
-              "^java[.\\w]*(Interrupted|ClosedByInterrupt|AsynchronousClose)Exception"),
+              "(?m)^java[.\\w]*(Interrupted|ClosedByInterrupt|AsynchronousClose)Exception"),
           // Work that arrives while an engine shuts down.
           new Expected(
               "^org\\.apache\\.", "", "RejectedExecutionException.*\\[(Terminated|Shutting down)"));
 
   @Override
   public FilterReply decide(ILoggingEvent event) {
-    IThrowableProxy thrown = event.getThrowableProxy();
     if (LoggerFactory.getLogger(event.getLoggerName()).isWarnEnabled()) {
       return FilterReply.NEUTRAL;
     }
-    String exception = thrown == null ? "" : thrown.getClassName() + ": " + thrown.getMessage();
+    String exception = describe(event.getThrowableProxy());
     for (Expected expected : EXPECTED) {
       if (expected.logger.matcher(event.getLoggerName()).find()
           && expected.message.matcher(event.getFormattedMessage()).find()
@@ -58,5 +58,12 @@ public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
       }
     }
     return FilterReply.NEUTRAL;
+  }
+
+  /** One line for the exception, and one for each of its causes. */
+  private static String describe(@Nullable IThrowableProxy thrown) {
+    return thrown == null
+        ? ""
+        : thrown.getClassName() + ": " + thrown.getMessage() + "\n" + describe(thrown.getCause());
   }
 }

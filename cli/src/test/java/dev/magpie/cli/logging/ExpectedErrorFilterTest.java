@@ -19,6 +19,7 @@ class ExpectedErrorFilterTest {
   @Test
   void anEngineThatInterruptsItsOwnThreadAtAStopLogsNoError() {
     assertThat(shows(JOURNAL, new ClosedByInterruptException())).isFalse();
+    assertThat(shows(JOURNAL, new IOException("sync", new ClosedByInterruptException()))).isFalse();
     assertThat(shows(LEADER, new InterruptedException())).isFalse();
   }
 
