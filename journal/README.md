@@ -123,6 +123,8 @@ Read these first:
 
 | Entry | Question | Decided |
 |---|---|---|
+| [backup](backup.md) | Where do restored windows go? | Into a log of their own, for the time before the cluster's first window. |
+| [complaints about other systems](complaints-about-other-systems.md) | What do their users report? | Nine kinds of fault, each with the tests that rule it out here. |
 | [security](security.md) † | How are six ports secured? | One TLS hook for all of Netty's, and tokens in a file. † Sessions now have [limits for each source and each token](session-memory.md). |
 | [lean-archive](lean-archive.md) | What does the release archive need? | No RocksDB, but all that its pages link to. |
 | [settings-from-the-environment](settings-from-the-environment.md) | How does a container get its settings? | A variable for each key, typed by the reader's question. Unknown ones only warn. |

@@ -28,7 +28,12 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
   private static final long MIN_SEGMENT_AGE_MS = 2000;
   private static final long MAX_SEGMENT_AGE_MS = Durations.parseMs("1h");
   private static final Set<String> LOGS_OF_RESULTS =
-      Set.of(Context.RESULTS_LOG, Context.SUMMARIES_LOG, Context.BLOCKS_LOG, Context.OVERFLOW_LOG);
+      Set.of(
+          Context.RESULTS_LOG,
+          Context.SUMMARIES_LOG,
+          Context.BLOCKS_LOG,
+          Context.OVERFLOW_LOG,
+          Context.RESTORED_LOG);
 
   static StorageFolder folderOf(NodeConfig config) {
     return new StorageFolder(

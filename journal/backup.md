@@ -1,0 +1,43 @@
+# Backup and restore
+
+## The problem
+
+A cluster's results lived only on its own disks. Clusters of 0.2 and of early builds of 0.3 had no way to take theirs along to a later release.
+A restore has to work on a cluster that already runs, since after a disaster the senders should get a new cluster first, and the history second.
+
+## Where restored windows go
+
+Window *i* of a cluster is entry *i* of its results log, counted from a first window that is fixed at its founding. So that log has no room before its start.
+
+| Option | Verdict |
+|---|---|
+| Found the new cluster at the backup's first window, and append the backup to its results log | No reader would change. But it could publish nothing until the restore had ended, and each group would have to skip the gap. Not built. |
+| Let the nodes read the backup's files | Every node would need the folder, for good. Not built. |
+| **A log of its own, with its table of contents in the metadata** | It gets copies, repair and drains like any log, and a cluster without a restore has no such log. The publisher writes it, so there is no new kind of owner. |
+
+The caller announces a *plan*, which lists runs of equal pieces, and piece *i* is then entry *i* from some base on. So a lookup is arithmetic, and the log's end says where an interrupted restore goes on.
+Readers see the restore once one write to the metadata marks it as done. A cluster takes only one, so nothing that a reader has seen can change.
+
+A piece holds about 512 KB of results, compressed. One entry for each result would have needed 260,000 syncs in a row for a month.
+
+Nodes ask the voters for the plan only when a reader asks for a window before the cluster's first, and keep it once they have it. A poll would have cost every idle cluster something.
+If the voters do not answer, the reader hears "before this cluster's first", which is still true.
+
+## Summaries
+
+The backup fetches one summary for each hour, and one for each window of the last 25 hours. A chart's points are aligned to the *new* cluster's first window, which the backup cannot know.
+My first plan fetched blocks of 8 and 64 windows from the old cluster. Each of a chart's 400 points would then have cut through about 14 of those, far over the limit of 1,024 reads.
+So `restore` folds the coarser summaries itself.
+
+## What nearly went wrong
+
+- A replay of a window before the cluster's first gave 200 and no events. For a restored window, that would have looked like no traffic, and `verify` would have called its result false. It now gets 410.
+- The first scrape of `/metrics` looks back 64 windows, and would have counted the old cluster's events again.
+- A range of results that breaks off in the middle of a line ends that line with a line break. So the backup parses each line before it keeps it.
+
+## What was tried
+
+`BackupIT` backs a loaded cluster up twice, restores it into another, kills all of that one's nodes, and compares bytes. It also kills a restore of 50 hours of made-up history, together with the cluster.
+
+Real clusters of d9f0381 (0.2.0), d1b29dd and 3c945623 (0.3.0) were each backed up twice and restored into today's code, with one node and 12 or 13 windows. All results came back with the same bytes.
+CI does not build those releases, so it does not repeat that.
