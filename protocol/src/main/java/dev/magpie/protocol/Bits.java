@@ -48,6 +48,32 @@ public final class Bits {
     return at + bytesOf(count, width);
   }
 
+  /**
+   * Lists the indexes of the values that are at least {@code least}, which is positive, and counts
+   * them. All values of a word are judged at once, by whether adding {@code 2^width - least}
+   * carries out of them.
+   */
+  static int listAtLeast(byte[] bytes, int at, int width, int count, long least, int[] indexes) {
+    if (least >>> width != 0) {
+      return 0;
+    }
+    int perWord = MAX_WIDTH / width;
+    long ones = ((1L << (perWord * width)) - 1) / ((1L << width) - 1);
+    long tops = ones << (width - 1);
+    long addend = ones * ((1L << width) - least);
+    int found = 0;
+    for (int first = 0, bit = 0; first < count; first += perWord, bit += perWord * width) {
+      long word = Words.get(bytes, at + (bit >>> 3)) >>> (bit & 7);
+      long sums = (word & ~tops) + (addend & ~tops);
+      long carries = ((word & addend) | ((word | addend) & sums)) & tops;
+      for (int index = first; carries != 0 && index < count; index++, carries >>>= width) {
+        indexes[found] = index;
+        found += (int) (carries >>> (width - 1)) & 1;
+      }
+    }
+    return found;
+  }
+
   public static long get(byte[] bytes, int at, int width, int index) {
     return from(bytes, Byte.SIZE * at + index * width) & maskOf(width);
   }

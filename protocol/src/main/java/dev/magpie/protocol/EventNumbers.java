@@ -146,6 +146,11 @@ public final class EventNumbers {
     }
   }
 
+  /** Lists the events that took at least so long, which is positive, and counts them. */
+  public int listSlow(long leastUs, int[] events) {
+    return Bits.listAtLeast(bytes, latenciesAt, latencyWidth, size, leastUs, events);
+  }
+
   public void readLatencies(long[] latenciesUs, int at) {
     for (int i = 0; i < size; i++) {
       latenciesUs[at + i] = latencyUs(i);

@@ -2,6 +2,7 @@ package dev.magpie.summary;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.summary.counter.CountQueue;
 import dev.magpie.summary.counter.CounterSummary;
 import dev.magpie.summary.counter.CounterTable;
 import dev.magpie.summary.latency.LatencyRecorder;
@@ -40,6 +41,7 @@ public final class QueryRecorder {
 
   private final FoldSettings settings;
   private final CounterTable merchants = new CounterTable(CAPACITY);
+  private final CountQueue waiting = new CountQueue(merchants);
   // A source keeps to one row of shards, so a row's error is not charged to the others' sources.
   private final SortedMap<Integer, CounterTable> sourcesByRow = new TreeMap<>();
   private final Map<String, Region> regions = new HashMap<>();
@@ -52,7 +54,7 @@ public final class QueryRecorder {
   }
 
   public void addMerchant(byte[] name, int offset, int length, int events) {
-    merchants.add(name, offset, length, events);
+    waiting.add(name, offset, length, events);
   }
 
   /** A source must always be given the same row, which lies below the spread. */
@@ -83,6 +85,7 @@ public final class QueryRecorder {
   }
 
   public QuerySummary summarize() {
+    waiting.release();
     RegionLatencies latencies = new RegionLatencies();
     SortedMap<String, Long> failed = new TreeMap<>();
     regions.forEach(

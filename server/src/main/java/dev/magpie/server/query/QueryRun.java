@@ -3,6 +3,7 @@ package dev.magpie.server.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.Member;
@@ -66,9 +67,7 @@ final class QueryRun {
   CompletableFuture<Covered> scan(long from, long to, long latest) {
     Span published = Span.of(from, to, context.firstWindow(), feed.oldestKept(), latest);
     List<GroupScan> groups =
-        IntStream.range(0, context.layout().groups())
-            .mapToObj(group -> new GroupScan(group, published))
-            .toList();
+        groupsToScan().mapToObj(group -> new GroupScan(group, published)).toList();
     // A window has expired as soon as one group has trimmed it, so all are asked before any scans.
     return Futures.valuesOf(groups.stream().map(GroupScan::oldestKept).toList())
         .thenCompose(
@@ -83,6 +82,16 @@ final class QueryRun {
                   .thenCompose(done -> cutShort)
                   .thenApply(runs -> new Covered(span, missing.gaps(), runs));
             });
+  }
+
+  /** A source's events lie in one row of shards, which by default is one group. */
+  private IntStream groupsToScan() {
+    Layout layout = context.layout();
+    if (filter.source() == null) {
+      return IntStream.range(0, layout.groups());
+    }
+    int row = layout.rowStartOf(filter.source());
+    return IntStream.rangeClosed(layout.groupOf(row), layout.groupOf(row + layout.columns() - 1));
   }
 
   private final class GroupScan {

@@ -78,7 +78,9 @@ final class Scans {
     this.loop = loop;
     this.threads = threads.executor();
     long bytes = context.heap().queries() / 2;
-    int atOnce = (int) Math.max(1, Math.min(threads.count(), bytes / (2 * FIXED_BYTES_PER_SCAN)));
+    // More scans than threads take turns, so that no thread is idle while the last scan runs.
+    int atOnce =
+        (int) Math.max(1, Math.min(2L * threads.count(), bytes / (3 * FIXED_BYTES_PER_SCAN)));
     this.bytesPerScan = Math.max(bytes / atOnce - FIXED_BYTES_PER_SCAN, FIXED_BYTES_PER_SCAN / 2);
     this.turns = new Throttle(atOnce, MAX_JOBS, "the nodes are busy with other queries", loop);
   }

@@ -12,6 +12,7 @@ import dev.magpie.server.shard.entry.Columns;
 import dev.magpie.server.shard.entry.Dictionary;
 import dev.magpie.server.shard.entry.GroupEntry;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,8 +157,12 @@ public final class EventSelection {
       flagged = new int[2 * all];
       timesMs = new long[2 * all];
     }
+    long leastUs = Objects.requireNonNullElse(filter.minLatencyUs(), 0L);
     if (Boolean.TRUE.equals(filter.failed())) {
       size = batch.listFlagged(EventFlags.FAILED, events);
+      keepSlow(batch, leastUs);
+    } else if (leastUs > 0) {
+      size = batch.listSlow(leastUs, events);
     } else {
       int[] list = events;
       for (int i = 0; i < all; i++) {
@@ -168,9 +173,7 @@ public final class EventSelection {
     if (merchant != null) {
       keepMerchant(batch);
     }
-    if (filter.minLatencyUs() != null) {
-      keepSlow(batch, filter.minLatencyUs());
-    }
+
     if (filter.region() != null) {
       keepRegion(batch);
     }

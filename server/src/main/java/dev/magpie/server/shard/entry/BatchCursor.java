@@ -97,6 +97,11 @@ public final class BatchCursor {
     return numbers.flagsOf(event);
   }
 
+  /** Lists the events that took at least so long, which is positive, in order, and counts them. */
+  public int listSlow(long leastUs, int[] events) {
+    return numbers.listSlow(leastUs, events);
+  }
+
   /** Fills the start of the array with the time of each event. */
   public void readTimes(long[] timesMs) {
     numbers.readTimes(timesMs, 0);

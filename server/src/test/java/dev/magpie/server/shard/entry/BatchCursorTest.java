@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatchCursorTest {
@@ -40,6 +41,25 @@ class BatchCursorTest {
       assertThat(eventsAt(cursor, names, columns.regions())).isEqualTo(batch.events());
     }
     assertThat(cursor.next()).isFalse();
+  }
+
+  @Test
+  void listsTheSlowEventsAtEveryWidthOfLatencies() {
+    Random random = new Random(1);
+    for (int width = 0; width <= 40; width++) {
+      long[] us = random.longs(60 + width, 0, 1L << width).toArray();
+      List<Event> events =
+          Arrays.stream(us).mapToObj(one -> new Event(one % 999, "m", "r", one)).toList();
+      BatchCursor cursor =
+          Columns.of(List.of(Batch.of(new BatchId("api", "s", 0), events))).cursor();
+      cursor.next();
+      for (long least :
+          new long[] {1, us[0] + 1, Math.max(1, us[0]), 1L << width, Long.MAX_VALUE}) {
+        int[] slow = new int[us.length];
+        assertThat(Arrays.copyOf(slow, cursor.listSlow(least, slow)))
+            .isEqualTo(IntStream.range(0, us.length).filter(i -> us[i] >= least).toArray());
+      }
+    }
   }
 
   private static List<Event> eventsAt(BatchCursor cursor, Dictionary names, List<String> regions) {
