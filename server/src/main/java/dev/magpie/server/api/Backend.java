@@ -112,7 +112,7 @@ public interface Backend {
   /** The answers for ranges of windows. */
   Rollups rollups();
 
-  /** The answer for the saved events that pass a filter. Cancel the future to stop the work. */
+  /** The answer for the saved events that pass a filter. Fail the future to stop the work. */
   CompletableFuture<QueryAnswer> query(
       long from, long to, EventFilter filter, LatencyQuestion latencies);
 

@@ -23,7 +23,7 @@ final class LogScan {
   private final Executor threads;
   private final WindowEntries entries;
   private final EntryTally tally;
-  private final long maxHeapBytes;
+  private final QueryMemory.Charge charge;
   private final BooleanSupplier isWanted;
   private final CompletableFuture<Scans.Part> outcome = new CompletableFuture<>();
   private long next;
@@ -35,20 +35,20 @@ final class LogScan {
       LongFunction<CompletableFuture<List<byte[]>>> log,
       EntryTally tally,
       Executor threads,
-      long maxHeapBytes,
+      QueryMemory.Charge charge,
       BooleanSupplier isWanted) {
     this.entries = entries;
     this.log = log;
     this.tally = tally;
     this.threads = threads;
-    this.maxHeapBytes = maxHeapBytes;
+    this.charge = charge;
     this.isWanted = isWanted;
     this.next = entries.start();
   }
 
   CompletableFuture<Scans.Part> run() {
     await(read());
-    return outcome;
+    return outcome.whenComplete((part, failure) -> charge.set(0));
   }
 
   private CompletableFuture<List<byte[]>> read() {
@@ -89,11 +89,9 @@ final class LogScan {
       reached = entry.reached();
       readBytes += stored.length;
     }
-    long heapBytes = tally.heapBytes();
-    if (heapBytes > maxHeapBytes) {
-      throw Queries.tooLarge();
-    }
-    if (readBytes > MAX_READ_BYTES || heapBytes > maxHeapBytes / 4) {
+    charge.set(tally.heapBytes());
+    charge.check();
+    if (readBytes > MAX_READ_BYTES || charge.isTight()) {
       tally.selection().stopAfter(reached);
     }
     return true;

@@ -1,7 +1,6 @@
 package dev.magpie.server.query;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.Stage;
@@ -10,29 +9,24 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Collects the parts of one query, and folds them in bounded memory. Thread-safe. */
 final class PartFold {
-  /** Parts that take more are folded before more are taken. Those of the reference load do not. */
-  private static final long MAX_WAITING_BYTES = 24 << 20;
 
   private record Held(int group, long window, QuerySummary summary) {}
 
   private final Context context;
   private final Executor inTurn;
-  private final AtomicLong bytesOfAll;
 
   // These belong to that executor.
   private final List<Held> parts = new ArrayList<>();
-  private long bytes;
+  private final QueryMemory.Charge charge;
   private boolean closed;
 
-  /** {@code bytesOfAll} is what all queries of this node hold. */
-  PartFold(Context context, Executor threads, AtomicLong bytesOfAll) {
+  PartFold(Context context, Executor threads, QueryMemory.Charge charge) {
     this.context = context;
     this.inTurn = MoreExecutors.newSequentialExecutor(threads);
-    this.bytesOfAll = bytesOfAll;
+    this.charge = charge;
   }
 
   CompletableFuture<Void> add(int group, Scans.Part part) {
@@ -54,21 +48,18 @@ final class PartFold {
         () -> {
           closed = true;
           parts.clear();
-          charge();
+          recharge();
         });
   }
 
   private void take(Held part) {
-    long room = context.heap().queries() / 2;
     parts.add(part);
-    if (charge() > room / 2 || bytes > MAX_WAITING_BYTES) {
+    recharge();
+    if (charge.isTight()) {
       parts.add(new Held(-1, 0, fold(Stage.NODE)));
+      recharge();
     }
-    if (charge() > room) {
-      throw bytes > room
-          ? Queries.tooLarge()
-          : Refusal.overloaded("this node's memory for queries is full");
-    }
+    charge.check();
   }
 
   /** In a fixed order, so that the answer does not depend on which part came first. */
@@ -79,10 +70,7 @@ final class PartFold {
     return QuerySummary.fold(all, context.foldSettings(), stage);
   }
 
-  /** Returns what all queries hold now. */
-  private long charge() {
-    long before = bytes;
-    bytes = parts.stream().mapToLong(part -> part.summary().heapBytes()).sum();
-    return bytesOfAll.addAndGet(bytes - before);
+  private void recharge() {
+    charge.set(parts.stream().mapToLong(part -> part.summary().heapBytes()).sum());
   }
 }

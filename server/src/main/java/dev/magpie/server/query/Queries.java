@@ -21,12 +21,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Answers queries over the saved events, and scans for those of other nodes. Thread-safe. */
 public final class Queries {
   /** Less than the time for which the command waits. */
-  static final long MAX_MS = 25_000;
+  private static final long MAX_MS = 25_000;
+
+  /** Even the smallest heap gives the scans this much for summaries, and the folds as well. */
+  static final long MIN_BYTES = 4 << 20;
 
   private static final int MAX_RUNNING = 16;
 
@@ -35,18 +37,22 @@ public final class Queries {
   private final Executor threads;
   private final ResultFeed feed;
   private final Semaphore running = new Semaphore(MAX_RUNNING);
-  private final AtomicLong heldBytes = new AtomicLong();
+  private final QueryMemory foldMemory;
 
   /** The loop gets only short tasks. */
   public Queries(Context context, Loop loop, ScanThreads threads, ResultFeed feed) {
     this.context = context.withCompute(threads.executor());
     this.loop = loop;
-    this.threads = threads.executor();
+    this.threads =
+        new ResultsFirst(threads.executor(), loop, context.layout(), context.clock(), feed::latest);
     this.feed = feed;
-    new Scans(this.context, loop, threads).serve();
+    long bytes = context.heap().queries();
+    this.foldMemory = new QueryMemory(Math.max(MIN_BYTES, bytes / 4));
+    new Scans(this.context, loop, new ScanThreads(this.threads, threads.count()), bytes * 3 / 4)
+        .serve();
   }
 
-  /** Both ends are included. Cancel the future to stop the query on all nodes. */
+  /** Both ends are included. Complete or cancel the future to stop the query on all nodes. */
   public CompletableFuture<QueryAnswer> ask(
       long from, long to, EventFilter filter, LatencyQuestion latencies) {
     Span.checkStart(from, context.layout());
@@ -54,7 +60,7 @@ public final class Queries {
       throw Refusal.overloaded("this node is running " + MAX_RUNNING + " queries already");
     }
     CompletableFuture<QueryAnswer> answer = new CompletableFuture<>();
-    PartFold fold = new PartFold(context, threads, heldBytes);
+    PartFold fold = new PartFold(context, threads, foldMemory.newCharge());
     QueryRun run = new QueryRun(context, loop, feed, filter, fold, answer::isDone);
     answer.whenComplete(
         (value, failure) -> {
@@ -82,12 +88,6 @@ public final class Queries {
         "to",
         "ends a range that takes over %d s to scan; ask for a shorter one"
             .formatted(MAX_MS / 1000));
-  }
-
-  static Refusal tooLarge() {
-    return Refusal.invalid(
-        "region",
-        "or another filter is needed: a node has too little memory for so many regions and sources");
   }
 
   private QueryAnswer answerOf(

@@ -58,7 +58,7 @@ final class Scans {
   private static final int MAX_JOBS = 1024;
 
   /** Two reads, the dictionary and the table of merchants. */
-  private static final long FIXED_BYTES_PER_SCAN = 10 << 20;
+  private static final long FIXED_BYTES_PER_SCAN = 8 << 20;
 
   private static final class Job {
     private final CompletableFuture<Part> outcome = new CompletableFuture<>();
@@ -70,18 +70,19 @@ final class Scans {
   private final Loop loop;
   private final Executor threads;
   private final Throttle turns;
-  private final long bytesPerScan;
+  private final QueryMemory memory;
   private final Map<Scan, Job> jobs = new HashMap<>();
 
-  Scans(Context context, Loop loop, ScanThreads threads) {
+  Scans(Context context, Loop loop, ScanThreads threads, long bytes) {
     this.context = context;
     this.loop = loop;
     this.threads = threads.executor();
-    long bytes = context.heap().queries() / 2;
+
     // More scans than threads take turns, so that no thread is idle while the last scan runs.
     int atOnce =
-        (int) Math.max(1, Math.min(2L * threads.count(), bytes / (3 * FIXED_BYTES_PER_SCAN)));
-    this.bytesPerScan = Math.max(bytes / atOnce - FIXED_BYTES_PER_SCAN, FIXED_BYTES_PER_SCAN / 2);
+        (int) Math.max(1, Math.min(2L * threads.count(), bytes * 3 / 5 / FIXED_BYTES_PER_SCAN));
+    this.memory =
+        new QueryMemory(Math.max(Queries.MIN_BYTES, bytes - atOnce * FIXED_BYTES_PER_SCAN));
     this.turns = new Throttle(atOnce, MAX_JOBS, "the nodes are busy with other queries", loop);
   }
 
@@ -160,7 +161,7 @@ final class Scans {
             new EntryTally(
                 filter, context.layout(), context.foldSettings(), entries.from(), entries.to()),
             threads,
-            bytesPerScan,
+            memory.newCharge(),
             () -> job.wanted)
         .run();
   }

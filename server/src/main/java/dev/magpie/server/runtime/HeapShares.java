@@ -79,8 +79,8 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
   }
 
   /**
-   * Half is for scans, and half for the parts that they send. From a heap of 2 GB on, it is what
-   * the folds of ranges leave of their 10%. On a smaller one, up to 4% come out of the rest.
+   * Scans for queries, and the parts that they send. From a heap of 2 GB on, it is what the folds
+   * of ranges leave of their 10%. On a smaller one, up to 4% come out of the rest.
    */
   public long queries() {
     return Math.max(percent(4), percent(10) - 2 * rangeFold());

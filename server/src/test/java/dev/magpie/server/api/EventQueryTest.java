@@ -29,7 +29,7 @@ class EventQueryTest extends ServedApi {
 
     caller.close();
 
-    await(answer::isCancelled);
+    await(answer::isCompletedExceptionally);
   }
 
   @ParameterizedTest

@@ -131,7 +131,7 @@ class LogScanTest {
             },
             new EntryTally(filter, LAYOUT, SETTINGS, from, WINDOWS - 1),
             Runnable::run,
-            heapBytes,
+            new QueryMemory(heapBytes).newCharge(),
             isWanted)
         .run();
   }

@@ -69,7 +69,11 @@ final class RangeReads {
             },
             workers);
     return completedFuture(
-        Response.streamed(Response.JSON, new AwaitedBody(json, () -> asked.cancel(false))));
+        Response.streamed(
+            Response.JSON,
+            new AwaitedBody(
+                json,
+                () -> asked.completeExceptionally(Refusal.unavailable("the caller has left")))));
   }
 
   CompletableFuture<Response> report(Request request, Executor workers) {

@@ -10,7 +10,7 @@ import { PERCENTILES } from "./regions.js";
 /** A query reads every event of its range, so one click asks for no more than this. */
 const LONGEST_MS = 900_000;
 const MOST_REGIONS = 32;
-const MOST_NAMED = 5;
+const MOST_NAMED = 3;
 
 const COLUMNS = [
   ["Region", "region"],
@@ -19,14 +19,23 @@ const COLUMNS = [
   ...PERCENTILES.map(({ label }) => [label, "number"]),
 ];
 
+/**
+ * Stressed from one in twenty, unless they are too few to mean anything.
+ * @type {(region: Omit<Region, "region">) => HTMLElement}
+ */
+const failuresOf = ({ events, failed_events }) =>
+  h(
+    failed_events >= Math.max(5, events / 20) ? "span.failing" : "span",
+    { title: counted(failed_events, "request") },
+    percent(failed_events / events),
+  );
+
 /** @type {(label: Node, region: Omit<Region, "region">, answer: Answer) => HTMLElement} */
 const rowOf = (label, region, answer) =>
   row(COLUMNS, [
     label,
     whole(region.events),
-    region.failed_events === 0
-      ? h("span.muted", "0")
-      : h("span", { title: counted(region.failed_events, "request") }, percent(region.failed_events / region.events)),
+    failuresOf(region),
     ...PERCENTILES.map(({ of }) =>
       h("span", { title: interval(of(region), answer, exactLatency) }, latency(of(region).value)),
     ),
@@ -42,10 +51,7 @@ function regionTable(answer) {
       h(
         "tbody",
         busiest.length > 1 && rowOf(h("b", "All"), { ...answer.all_regions, failed_events: answer.failed_events }, answer),
-        // In order of name, so that each keeps its place.
-        answer.regions
-          .filter((region) => busiest.includes(region))
-          .map((region) => rowOf(nameOf(region.region), region, answer)),
+        busiest.map((region) => rowOf(nameOf(region.region), region, answer)),
       ),
     ),
     others > 0 && h("p.muted", `And ${counted(others, "smaller region")}.`),
@@ -73,7 +79,7 @@ function bodyOf(subject, answer) {
   return [
     !isWhole(answer) &&
       h("p.muted", `This is ${lacksOf(answer)[0].replace("-", " ")}, and covers only the requests that are included.`),
-    answer.events === 0 ? h("p.muted", "No requests.") : [regionTable(answer), counterparts(subject, answer)],
+    answer.events === 0 ? h("p.muted", "No requests.") : [counterparts(subject, answer), regionTable(answer)],
   ];
 }
 

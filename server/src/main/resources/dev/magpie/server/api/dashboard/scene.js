@@ -41,10 +41,10 @@ function currentStatus() {
 
 /** A chart's point may span many windows, and is delayed if any of them was. */
 export function marksOfPoint(point) {
-  let isDelayed = false;
-  for (let window = point.from; window <= point.to && !isDelayed; window++) {
-    isDelayed = live.delaysMs.has(window);
-  }
+  const isDelayed =
+    point.from === point.to
+      ? live.delaysMs.has(point.from)
+      : [...live.delaysMs.keys()].some((window) => point.from <= window && window <= point.to);
   return marksOf(point, isDelayed);
 }
 
