@@ -5,8 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.SavedBatch;
@@ -33,7 +36,13 @@ class QueryScenariosTest {
   private static final LatencyQuestion ASKED =
       new LatencyQuestion(List.of(0.07, 1.0), ExactAnswer.UNDER_US);
 
-  private final Simulation world = Scenario.settled(1, Plan.of(3, 1000, 8000));
+  private Simulation world = keepingEventsFor(Durations.FOREVER_MS);
+
+  private static Simulation keepingEventsFor(long ms) {
+    ClusterSettings settings =
+        new ClusterSettings(new Layout(1000, 16, 2, 8), "auto", "auto", 500, 8000, ms);
+    return Scenario.settled(1, new Plan(3, 3, settings, Scenario.HOUR_MS));
+  }
 
   @Test
   void everyFilterGivesTheExactEventsAlsoOfSendersWithWrongClocks() {
@@ -110,7 +119,8 @@ class QueryScenariosTest {
   @Test
   @Tag("slow")
   void windowsPastTheRetentionAreListedAsExpired() {
-    world.scheduler.runFor(world.plan.settings().retentionMs() * 3 / 2);
+    world = keepingEventsFor(60_000);
+    world.scheduler.runFor(100_000);
 
     QueryAnswer answer =
         askAndCheck(world.model.firstWindow - 5, world.model.latest() + 60, EventFilter.ALL);
