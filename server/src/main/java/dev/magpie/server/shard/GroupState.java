@@ -8,6 +8,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
 import dev.magpie.server.baseline.SlowLimits;
 import dev.magpie.server.cluster.AttributeSchedule;
+import dev.magpie.server.cluster.Beat;
 import dev.magpie.server.retention.Ration;
 import dev.magpie.server.retention.Stamp;
 import dev.magpie.server.shard.entry.Columns;
@@ -52,6 +53,12 @@ final class GroupState {
   /** A third of the silence after which the next owner would forget a session's batches. */
   private static final long RETRIES_LOGGED_WITHIN_MS = 5 * 60_000;
 
+  /**
+   * So long before a window's end, on the last beat but one, its waiting counts go to the tables.
+   * Then the close has only those of its last moments left, and not up to a whole run.
+   */
+  private static final long CLOSE_LEAD_MS = 3 * Beat.PERIOD_MS / 2;
+
   private static final long NO_RUN = Long.MIN_VALUE;
 
   private final Context context;
@@ -63,6 +70,7 @@ final class GroupState {
       new Dictionary(() -> recorders.values().forEach(WindowRecorder::leaveDictionary));
   // What the log had reached when this owner began the dictionary's run, while that goes on.
   private long runReached = NO_RUN;
+  private long readiedWindow = Long.MIN_VALUE;
   private long runSize = Dictionary.FULL_SIZE;
   // For the sealed windows that are recorded: what each seal lacked, by the first window after it.
   private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
@@ -285,7 +293,8 @@ final class GroupState {
     if (reached != runReached) {
       names.restart();
     }
-    Columns columns = Columns.of(batches, names, runSize);
+    boolean readiesClose = readiedWindow < oldestOpen && isAboutToEnd(oldestOpen);
+    Columns columns = Columns.of(batches, names, readiesClose ? 0 : runSize);
     runReached = columns.endsRun() ? NO_RUN : reached;
     List<NewLimits.Limit> limits = new ArrayList<>();
     for (long window = Math.max(recordedFrom, open.oldest()); window <= reached; window++) {
@@ -300,6 +309,15 @@ final class GroupState {
     bytesSinceCheckpoint += entry.itemBytes();
     log.accept(entry);
     summarise(columns, entry);
+    if (readiesClose) {
+      readiedWindow = oldestOpen;
+      measure();
+    }
+  }
+
+  private boolean isAboutToEnd(long window) {
+    long leftMs = context.layout().endOf(window) - context.timeMs();
+    return leftMs > 0 && leftMs <= CLOSE_LEAD_MS;
   }
 
   /**

@@ -206,7 +206,8 @@ class FollowerTest {
   private Shortfalls shortfallsOf(GroupState state) {
     ClosingRule rule = new ClosingRule(context.settingsInForce());
     Interruptions interruptions = new Interruptions(context.layout(), context.timeMs());
-    return new Shortfalls(context, state, rule, interruptions, null, () -> false);
+    return new Shortfalls(
+        context, state, rule, interruptions, new RollCall(context, null, List::of), () -> false);
   }
 
   private void save(String session) {

@@ -1,7 +1,6 @@
 package dev.magpie.server.shard.entry;
 
 import dev.magpie.protocol.BatchHead;
-import dev.magpie.protocol.Bits;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.EventNumbers;
 import java.util.List;
@@ -11,13 +10,8 @@ import java.util.List;
  * nothing else of how events are stored. An event is named by its index in the current batch.
  */
 public final class BatchCursor {
-  /** The dictionary's size after this entry. */
-  final int namesAfter;
-
   private final List<? extends BatchHead> heads;
-  private final byte[] merchants;
-  private final int merchantsAt;
-  private final int merchantWidth;
+  private final MerchantColumn merchants;
   private final byte[] numberBytes;
   private final ByteSource in;
 
@@ -29,15 +23,9 @@ public final class BatchCursor {
 
   BatchCursor(List<? extends BatchHead> heads, byte[] merchants, byte[] numberBytes) {
     this.heads = heads;
-    this.merchants = merchants;
+    this.merchants = new MerchantColumn(merchants);
     this.numberBytes = numberBytes;
     this.in = new ByteSource(numberBytes);
-    ByteSource sizes = new ByteSource(merchants);
-    sizes.unsigned();
-    sizes.unsigned();
-    this.namesAfter = (int) sizes.unsigned();
-    this.merchantWidth = Bits.widthOf(namesAfter - 1);
-    this.merchantsAt = sizes.skip(0);
   }
 
   /** Moves to the next batch, which may have no events. False after the last. */
@@ -61,12 +49,12 @@ public final class BatchCursor {
 
   /** Its number in the {@link Dictionary}. */
   public int merchantOf(int event) {
-    return (int) Bits.get(merchants, merchantsAt, merchantWidth, firstEvent + event);
+    return merchants.numberOf(firstEvent + event);
   }
 
   /** Counts the events in {@code [from, to)} by their merchants' numbers. */
   public void countMerchants(int from, int to, int[] counts) {
-    Bits.count(merchants, merchantsAt, merchantWidth, firstEvent + from, to - from, counts);
+    merchants.count(firstEvent + from, firstEvent + to, counts);
   }
 
   /** Its place in {@link Columns#regions}. */

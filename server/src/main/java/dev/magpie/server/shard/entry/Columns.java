@@ -8,7 +8,6 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.TokenLimits;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +21,12 @@ import org.jspecify.annotations.Nullable;
  * senders, heads           see {@link Heads}
  * regionNames = text*
  * lengths, rests, digits   the merchants that are new to the run; see {@link Dictionary#pack}
- * merchants   = sizeBefore isLast sizeAfter number* padding
+ * merchants                see {@link MerchantColumn}
  * numbers     = (regionCount regionNumber* eventNumbers)* padding
  * </pre>
  *
- * The first five are {@link Packing packed}. The sizes are the dictionary's, and each event's
- * number takes as many {@link Bits} as the last that it has. The last column has each batch with
- * events: the entry's number for each region that it lists, and its {@link
- * dev.magpie.protocol.EventNumbers}.
+ * The first five are {@link Packing packed}. The last column has each batch with events: the
+ * entry's number for each region that it lists, and its {@link dev.magpie.protocol.EventNumbers}.
  *
  * <p>Only the merchants' names depend on other entries: the earlier ones of the same run. The
  * events are not decoded until they are asked for.
@@ -50,9 +47,6 @@ public final class Columns {
 
   /** An event counts for at least this, which bounds the arrays of a thread's {@link Scratch}. */
   private static final int MIN_EVENT_BYTES = 16;
-
-  /** Fewer new names in an entry say nothing about whether they will repeat. */
-  private static final int MANY_NAMES = 2048;
 
   static final Columns NONE = new Columns(List.of(), List.of(), List.of(), null);
 
@@ -117,37 +111,11 @@ public final class Columns {
     Heads.pack(batches, items);
     items.add(Packing.pack(regionNames));
     int firstNew = names.size();
-    byte[] merchants = packMerchants(batches, events, names, fullSize, memory);
+    byte[] merchants = MerchantColumn.pack(batches, events, names, fullSize);
     names.pack(firstNew, events, items, memory);
     items.add(merchants);
     items.add(numbers.raw(new byte[Bits.PADDING], 0, Bits.PADDING).toBytes());
     return new Columns(items, batches, regions, names);
-  }
-
-  /** Adds the batches' new names to the dictionary, and returns the column of merchants. */
-  private static byte[] packMerchants(
-      List<Batch> batches, int events, Dictionary names, long fullSize, Scratch memory) {
-    int sizeBefore = names.size();
-    names.expect(events);
-    long[] byEvent = memory.longs(events);
-    int at = 0;
-    for (Batch batch : batches) {
-      byte[] padded = memory.rests(batch.bytes().length);
-      System.arraycopy(batch.bytes(), 0, padded, 0, batch.bytes().length);
-      int[] numbers = memory.values(batch.size());
-      names.number(padded, batch.listedMerchants(), numbers, memory.indexes(batch.size()));
-      batch.mapMerchants(numbers, byEvent, at);
-      at += batch.size();
-    }
-    int width = Bits.widthOf(names.size() - 1);
-    int added = names.size() - sizeBefore;
-    // Where few names repeat, a longer run would only push the dictionary out of the cache.
-    boolean isLast = names.size() >= fullSize || added > Math.max(MANY_NAMES, events * 2 / 3);
-    ByteSink head = new ByteSink(32).unsigned(sizeBefore).unsigned(isLast ? 1 : 0);
-    int start = head.unsigned(names.size()).size();
-    byte[] column = Arrays.copyOf(head.array(), start + Bits.bytesOf(events, width) + Bits.PADDING);
-    Bits.pack(byEvent, events, 0, width, column, start);
-    return column;
   }
 
   /** Lists the name if it is new. */
@@ -203,7 +171,7 @@ public final class Columns {
   private int firstNew() {
     return isOfFormat8(items)
         ? Dictionary.FIRST_NUMBER
-        : (int) new ByteSource(items.get(MERCHANTS)).unsigned();
+        : new MerchantColumn(items.get(MERCHANTS)).sizeBefore;
   }
 
   /** Whether this is an entry of batches that needs no earlier one. */
@@ -213,9 +181,7 @@ public final class Columns {
 
   /** Whether this entry of batches is known to be its run's last. */
   public boolean endsRun() {
-    ByteSource in = new ByteSource(items.get(MERCHANTS));
-    in.unsigned();
-    return in.unsigned() != 0;
+    return new MerchantColumn(items.get(MERCHANTS)).endsRun();
   }
 
   /**
@@ -257,11 +223,10 @@ public final class Columns {
 
   /** Likewise, for a reader of the {@link #names}, which must have just taken this entry. */
   public BatchCursor cursorWithNames() {
-    BatchCursor cursor = cursor();
-    if (cursor.namesAfter != names().size()) {
+    if (new MerchantColumn(items.get(MERCHANTS)).sizeAfter != names().size()) {
       throw new IllegalStateException("an entry is read with the names of another");
     }
-    return cursor;
+    return cursor();
   }
 
   /** The batches again, with the same names and events. */

@@ -57,6 +57,10 @@ public final class Dictionary {
   private int sizeBefore;
   // For a writer: the number of the last name that hashed to each.
   private char[] slots = {};
+  private boolean slotsAreEmpty = true;
+  private boolean looksUp = true;
+  private int entriesToSkip;
+  private int addedInEntry;
 
   public Dictionary() {
     this(() -> {});
@@ -107,7 +111,10 @@ public final class Dictionary {
       slots = new char[0];
       room = 0;
     }
-    Arrays.fill(slots, (char) 0);
+    if (!slotsAreEmpty) {
+      Arrays.fill(slots, (char) 0);
+      slotsAreEmpty = true;
+    }
     sizeBefore = size;
     size = FIRST_NUMBER;
   }
@@ -133,15 +140,28 @@ public final class Dictionary {
     room = cells;
   }
 
-  /** So many events touch most lines of the slots, which are cheaper to read in order. */
-  void expect(int events) {
-    int sum = 0;
-    for (int i = 0;
-        events > slots.length / SLOTS_PER_LINE && i < slots.length;
-        i += SLOTS_PER_LINE) {
-      sum += slots[i];
+  /** For a writer, before the names of an entry with so many events. */
+  void beginEntry(int events) {
+    addedInEntry = 0;
+    looksUp = entriesToSkip == 0;
+    entriesToSkip = Math.max(0, entriesToSkip - 1);
+    if (looksUp && events > slots.length / SLOTS_PER_LINE) {
+      // They touch most lines of the slots, which are cheaper to read in order.
+      int sum = 0;
+      for (int i = 0; i < slots.length; i += SLOTS_PER_LINE) {
+        sum += slots[i];
+      }
+      fetched = sum;
     }
-    fetched = sum;
+  }
+
+  int addedInEntry() {
+    return addedInEntry;
+  }
+
+  /** If this entry's names were looked up, those of the next so many are all taken for new. */
+  void skipLookups(int entries) {
+    entriesToSkip = looksUp ? entries : entriesToSkip;
   }
 
   /**
@@ -153,7 +173,14 @@ public final class Dictionary {
    * @param unknown working memory, with a place for each name
    */
   void number(byte[] batch, int[] names, int[] numbers, int[] unknown) {
+    if (!looksUp) {
+      for (int i = 0; i < names.length; i++) {
+        numbers[i] = copy(batch, Slice.offset(names[i]), Slice.length(names[i]));
+      }
+      return;
+    }
     int firstNew = size;
+    slotsAreEmpty = false;
     if (slots.length < slotsWanted() || room == 0) {
       makeSlots();
     }
@@ -233,9 +260,15 @@ public final class Dictionary {
     return sum;
   }
 
-  private int list(byte[] batch, int offset, int length, int hash) {
+  private int copy(byte[] batch, int offset, int length) {
     int number = add(length);
     copyWords(batch, offset, bytes, offsetOf(number), length);
+    addedInEntry++;
+    return number;
+  }
+
+  private int list(byte[] batch, int offset, int length, int hash) {
+    int number = copy(batch, offset, length);
     if (slots.length < slotsWanted()) {
       makeSlots();
     } else if (number < MAX_FOUND) {

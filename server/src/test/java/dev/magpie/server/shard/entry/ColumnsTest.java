@@ -48,6 +48,36 @@ class ColumnsTest {
             .toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {8, 1000, Integer.MAX_VALUE})
+  void entriesOfMostlyNewNamesComeBack(int oneOtherIn) {
+    Supplier<Event> events = () -> random.nextInt(oneOtherIn) == 0 ? anyEvent(50) : newMerchant();
+    for (int entry = 0; entry < 20; entry++) {
+      assertComeBack(List.of(batchOf(2000, events), batchOf(2000, events)));
+    }
+  }
+
+  @Test
+  void aFloodStoresLittleBesideItsNamesAndIsForgottenWhenItEnds() {
+    assertThat(storedBytesOf(batchOf(4000, this::newMerchant))).isLessThan(4000 * 9);
+    Batch calm = batchOf(4000, () -> eventOf("m" + random.nextInt(10)));
+    for (int entry = 0; entry < 15; entry++) {
+      storedBytesOf(calm);
+    }
+    storedBytesOf(calm);
+    assertThat(written.size()).isLessThan(1000);
+  }
+
+  private int storedBytesOf(Batch batch) {
+    written.restart();
+    Columns columns = Columns.of(List.of(batch), written, Dictionary.FULL_SIZE);
+    return columns.items().stream().mapToInt(item -> item.length).sum();
+  }
+
+  private Event newMerchant() {
+    return eventOf("acct_%016x".formatted(random.nextLong()));
+  }
+
   /** An entry of two events has few slots, so many of these pairs meet in one. */
   @Test
   void namesThatDifferInOneByteOrOnlyInLengthAreKeptApart() {
