@@ -58,7 +58,18 @@ Each package was built, installed into an empty folder, and sent over TLS to one
 
 A Python server handles some thousands of requests a second in a process, so 2.4 µs for each is about 1% of a core. I stopped there.
 
+Both then sent 1,000 events a second to one node with windows of 1 s. None was lost in any of these runs:
+
+| Fault | Redated |
+|---|---|
+| The node stops, and is started again 5 s later | 0 of 45,000 |
+| A proxy makes the round trip 700 ms, which is over the first timeouts | 3,000 of 20,000 |
+| The token's file is wrong for the first 6 s | 5,000 (Node) and 6,000 (Python) of 10,000 |
+
 ## The conformance suite
 
 A driver for each language takes commands on its standard input, so one Java test holds all three clients to the same rules. A real cluster gives a partial receipt, a 413 or an older generation only by chance,
 so a stub gives those. It decodes with the nodes' own parser.
+
+It passed at its first run, so I planted bugs. The stub's tests caught all seven of these: no check of the cluster, or of the generation; new numbers after a refused retry, in each client;
+the system's clock taken as it is; and no close at exit, in Node and in `multiprocessing`. The real cluster's replay caught a client that gives its unanswered batches new numbers when it reconnects.

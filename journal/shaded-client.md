@@ -20,6 +20,8 @@ The `client` module stays as it is, since the commands and the bridge use it bes
 
 It is a plain servlet filter, with no code of Spring's, so one class serves Spring Boot 3 and 4 and other containers. A starter with auto-configuration would save three short beans, but each application must say how to find the merchant anyway.
 
+With the guide's beans, Spring Boot 4.2 and a real node, 20 asynchronous requests of 200 ms were each saved once, with at least 204 ms. CI tests Spring Boot 3.5.
+
 I assumed that a container calls `onComplete` once. The test with a real Spring Boot counted eight events for seven requests: Tomcat 10.1 calls it twice after an asynchronous timeout. The filter now records only the first.
 
 A request without a merchant counts under `(none)`. Dropping it would hide an outage of authentication from the region's failures.
