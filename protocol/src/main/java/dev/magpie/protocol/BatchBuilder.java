@@ -182,13 +182,11 @@ public final class BatchBuilder {
       return toBytes(id, settledBelow, stampMs, watermarkMs);
     }
     ByteSink out = headOf(Batch.COLUMNS_VERSION, id, settledBelow, stampMs, watermarkMs);
-    int headBytes = out.size();
-    byte[] rows = withRows(out);
     EventArrays arrays = EventArrays.withRoomFor(size);
-    int[] merchants = EventRows.read(rows, headBytes, size, arrays);
-    out.truncate(headBytes);
+    int[] merchants = EventRows.read(events.array(), 0, events.size(), size, arrays);
+    arrays.listFlags(flags, 0, Math.min(size, flags.length));
     EventNumbers.of(arrays, size, regions.size()).writeTo(out);
-    ListedMerchants.write(rows, merchants, arrays.spare, out);
+    ListedMerchants.write(events.array(), merchants, arrays.spare, out);
     byte[] padded = new byte[Batch.paddedLength(out.size(), size)];
     System.arraycopy(out.array(), 0, padded, 0, out.size());
     return padded;
@@ -196,7 +194,8 @@ public final class BatchBuilder {
 
   private ByteSink headOf(
       int version, BatchId id, long settledBelow, long stampMs, long watermarkMs) {
-    ByteSink out = new ByteSink(eventBytes() + 256 + 16 * regions.size());
+    int likelyBytes = version == Batch.COLUMNS_VERSION ? eventBytes() * 5 / 8 : eventBytes();
+    ByteSink out = new ByteSink(likelyBytes + 256 + 16 * regions.size());
     out.unsigned(version).text(id.source()).text(id.session());
     out.unsigned(id.sequence()).unsigned(settledBelow);
     if (version >= Batch.STAMPED_VERSION) {

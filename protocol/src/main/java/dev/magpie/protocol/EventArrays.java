@@ -37,6 +37,15 @@ final class EventArrays {
     return arrays;
   }
 
+  /** From a byte of {@link EventFlags} for each of so many events. */
+  void listFlags(byte[] flags, int at, int count) {
+    for (int i = 0; i < count; i++) {
+      if (flags[at + i] != 0) {
+        flagged[flaggedCount++] = (long) i << Byte.SIZE | (flags[at + i] & 0xFF);
+      }
+    }
+  }
+
   static EventArrays of(EventNumbers numbers, int size) {
     EventArrays arrays = withRoomFor(size);
     numbers.readTimes(arrays.timesMs, 0);

@@ -8,6 +8,11 @@ final class EventRows {
 
   /** Fills the arrays, and returns where each event's merchant lies. Values are not checked. */
   static int[] read(byte[] bytes, int position, int size, EventArrays events) {
+    return read(bytes, position, bytes.length, size, events);
+  }
+
+  /** Likewise for whole events in only a part of the array. */
+  static int[] read(byte[] bytes, int position, int end, int size, EventArrays events) {
     int[] names = new int[size];
     long[] timesMs = events.timesMs;
     long[] latenciesUs = events.latenciesUs;
@@ -38,7 +43,7 @@ final class EventRows {
       }
       timesMs[i] = timeMs;
     }
-    if (position < bytes.length) {
+    if (position < end) {
       readFlags(bytes, position, size, events);
     }
     return names;
@@ -47,11 +52,7 @@ final class EventRows {
   private static void readFlags(byte[] bytes, int position, int size, EventArrays events) {
     ByteSource in = new ByteSource(bytes, position);
     if (in.unsigned() == size && bytes.length - in.position() == size) {
-      for (int i = 0, at = in.position(); i < size; i++) {
-        if (bytes[at + i] != 0) {
-          events.flagged[events.flaggedCount++] = (long) i << Byte.SIZE | (bytes[at + i] & 0xFF);
-        }
-      }
+      events.listFlags(bytes, in.position(), size);
     }
     if (events.flaggedCount == 0) {
       throw ByteSource.malformed("bytes follow the last event");

@@ -123,7 +123,11 @@ final class ListedMerchants {
     long odd = 0x9E3779B97F4A7C15L;
     int last = length - Long.BYTES;
     if (last < 0) {
-      return Words.ofName(rows, offset, length, 0) * odd;
+      long word = 0;
+      for (int i = offset; i < offset + length; i++) {
+        word = (word << Byte.SIZE) + rows[i];
+      }
+      return word * odd;
     }
     long hash =
         Long.rotateLeft(Words.get(rows, offset) * odd, 29) + Words.get(rows, offset + last / 2);

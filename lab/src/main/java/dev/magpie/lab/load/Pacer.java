@@ -133,7 +133,7 @@ public final class Pacer implements AutoCloseable {
       sources.add(new Source(i, client, clock, traffic, plan.rate()));
     }
     long peakRate = plan.rate() * (surges.equals(Surges.NONE) ? 1 : Surges.FACTOR);
-    int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    int most = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
     threadCount = (int) Math.min(most, 1 + (long) (peakRate * share) / RATE_PER_THREAD);
     fleet.awaitConnected();
   }
