@@ -108,6 +108,7 @@ Read these first:
 | [review-of-the-new-format](review-of-the-new-format.md) | What did a reviewer find in the columns and the dictionary? | A valid batch that was refused, and two smaller faults. |
 | [speed-of-the-merged-code](speed-of-the-merged-code.md) | What do the cheaper parts add up to? | A failure at peak costs about a third of the time. No gain in CPU at the reference load, and an untraced backlog at five times that. |
 | [measured-again](measured-again.md) | Did the rules for overload cost anything? | No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy. |
+| [runs-on-many-machines](runs-on-many-machines.md) | What did 0.2 carry on up to 80 machines, and as 1,000 nodes? | 100 M events a second; a machine among 40 carried 62% of one among five. |
 | [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |
 | [storage-protocol](storage-protocol.md) | How does a bookie's answer prove which request it is for? | By frames of our own, in place of BookKeeper's client and server. |
 | [write-once](write-once.md) | Can the journal also be the store? | Yes, with pointers in the ledgers' files. It halves the disk's traffic, and takes a quarter of the CPU for writing. |

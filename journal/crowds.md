@@ -24,7 +24,7 @@ standbys taken from a ring it had 247 and 231. `CrowdScenariosTest` keeps it so.
 - **Gossip** for membership and results. It bounds everything, but is a second source of truth beside
   the store, and news takes several rounds. Not built.
 - **ZooKeeper's observers.** They spread the sessions, but leave the watches as they are, and the
-  guard against old disks would have to learn about them. Not built; it is [the next step](../docs/benchmarks/scaling.md#what-would-break-first).
+  guard against old disks would have to learn about them. Not built; it is [the next step](runs-on-many-machines.md#what-would-break-first).
 - **Trees worked out from the view, and pauses that grow with the cluster.** No new state and no new
   agreement. Up to 32 members nothing changes, so the fault runs of small clusters still count. Chosen.
 

@@ -44,7 +44,7 @@ takeovers that follow spread the overload instead of ending it. That was [mended
 
 ## Measured again
 
-With those rules and five groups a machine, 40 new VMs [held 74 M/s](../docs/benchmarks/scaling.md#the-highest-rate). I had blamed part of the gap on comparing different
+With those rules and five groups a machine, 40 new VMs [held 74 M/s](runs-on-many-machines.md#the-highest-rate). I had blamed part of the gap on comparing different
 machines, so this time the fives were the same 40, all running at once. That guess was wrong, or at least not enough: all eight held 3 M/s a machine,
 where my steps ended, against 1.86 among 40. I had taken the top step from the earlier runs, so the fives' limit is not known, and 62% is only a ceiling.
 

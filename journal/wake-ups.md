@@ -49,6 +49,6 @@ The standbys' pings were left alone, since they set the time of a takeover.
 
 ## On real machines
 
-[The same thousand nodes](../docs/benchmarks/scaling.md#ten-a-hundred-and-a-thousand-nodes), with the same shards and groups, then used 58 cores instead of 125, and gave results
+[The same thousand nodes](runs-on-many-machines.md#ten-a-hundred-and-a-thousand-nodes), with the same shards and groups, then used 58 cores instead of 125, and gave results
 after 0.8 to 0.9 s. That is one run, on new VMs, and the old code was not run on them. The median api node, which gained a tenth above, went from 0.023 cores
 to 0.014. So the VMs were perhaps 30% faster, and the rest is this change and [the rules for overload](overload.md).

@@ -1,5 +1,5 @@
 # The plots of docs/benchmarks/scaling.md, from the runs beside this file.
-run(names) = "< ../../scripts/scaling/csv " . names
+run(names) = "< ../../../scripts/scaling/csv " . names
 set xlabel "seconds from the start of the load, to the window's end"
 set ylabel "result after the window's end, s"
 set yrange [0:*]
