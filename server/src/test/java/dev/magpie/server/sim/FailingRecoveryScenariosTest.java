@@ -56,10 +56,13 @@ class FailingRecoveryScenariosTest {
     assertCompleteFor(world, 15_000, PROMISED_MS);
   }
 
-  /** The voters' leader owns nothing, so few nodes have ever sent it a heartbeat. */
-  @RepeatedTest(1)
+  /**
+   * The voters' leader owns nothing, so few nodes have ever sent it a heartbeat. In the larger
+   * cluster, some log has none of those among its standbys.
+   */
+  @RepeatedTest(2)
   void aNewOwnerThatItsStandbysNeverHeardGetsNoMoreThanTheTimeout() {
-    Simulation world = settled(seed, Plan.onOwnMachines(9, 1000));
+    Simulation world = settled(seed, Plan.onOwnMachines(seed == 1 ? 9 : 14, 1000));
     Host taker = world.hosts.get(0);
     world.metadata.leader = taker;
     world.scheduler.runFor(15_000);
