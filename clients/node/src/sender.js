@@ -30,7 +30,7 @@ export class Sender {
   #outbox;
   #onProgress;
   #nodes;
-  #session = `stamped:${randomBytes(8).toString("hex")}`;
+  #session = `stamped:raw:${randomBytes(8).toString("hex")}`;
   #sequence = 0;
   #stopped = false;
   #woken = false;

@@ -40,7 +40,7 @@ class Sender:
         self._settings = settings
         self._pin = pin
         self._nodes = Nodes(settings)
-        self._session = b"stamped:" + secrets.token_hex(8).encode()
+        self._session = b"stamped:raw:" + secrets.token_hex(8).encode()
         self._starting = threading.Lock()
         self._stopped = threading.Event()
         self._waiter: Waiter | None = None
