@@ -44,7 +44,8 @@ final class BookieService implements LocalBookie, AutoCloseable {
 
   private final GuardedBookie bookie;
   private final Addressee self;
-  private final ExecutorService reads = pool("bookie-read", 2);
+  // They mostly wait for the disk, since direct writes leave nothing in the page cache.
+  private final ExecutorService reads = pool("bookie-read", 4);
   private final ExecutorService urgentReads = pool("bookie-fence", 4);
   // One thread, so that a segment which is copied arrives in its order.
   private final ExecutorService rewrites = pool("bookie-rewrite", 1);
@@ -136,9 +137,9 @@ final class BookieService implements LocalBookie, AutoCloseable {
 
   private List<ByteBuf> readRow(Request request) {
     List<ByteBuf> row = new ArrayList<>();
-    try {
+    try (OpenFiles open = new OpenFiles()) {
       for (long bytes = 0; row.size() < request.argument(); ) {
-        ByteBuf entry = bookie.find(request.ledger(), request.entryId() + row.size()).entry();
+        ByteBuf entry = bookie.find(request.ledger(), request.entryId() + row.size(), open).entry();
         if (entry == null) {
           break;
         }

@@ -67,10 +67,10 @@ final class Compactor {
     }
     LedgerFiles files = store.filesOf(part.ledger());
     Map<Long, Pointer> pointers = files.pointers();
-    try {
+    try (OpenFiles open = new OpenFiles()) {
       for (Map.Entry<Long, Pointer> each : pointers.entrySet()) {
         if (each.getValue().file() == part.file()
-            && (bytesLeft <= 0 || !move(files.read(each.getKey(), each.getValue())))) {
+            && (bytesLeft <= 0 || !move(files.read(each.getKey(), each.getValue(), open)))) {
           return false;
         }
       }

@@ -197,6 +197,13 @@ final class GuardedBookie implements LocalStore {
 
   /** Throws if it cannot tell just now. */
   Found find(long ledger, long entryId) throws IOException {
+    try (OpenFiles open = new OpenFiles()) {
+      return find(ledger, entryId, open);
+    }
+  }
+
+  /** The same for one of a row. */
+  Found find(long ledger, long entryId, OpenFiles open) throws IOException {
     store.checkRunning();
     if (guard.neverHad(ledger, entryId)) {
       return new Found(Knows.NEVER_HAD_IT, null);
@@ -204,7 +211,7 @@ final class GuardedBookie implements LocalStore {
     boolean damaged;
     try {
       ByteBuf entry =
-          entryId == Bookies.LAST_ENTRY ? readLast(ledger) : store.read(ledger, entryId);
+          entryId == Bookies.LAST_ENTRY ? readLast(ledger) : store.read(ledger, entryId, open);
       if (entry != null) {
         return new Found(Knows.HAS_IT, entry);
       }

@@ -256,8 +256,8 @@ final class JournalReplay implements Closeable {
    */
   private static Copy storedCopy(LedgerFiles files, long entryId, @Nullable ByteBuf later)
       throws IOException {
-    try {
-      ByteBuf stored = files.read(entryId);
+    try (OpenFiles open = new OpenFiles()) {
+      ByteBuf stored = files.read(entryId, open);
       if (stored == null) {
         return Copy.NONE;
       }

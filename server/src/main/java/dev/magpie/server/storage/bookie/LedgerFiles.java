@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * entry is therefore proof of damage, never a trace of a crash. So are bytes that no slot accounts
  * for at the end of the entries.
  *
- * <p>A read opens the files anew, so reads are thread-safe and deleting frees the space at once.
+ * <p>Each reader opens the files anew, so reads are thread-safe and deleting frees the space at
+ * once.
  */
 record LedgerFiles(Path folder, long ledger) {
   private static final int SLOTS_AT_ONCE = 4096;
@@ -161,29 +162,30 @@ record LedgerFiles(Path folder, long ledger) {
    *
    * @throws IOException if a file cannot be opened just now, which says nothing about the entry
    */
-  @Nullable ByteBuf read(long entryId) throws IOException {
-    Slot slot = slotOf(entryId);
-    return slot.equals(Slot.NEVER_CAME) ? null : read(entryId, slot);
+  @Nullable ByteBuf read(long entryId, OpenFiles open) throws IOException {
+    Slot slot = slotOf(entryId, open);
+    return slot.equals(Slot.NEVER_CAME) ? null : read(entryId, slot, open);
   }
 
-  ByteBuf read(long entryId, Slot slot) throws IOException {
+  ByteBuf read(long entryId, Slot slot, OpenFiles open) throws IOException {
     if (!slot.holdsPointer()) {
-      return read(entryId, entriesFile(), slot);
+      return read(entryId, entriesFile(), slot, open);
     }
-    try (FileChannel entries = FileChannel.open(entriesFile(), READ)) {
-      return read(entryId, pointerAt(entries, slot));
+    try {
+      return read(entryId, pointerAt(open.get(entriesFile()), slot), open);
     } catch (NoSuchFileException e) {
       throw new DamagedException(ledger, e);
     }
   }
 
-  ByteBuf read(long entryId, Pointer pointer) throws IOException {
+  ByteBuf read(long entryId, Pointer pointer, OpenFiles open) throws IOException {
     Path shared = SharedFiles.pathOf(folder, pointer.file());
-    return read(entryId, shared, new Slot(pointer.offset(), pointer.size()));
+    return read(entryId, shared, new Slot(pointer.offset(), pointer.size()), open);
   }
 
-  private ByteBuf read(long entryId, Path file, Slot slot) throws IOException {
-    try (FileChannel entries = FileChannel.open(file, READ)) {
+  private ByteBuf read(long entryId, Path file, Slot slot, OpenFiles open) throws IOException {
+    try {
+      FileChannel entries = open.get(file);
       if (!slot.liesWithin(Long.MAX_VALUE)) {
         throw new DamagedException(ledger, null);
       }
@@ -331,10 +333,10 @@ record LedgerFiles(Path folder, long ledger) {
     return List.of(entriesFile(), indexFile());
   }
 
-  private Slot slotOf(long entryId) throws IOException {
-    try (FileChannel index = FileChannel.open(indexFile(), READ)) {
+  private Slot slotOf(long entryId, OpenFiles open) throws IOException {
+    try {
       ByteBuffer slot = ByteBuffer.allocate(Slot.BYTES);
-      fill(index, slot, entryId * Slot.BYTES);
+      fill(open.get(indexFile()), slot, entryId * Slot.BYTES);
       return slot.hasRemaining() ? Slot.NEVER_CAME : Slot.readFrom(slot.flip());
     } catch (NoSuchFileException e) {
       return Slot.NEVER_CAME;

@@ -264,19 +264,26 @@ final class LedgerStore implements AutoCloseable {
    * @throws DamagedException if there is such a sign. Any other failure says nothing of the entry.
    */
   @Nullable ByteBuf read(long ledger, long entryId) throws IOException {
+    try (OpenFiles open = new OpenFiles()) {
+      return read(ledger, entryId, open);
+    }
+  }
+
+  /** The same for one of a row. */
+  @Nullable ByteBuf read(long ledger, long entryId, OpenFiles open) throws IOException {
     long checkpointedBefore = checkpointed;
     try {
-      return readOnce(ledger, entryId);
+      return readOnce(ledger, entryId, open);
     } catch (DamagedException e) {
       if (checkpointed == checkpointedBefore) {
         throw e;
       }
       // It may have been moved meanwhile, and its old file deleted. That happens only once.
-      return readOnce(ledger, entryId);
+      return readOnce(ledger, entryId, open);
     }
   }
 
-  private @Nullable ByteBuf readOnce(long ledger, long entryId) throws IOException {
+  private @Nullable ByteBuf readOnce(long ledger, long entryId, OpenFiles open) throws IOException {
     Pending entry;
     synchronized (this) {
       checkRunning();
@@ -286,11 +293,11 @@ final class LedgerStore implements AutoCloseable {
       }
     }
     if (entry == null) {
-      return filesOf(ledger).read(entryId);
+      return filesOf(ledger).read(entryId, open);
     }
     return entry.pointer != null
-        ? filesOf(ledger).read(entryId, entry.pointer)
-        : filesOf(ledger).read(entryId, requireNonNull(entry.slot));
+        ? filesOf(ledger).read(entryId, entry.pointer, open)
+        : filesOf(ledger).read(entryId, requireNonNull(entry.slot), open);
   }
 
   /** Whether the journal has synced every entry of the ledger that is served. */

@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * and a power cut cannot tear one. Thread-safe.
  */
 final class SharedJournal implements StoreJournal {
-  private static final int BUFFER_BYTES = 1 << 20;
   // The entries of a beat come from several nodes, within about this time.
   private static final long GROUP_WAIT_NANOS = 2_000_000;
   // Not zeros, which a replay takes for the trace of a power cut.
@@ -70,7 +69,8 @@ final class SharedJournal implements StoreJournal {
   // Guarded by this, which is never held over I/O. The buffer's readable bytes belong to the last
   // group, and begin on a block's boundary both in memory and in the file.
   private final Deque<Group> groups = new ArrayDeque<>();
-  private ByteBuf buffer = alignedBuffer(0);
+  private final BlockBuffers buffers = new BlockBuffers();
+  private ByteBuf buffer = buffers.take(BLOCK_BYTES);
   private long file;
   private int offset;
   private boolean closed;
@@ -154,6 +154,7 @@ final class SharedJournal implements StoreJournal {
       groups.forEach(group -> group.blocks.forEach(ByteBuf::release));
       groups.clear();
       buffer.release();
+      buffers.clear();
       buffer = Unpooled.EMPTY_BUFFER;
       notifyAll();
     }
@@ -163,9 +164,9 @@ final class SharedJournal implements StoreJournal {
   private void makeRoom(int size) {
     leaveFileIfFull();
     if (buffer.writableBytes() < size + BLOCK_BYTES) {
-      ByteBuf fresh = alignedBuffer(size);
+      ByteBuf fresh = buffers.take(size + BLOCK_BYTES);
       endBlocks();
-      buffer.release();
+      buffers.giveBack(buffer);
       buffer = fresh;
     }
   }
@@ -190,13 +191,6 @@ final class SharedJournal implements StoreJournal {
   private void pad(int bytes) {
     buffer.writeBytes(PADDING, 0, bytes);
     offset += bytes;
-  }
-
-  private static ByteBuf alignedBuffer(int recordBytes) {
-    int capacity = Math.max(BUFFER_BYTES, recordBytes + 2 * BLOCK_BYTES);
-    ByteBuf buffer = PooledByteBufAllocator.DEFAULT.directBuffer(capacity, capacity);
-    int start = Math.floorMod(-buffer.nioBuffer(0, 1).alignmentOffset(0, BLOCK_BYTES), BLOCK_BYTES);
-    return buffer.setIndex(start, start);
   }
 
   private void run() {

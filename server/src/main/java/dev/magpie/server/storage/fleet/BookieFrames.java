@@ -3,6 +3,7 @@ package dev.magpie.server.storage.fleet;
 import dev.magpie.server.log.LogStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.util.zip.CRC32C;
@@ -129,7 +130,11 @@ public final class BookieFrames {
   private BookieFrames() {}
 
   public static ChannelHandler splitter() {
-    return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES);
+    LengthFieldBasedFrameDecoder splitter =
+        new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES);
+    // A frame that takes several reads is then not copied together.
+    splitter.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
+    return splitter;
   }
 
   /** Fills in the length, and ends the header with its checksum. */

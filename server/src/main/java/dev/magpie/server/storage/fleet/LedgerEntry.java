@@ -91,7 +91,10 @@ public record LedgerEntry(
     int at = bytes.readerIndex();
     CRC32C crc = new CRC32C();
     crc.update(bytes.nioBuffer(at, HEADER_BYTES));
-    crc.update(bytes.nioBuffer(at + PAYLOAD_OFFSET, bytes.readableBytes() - PAYLOAD_OFFSET));
+    for (ByteBuffer piece :
+        bytes.nioBuffers(at + PAYLOAD_OFFSET, bytes.readableBytes() - PAYLOAD_OFFSET)) {
+      crc.update(piece);
+    }
     return (int) crc.getValue() == checksumOf(bytes);
   }
 
