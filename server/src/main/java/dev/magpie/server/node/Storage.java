@@ -33,6 +33,7 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
           Context.SUMMARIES_LOG,
           Context.BLOCKS_LOG,
           Context.OVERFLOW_LOG,
+          Context.HISTORY_LOG,
           Context.RESTORED_LOG);
 
   static StorageFolder folderOf(NodeConfig config) {

@@ -10,7 +10,7 @@ import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.bookie.LedgerFiles.Appender;
 import dev.magpie.server.storage.bookie.LedgerFiles.DamagedException;
-import dev.magpie.server.storage.bookie.LedgerFiles.Slot;
+import dev.magpie.server.storage.bookie.PendingEntries.Pending;
 import dev.magpie.server.storage.bookie.StoreJournal.Appended;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import io.netty.buffer.ByteBuf;
@@ -19,18 +19,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,38 +61,6 @@ final class LedgerStore implements AutoCloseable {
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 4);
   private static final int MAX_UNINDEXED = 1 << 17;
 
-  /**
-   * An entry that is not in its ledger's index yet. It is in memory until it has a slot, or until
-   * it is synced where its pointer leads.
-   */
-  private static final class Pending {
-    final long ledger;
-    final long id;
-    final long number;
-    final int ledgerBytes;
-    // It is synced elsewhere on this disk already.
-    boolean moved;
-    @Nullable ByteBuf record;
-    @Nullable Pointer pointer;
-    @Nullable Slot slot;
-
-    Pending(JournalRecord header) {
-      this.ledger = header.ledger();
-      this.id = header.entryId();
-      this.number = header.number();
-      this.ledgerBytes = header.ledgerBytes();
-    }
-
-    ByteBuf entry() {
-      ByteBuf bytes = requireNonNull(record);
-      return bytes.slice(HEADER_BYTES, bytes.writerIndex() - HEADER_BYTES);
-    }
-
-    ByteBuf entryOrPointer() {
-      return pointer == null ? entry() : pointer.toBytes();
-    }
-  }
-
   private interface Step {
     void run() throws IOException, InterruptedException;
   }
@@ -116,9 +83,7 @@ final class LedgerStore implements AutoCloseable {
           Threads.daemon("storage-checkpoint", () -> repeat(POLL_MS, this::tendFiles)));
 
   // Guarded by this, which is never held over I/O. Invariant: checkpointed <= synced <= records.
-  private final Map<Long, TreeMap<Long, Pending>> pending = new HashMap<>();
-  private final ArrayDeque<Pending> unwritten = new ArrayDeque<>();
-  private long unwrittenBytes;
+  private final PendingEntries pending = new PendingEntries();
   private long bytesSinceCheckpoint;
   private long records;
   private volatile long synced;
@@ -156,8 +121,7 @@ final class LedgerStore implements AutoCloseable {
     journal =
         engine == StorageEngine.BOOKKEEPER
             ? new FailStopJournal(own, tag, disk.fileMegabytes(), MAX_UNINDEXED + 16, this::fail)
-            : new SharedJournal(
-                own, tag, shared, fileBytes, engine == StorageEngine.DIRECT, this::fail);
+            : new SharedJournal(own, tag, shared, disk, engine == StorageEngine.DIRECT, this::fail);
     threads.forEach(Thread::start);
   }
 
@@ -181,7 +145,7 @@ final class LedgerStore implements AutoCloseable {
    * Says no if the index is about to get a later one under that id.
    */
   synchronized boolean addAgain(ByteBuf entry) throws IOException, InterruptedException {
-    if (pendingAs(LedgerEntry.ledgerOf(entry), LedgerEntry.idOf(entry)) != null) {
+    if (pending.of(LedgerEntry.ledgerOf(entry)).containsKey(LedgerEntry.idOf(entry))) {
       return false;
     }
     take(entry, true, false, ok -> {}).moved = true;
@@ -193,7 +157,7 @@ final class LedgerStore implements AutoCloseable {
       throws IOException, InterruptedException {
     checkKeepingUp();
     int size = entry.readableBytes();
-    if (!disk.admit(size, unwrittenBytes, isWriteBack)) {
+    if (!disk.admit(size, pending.bytesInMemory(), isWriteBack)) {
       throw new IOException("the disk is full");
     }
     long ledger = LedgerEntry.ledgerOf(entry);
@@ -211,26 +175,13 @@ final class LedgerStore implements AutoCloseable {
               }
               whenDone.accept(ok);
             });
-    added.record = appended.record();
-    added.pointer = appended.pointer();
-    pending.computeIfAbsent(ledger, unused -> new TreeMap<>()).put(id, added);
-    unwritten.add(added);
-    unwrittenBytes += HEADER_BYTES + size;
+    pending.add(added, appended);
     bytesSinceCheckpoint += HEADER_BYTES + size;
     return added;
   }
 
   private synchronized void dropFromMemory(Pending entry) {
-    if (entry.record != null) {
-      unwrittenBytes -= entry.record.writerIndex();
-      entry.record.release();
-      entry.record = null;
-    }
-  }
-
-  private @Nullable Pending pendingAs(long ledger, long entryId) {
-    TreeMap<Long, Pending> entries = pending.get(ledger);
-    return entries == null ? null : entries.get(entryId);
+    pending.dropFromMemory(entry);
   }
 
   /** Like {@link #add}, for an entry that is served already, but may not be synced yet. */
@@ -245,7 +196,7 @@ final class LedgerStore implements AutoCloseable {
     if (stopping) {
       throw new IOException("it is stopping");
     }
-    if (unwrittenBytes > MAX_UNWRITTEN_BYTES || records - checkpointed > MAX_UNINDEXED) {
+    if (pending.bytesInMemory() > MAX_UNWRITTEN_BYTES || records - checkpointed > MAX_UNINDEXED) {
       throw new IOException("the disk is too far behind");
     }
   }
@@ -287,7 +238,7 @@ final class LedgerStore implements AutoCloseable {
     Pending entry;
     synchronized (this) {
       checkRunning();
-      entry = pendingAs(ledger, entryId);
+      entry = pending.of(ledger).get(entryId);
       if (entry != null && entry.record != null) {
         return entry.entry().copy();
       }
@@ -302,9 +253,8 @@ final class LedgerStore implements AutoCloseable {
 
   /** Whether the journal has synced every entry of the ledger that is served. */
   synchronized boolean hasSynced(long ledger) {
-    TreeMap<Long, Pending> entries = pending.get(ledger);
-    return entries == null
-        || entries.values().stream().allMatch(entry -> entry.moved || entry.number < synced);
+    return pending.of(ledger).values().stream()
+        .allMatch(entry -> entry.moved || entry.number < synced);
   }
 
   /** Whether the ledger's index has lost its end, and with it the sign that some entries came. */
@@ -317,8 +267,7 @@ final class LedgerStore implements AutoCloseable {
   long lastId(long ledger) throws IOException {
     long last;
     synchronized (this) {
-      TreeMap<Long, Pending> entries = pending.get(ledger);
-      last = entries == null ? -1 : entries.lastKey();
+      last = isSettled(ledger) ? -1 : pending.of(ledger).lastKey();
     }
     return Math.max(last, filesOf(ledger).slots() - 1);
   }
@@ -353,13 +302,7 @@ final class LedgerStore implements AutoCloseable {
     journal.shutdown();
     appenders.values().forEach(this::closeQuietly);
     synchronized (this) {
-      // With the references that a journal holds when it stops.
-      for (Pending entry : unwritten) {
-        if (entry.record != null && entry.record.refCnt() > 0) {
-          entry.record.release(entry.record.refCnt());
-        }
-      }
-      unwritten.clear();
+      pending.releaseAll();
     }
   }
 
@@ -387,17 +330,12 @@ final class LedgerStore implements AutoCloseable {
     synchronized (appenders) {
       // The other thread may have failed in here, and left a file's end unknown.
       checkRunning();
-      Map<Long, List<Pending>> byLedger = new HashMap<>();
-      int count = 0;
+      List<Pending> entries;
       synchronized (this) {
-        long below = synced;
-        for (Pending entry : unwritten) {
-          if (entry.number < below) {
-            byLedger.computeIfAbsent(entry.ledger, unused -> new ArrayList<>()).add(entry);
-            count++;
-          }
-        }
+        entries = pending.unwrittenBefore(synced);
       }
+      Map<Long, List<Pending>> byLedger =
+          entries.stream().collect(Collectors.groupingBy(entry -> entry.ledger));
       Map<Long, Long> offsets = new HashMap<>();
       try {
         for (Map.Entry<Long, List<Pending>> batch : byLedger.entrySet()) {
@@ -407,7 +345,7 @@ final class LedgerStore implements AutoCloseable {
         fail(e);
         throw e;
       }
-      markWritten(count, offsets);
+      markWritten(entries, offsets);
     }
   }
 
@@ -423,12 +361,10 @@ final class LedgerStore implements AutoCloseable {
         .append(ids, entries.stream().map(Pending::entryOrPointer).toArray(ByteBuf[]::new));
   }
 
-  private synchronized void markWritten(int count, Map<Long, Long> offsets) {
-    for (int i = 0; i < count; i++) {
-      Pending entry = unwritten.remove();
-      int size = entry.ledgerBytes;
-      entry.slot = new Slot(offsets.merge(entry.ledger, (long) size, Long::sum) - size, size);
-      dropFromMemory(entry);
+  private synchronized void markWritten(List<Pending> entries, Map<Long, Long> offsets) {
+    for (Pending entry : entries) {
+      long size = entry.ledgerBytes;
+      pending.markWritten(entry, offsets.merge(entry.ledger, size, Long::sum) - size);
       written.add(entry);
     }
   }
@@ -535,11 +471,7 @@ final class LedgerStore implements AutoCloseable {
       open.values().forEach(this::closeQuietly);
     }
     synchronized (this) {
-      for (Pending entry : entries) {
-        pending.computeIfPresent(
-            entry.ledger,
-            (ledger, left) -> left.remove(entry.id, entry) && left.isEmpty() ? null : left);
-      }
+      entries.forEach(pending::markIndexed);
     }
   }
 
@@ -559,7 +491,7 @@ final class LedgerStore implements AutoCloseable {
   }
 
   private synchronized boolean isSettled(long ledger) {
-    return !pending.containsKey(ledger);
+    return pending.of(ledger).isEmpty();
   }
 
   private void repeat(long pauseMs, Step step) {

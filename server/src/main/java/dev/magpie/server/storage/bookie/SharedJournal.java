@@ -59,7 +59,7 @@ final class SharedJournal implements StoreJournal {
   private final Path folder;
   private final long tag;
   private final SharedFiles shared;
-  private final int fileBytes;
+  private final Disk disk;
   private final boolean direct;
   private final Consumer<Exception> onFailure;
   private final Thread thread = Threads.daemon("storage-journal", this::run);
@@ -83,13 +83,13 @@ final class SharedJournal implements StoreJournal {
       Path folder,
       long tag,
       SharedFiles shared,
-      int fileBytes,
+      Disk disk,
       boolean direct,
       Consumer<Exception> onFailure) {
     this.folder = folder;
     this.tag = tag;
     this.shared = shared;
-    this.fileBytes = fileBytes;
+    this.disk = disk;
     this.direct = direct && BlockFile.suitsDirectWrites(folder);
     this.onFailure = onFailure;
     file = shared.firstOfThisRun();
@@ -125,7 +125,8 @@ final class SharedJournal implements StoreJournal {
 
   @Override
   public synchronized Mark mark() {
-    leaveFileIfFull();
+    // On a full disk, the padding of seals would otherwise use up the room that is kept for them.
+    leaveFileAt(disk.hasRoom() ? disk.fileMegabytes() << 20 : 1);
     long oldest = file;
     return () -> {
       for (long full : List.copyOf(needed.headSet(oldest))) {
@@ -162,7 +163,7 @@ final class SharedJournal implements StoreJournal {
   }
 
   private void makeRoom(int size) {
-    leaveFileIfFull();
+    leaveFileAt(disk.fileMegabytes() << 20);
     if (buffer.writableBytes() < size + BLOCK_BYTES) {
       ByteBuf fresh = buffers.take(size + BLOCK_BYTES);
       endBlocks();
@@ -171,7 +172,7 @@ final class SharedJournal implements StoreJournal {
     }
   }
 
-  private void leaveFileIfFull() {
+  private void leaveFileAt(int fileBytes) {
     if (offset >= fileBytes) {
       endBlocks();
       file++;

@@ -121,6 +121,19 @@ class SharedFilesTest {
   }
 
   @Test
+  void aFullDiskGetsThePaddingOfSmallEntriesBackAtEachCheckpoint() throws Exception {
+    try (TestBookie bookie = new TestBookie(folder)) {
+      bookie.disk.admit(64 << 20, 0, false);
+      bookie.disk.measureFree();
+      assertThat(bookie.add(KEPT, 0, 100).get()).isTrue();
+      Path first = bookie.journalFiles().get(0);
+
+      bookie.await(() -> Files.notExists(first));
+      assertThat(bookie.ask(KEPT, 0, 100)).isEqualTo(Knows.HAS_IT);
+    }
+  }
+
+  @Test
   void aLedgerThatIsKeptForAnOperatorKeepsItsSharedFiles() throws Exception {
     Path first = writeOneLedgerAfterTheOther();
     try (TestBookie bookie = new TestBookie(folder)) {
