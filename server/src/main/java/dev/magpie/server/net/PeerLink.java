@@ -1,10 +1,9 @@
 package dev.magpie.server.net;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Refused;
+import dev.magpie.server.runtime.TickSchedule;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -117,7 +116,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     while (!awaitingConnection.isEmpty()) {
       write(awaitingConnection.remove());
     }
-    loop.schedule(this::tick, TICK_MS, MILLISECONDS);
+    TickSchedule.atNext(loop, TICK_MS, dueMs -> tick());
   }
 
   /**
@@ -181,7 +180,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
       // Tells a slow handler from a dead node.
       channel.writeAndFlush(PeerFrames.heartbeat());
     }
-    loop.schedule(this::tick, TICK_MS, MILLISECONDS);
+    TickSchedule.atNext(loop, TICK_MS, dueMs -> tick());
   }
 
   @Override

@@ -3,18 +3,22 @@ package dev.magpie.server.node;
 import com.sun.management.OperatingSystemMXBean;
 import dev.magpie.server.placement.Processors;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.stream.Stream;
 
 /** This process's processors, as the operating system accounts for them. */
 final class OwnProcessors implements Processors {
@@ -26,6 +30,7 @@ final class OwnProcessors implements Processors {
   private static final long GLANCE_NANOS = 80_000_000;
   private static final long MOMENT_NANOS = 250_000_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final String CPU = "cpu";
   private static final String ALLOWED = "Cpus_allowed_list:";
 
   /** Time that a hypervisor took is in neither, so a full virtual machine counts as full. */
@@ -34,18 +39,20 @@ final class OwnProcessors implements Processors {
 
     /** From the lines of /proc/stat, for a list of processors such as {@code 0-3,8}. */
     static Ticks of(List<String> stat, String allowed) {
+      BitSet own = parse(allowed);
       long used = 0;
       long idle = 0;
       boolean pinned = false;
       for (String line : stat) {
-        String[] field = line.split(" ", 9);
-        if (!field[0].matches("cpu\\d+")) {
+        String name = line.substring(0, Math.max(0, line.indexOf(' ')));
+        if (!name.startsWith(CPU) || name.equals(CPU)) {
           continue;
         }
-        if (!lists(allowed, Integer.parseInt(field[0].substring(3)))) {
+        if (!own.get(Integer.parseInt(name.substring(CPU.length())))) {
           pinned = true;
         } else {
-          long[] ticks = Arrays.stream(field, 1, 8).mapToLong(Long::parseLong).toArray();
+          long[] ticks =
+              Arrays.stream(line.split(" ", 9), 1, 8).mapToLong(Long::parseLong).toArray();
           long waiting = ticks[3] + ticks[4];
           idle += waiting;
           used += Arrays.stream(ticks).sum() - waiting;
@@ -65,13 +72,13 @@ final class OwnProcessors implements Processors {
       return busySince(earlier) >= FULL && 3 * (usedNanos - ownNanos) >= usedNanos;
     }
 
-    private static boolean lists(String allowed, int processor) {
-      return Arrays.stream(allowed.split(","))
-          .map(range -> range.split("-"))
-          .anyMatch(
-              ends ->
-                  Integer.parseInt(ends[0]) <= processor
-                      && processor <= Integer.parseInt(ends[ends.length - 1]));
+    private static BitSet parse(String allowed) {
+      BitSet processors = new BitSet();
+      for (String range : allowed.split(",", -1)) {
+        String[] ends = range.split("-", -1);
+        processors.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]) + 1);
+      }
+      return processors;
     }
   }
 
@@ -79,6 +86,7 @@ final class OwnProcessors implements Processors {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final List<Thread> computeThreads = new CopyOnWriteArrayList<>();
   private final Executor compute;
+  private String allowed = readAllowed();
   private Ticks last = readTicks();
   private Ticks sample = last;
   private long sampledNanos = System.nanoTime();
@@ -121,6 +129,7 @@ final class OwnProcessors implements Processors {
   public synchronized boolean areFull() {
     if (System.nanoTime() - sampledNanos >= SAMPLE_NANOS) {
       Ticks earlier = sample;
+      allowed = readAllowed();
       sample = readTicks();
       sampledNanos = System.nanoTime();
       full = sample.busySince(earlier) >= FULL;
@@ -172,15 +181,23 @@ final class OwnProcessors implements Processors {
     return (double) TRIAL_NANOS / (System.nanoTime() - beganNanos);
   }
 
-  private static Ticks readTicks() {
-    try {
-      for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
-        if (line.startsWith(ALLOWED)) {
-          return Ticks.of(
-              Files.readAllLines(Path.of("/proc/stat")), line.substring(ALLOWED.length()).strip());
-        }
-      }
-      return Ticks.NONE;
+  private static String readAllowed() {
+    try (Stream<String> status = Files.lines(Path.of("/proc/self/status"))) {
+      return status
+          .filter(line -> line.startsWith(ALLOWED))
+          .findAny()
+          .orElse(ALLOWED)
+          .substring(ALLOWED.length())
+          .strip();
+    } catch (IOException | UncheckedIOException notLinux) {
+      return "";
+    }
+  }
+
+  /** It runs at every heartbeat, so it leaves out the long lines that count interrupts. */
+  private Ticks readTicks() {
+    try (BufferedReader stat = Files.newBufferedReader(Path.of("/proc/stat"))) {
+      return Ticks.of(stat.lines().takeWhile(line -> line.startsWith(CPU)).toList(), allowed);
     } catch (IOException | RuntimeException notLinux) {
       return Ticks.NONE;
     }

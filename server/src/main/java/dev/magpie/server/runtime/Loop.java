@@ -20,14 +20,31 @@ public interface Loop extends Executor {
 
   void schedule(long delayMs, Runnable task);
 
-  /** Runs the task now and then for ever, with this pause between runs. */
-  default void repeat(long pauseMs, Runnable task) {
+  /**
+   * Runs the task after about one period. The loop may choose a moment at which it wakes anyway.
+   */
+  default void atNextTick(long periodMs, Runnable task) {
+    schedule(periodMs, task);
+  }
+
+  /** When the running task was due, if it is a tick, and otherwise now. Call on the loop. */
+  default long dueMs() {
+    return nowMs();
+  }
+
+  /** Whether it has ended a task within that time, and is in no other. If so, it does not hang. */
+  default boolean hasGoneIdleWithin(long ms) {
+    return false;
+  }
+
+  /** Runs the task now, and then at every tick. */
+  default void repeat(long periodMs, Runnable task) {
     execute(
         new Runnable() {
           @Override
           public void run() {
             task.run();
-            schedule(pauseMs, this);
+            atNextTick(periodMs, this);
           }
         });
   }

@@ -19,13 +19,15 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   public static final Consumer<Throwable> HALT = failure -> Runtime.getRuntime().halt(1);
 
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
-  private static final long ORIGIN_NANOS = System.nanoTime();
+  private static final long NEVER = Long.MIN_VALUE / 2;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final String name;
   private final Consumer<Throwable> onFatal;
   private final EventExecutor executor;
   private volatile boolean stopped;
+  private volatile long idleSinceMs = NEVER;
+  private long tickDueMs = NEVER;
 
   /** The first task that throws is the last to run, and {@code onFatal} gets what it threw. */
   public ThreadLoop(String name, Consumer<Throwable> onFatal) {
@@ -41,7 +43,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public long nowMs() {
-    return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
+    return TickSchedule.nowMs();
   }
 
   @Override
@@ -71,12 +73,38 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     }
   }
 
+  @Override
+  public void atNextTick(long periodMs, Runnable task) {
+    if (!stopped) {
+      TickSchedule.atNext(
+          executor,
+          periodMs,
+          dueMs -> {
+            tickDueMs = dueMs;
+            run(task);
+            tickDueMs = NEVER;
+          });
+    }
+  }
+
+  @Override
+  public long dueMs() {
+    return tickDueMs == NEVER ? nowMs() : tickDueMs;
+  }
+
+  @Override
+  public boolean hasGoneIdleWithin(long ms) {
+    return !stopped && nowMs() - idleSinceMs <= ms;
+  }
+
   private void run(Runnable task) {
     if (stopped) {
       return;
     }
     try {
+      idleSinceMs = NEVER;
       task.run();
+      idleSinceMs = nowMs();
     } catch (Throwable failure) {
       stopped = true;
       try {

@@ -1,5 +1,6 @@
 package dev.magpie.server.takeover;
 
+import com.google.common.primitives.Longs;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.ClusterView;
 import dev.magpie.server.cluster.FailoverSettings;
@@ -11,7 +12,6 @@ import dev.magpie.server.takeover.Heartbeats.Heartbeat;
 import dev.magpie.server.takeover.Heartbeats.Relay;
 import dev.magpie.server.takeover.Heartbeats.Reply;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ final class FailureDetector {
 
   /** Each time is that at which an answered heartbeat was sent, so slow replies count as lag. */
   private final class Peer {
-    long heardMs = loop.nowMs();
+    long heardMs = roundMs();
     long heardDirectlyMs = heardMs;
     long hadSessionMs = heardMs;
     // After a crash of all nodes, an owner that has joined may still be opening its storage.
@@ -66,7 +66,7 @@ final class FailureDetector {
     void add(long delayMs) {
       samples[next] = Math.min(delayMs, settings.longestStepMs());
       next = (next + 1) % samples.length;
-      worstMs = Arrays.stream(samples).max().orElseThrow();
+      worstMs = Longs.max(samples);
       if (delayMs > settings.longestStepMs()) {
         outageEndMs = loop.nowMs();
       }
@@ -345,18 +345,24 @@ final class FailureDetector {
     return Objects.requireNonNullElseGet(peers.get(owner.id()), Peer::new);
   }
 
+  /** Four missed rounds must add up to the timeout, even if the first began a little late. */
+  private long roundMs() {
+    return Math.max(loop.dueMs(), loop.nowMs() - settings.heartbeatMs() / 4);
+  }
+
   private void send(Member to, Peers.Request<Reply> request, Peer about) {
     long sentMs = loop.nowMs();
+    long roundMs = roundMs();
     loop.after(
         context.peers().ask(to.peerAddress(), request, settings.replyTimeoutMs()),
         reply -> {
           heardAnyMs = Math.max(heardAnyMs, sentMs);
           if (request instanceof Heartbeat) {
-            about.heardDirectlyMs = Math.max(about.heardDirectlyMs, sentMs);
+            about.heardDirectlyMs = Math.max(about.heardDirectlyMs, roundMs);
             about.slowestSinceTickMs = Math.max(about.slowestSinceTickMs, loop.nowMs() - sentMs);
           }
-          if (sentMs >= about.heardMs) {
-            about.heardMs = sentMs;
+          if (roundMs >= about.heardMs) {
+            about.heardMs = roundMs;
             about.reply = reply;
             about.mayBeStarting = false;
           }

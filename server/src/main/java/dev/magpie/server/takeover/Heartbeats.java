@@ -19,13 +19,19 @@ public final class Heartbeats {
 
   record Reply(List<LogState> logs) implements Padded {}
 
+  /** A loop that has been idle for longer is woken, to show that it still can be. */
+  private static final long IDLE_MS = 100;
+
   private Heartbeats() {}
 
-  /** For every node. Replies come from the loop, so that a node whose loop hangs is silent. */
+  /** For every node. One whose loop hangs must be silent, so a reply waits for a busy loop. */
   public static void serve(Peers peers, Loop loop, Supplier<List<LogState>> logs) {
     peers.serve(
         Heartbeat.class,
-        heartbeat -> CompletableFuture.supplyAsync(() -> new Reply(logs.get()), loop));
+        heartbeat ->
+            loop.hasGoneIdleWithin(IDLE_MS)
+                ? CompletableFuture.completedFuture(new Reply(logs.get()))
+                : CompletableFuture.supplyAsync(() -> new Reply(logs.get()), loop));
     peers.serve(
         Relay.class,
         relay ->

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -256,9 +257,20 @@ public final class Tenure {
         });
   }
 
-  public void repeat(long pauseMs, Runnable task) {
+  public void repeat(long periodMs, Runnable task) {
+    repeat(() -> periodMs, task);
+  }
+
+  /** The period is asked for after each run. */
+  public void repeat(LongSupplier periodMs, Runnable task) {
     task.run();
-    schedule(pauseMs, () -> repeat(pauseMs, task));
+    loop.atNextTick(
+        periodMs.getAsLong(),
+        () -> {
+          if (!hasEnded()) {
+            repeat(periodMs, task);
+          }
+        });
   }
 
   public void atEnd(Runnable action) {

@@ -43,6 +43,27 @@ class ThreadLoopTest {
   }
 
   @Test
+  void aLoopThatIsInATaskDoesNotPassForIdle() throws Exception {
+    try (ThreadLoop loop = new ThreadLoop("test", fatal::complete)) {
+      loop.execute(() -> {});
+      assertThat(
+              CompletableFuture.supplyAsync(() -> loop.hasGoneIdleWithin(60_000), loop)
+                  .get(30, SECONDS))
+          .isFalse();
+    }
+  }
+
+  @Test
+  void aTickIsDueAtAMultipleOfItsPeriodAndNeverRunsEarly() throws Exception {
+    try (ThreadLoop loop = new ThreadLoop("test", fatal::complete)) {
+      CompletableFuture<List<Long>> dueAndRun = new CompletableFuture<>();
+      loop.atNextTick(20, () -> dueAndRun.complete(List.of(loop.dueMs(), loop.nowMs())));
+      assertThat(dueAndRun.get(30, SECONDS)).isSorted();
+      assertThat(dueAndRun.get().get(0) % 20).isZero();
+    }
+  }
+
+  @Test
   void aClosedLoopIgnoresTasks() {
     AtomicBoolean ran = new AtomicBoolean();
     ThreadLoop loop = new ThreadLoop("test", fatal::complete);

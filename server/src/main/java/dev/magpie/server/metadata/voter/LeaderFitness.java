@@ -1,12 +1,12 @@
 package dev.magpie.server.metadata.voter;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.runtime.Padded;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.runtime.TickSchedule;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +87,6 @@ final class LeaderFitness implements AutoCloseable {
   private final Runnable whileOutclassed;
   private final ScheduledExecutorService thread = Threads.scheduler("voter-links");
   private final Stalls stalls = new Stalls();
-  private long lastTickNanos = System.nanoTime();
   private volatile boolean wellConnected;
   private volatile boolean outclassed;
   private volatile Set<Long> dispensable = Set.of();
@@ -113,7 +112,7 @@ final class LeaderFitness implements AutoCloseable {
   }
 
   void start() {
-    thread.scheduleWithFixedDelay(this::onTimer, 0, TICK_MS, MILLISECONDS);
+    TickSchedule.atEach(thread, TICK_MS, dueMs -> tick(TickSchedule.nowMs() - dueMs));
   }
 
   /** This voter's links are poor, and have been since a quorum of others could do without it. */
@@ -134,12 +133,6 @@ final class LeaderFitness implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
-  }
-
-  private void onTimer() {
-    long nowNanos = System.nanoTime();
-    tick((nowNanos - lastTickNanos) / 1_000_000 - TICK_MS);
-    lastTickNanos = nowNanos;
   }
 
   void tick(long latenessMs) {

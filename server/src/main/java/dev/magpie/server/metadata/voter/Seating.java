@@ -1,5 +1,6 @@
 package dev.magpie.server.metadata.voter;
 
+import com.google.common.collect.Iterables;
 import dev.magpie.server.cluster.Seat;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
@@ -364,7 +365,7 @@ public final class Seating {
   }
 
   static int indexOf(String node, List<Seat> seats) {
-    return seats.stream().map(Seat::node).toList().indexOf(node);
+    return Iterables.indexOf(seats, seat -> seat.node().equals(node));
   }
 
   static List<Seat> with(List<Seat> seats, int index, Seat seat) {

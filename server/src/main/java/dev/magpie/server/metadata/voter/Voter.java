@@ -10,6 +10,7 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.metadata.Identity;
 import dev.magpie.server.runtime.Peers;
 import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.runtime.TickSchedule;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -129,7 +130,7 @@ public final class Voter implements AutoCloseable {
         Standing.Vouch.class, vouch -> CompletableFuture.completedFuture(voter.accept(vouch)));
     voter.thread.start();
     voter.fitness.start();
-    voter.poller.scheduleWithFixedDelay(voter::poll, POLL_MS, POLL_MS, MILLISECONDS);
+    TickSchedule.atEach(voter.poller, POLL_MS, dueMs -> voter.poll());
     return voter;
   }
 
