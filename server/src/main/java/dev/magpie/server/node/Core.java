@@ -117,7 +117,7 @@ public final class Core {
     if (ownsShards) {
       Weigher.start(context, control, groups::eventsOf, processors);
       failover =
-          new FailoverController(context, control, failoverSettings, processors, new Duties());
+          new FailoverController(context, control, failoverSettings, processors, new Duties(processors));
     } else {
       failover = null;
     }
@@ -187,7 +187,13 @@ public final class Core {
   }
 
   private final class Duties implements FailoverController.Duties {
+    private final Processors processors;
     private long cheapFromMs;
+    private boolean fenceIsWarm;
+
+    Duties(Processors processors) {
+      this.processors = processors;
+    }
 
     @Override
     public Tenure beginTenure(String log, long epoch) {
@@ -202,6 +208,10 @@ public final class Core {
       Loop leastBusy =
           groupLoops.stream().min(Comparator.comparing(Core.this::groupsOn)).orElseThrow();
       Tenure tenure = new Tenure(log, epoch, leastBusy, context.directory()::isReplaced);
+      if (epoch == 1 && processors.needsWarmUp() && !fenceIsWarm) {
+        fenceIsWarm = true;
+        tenure.warmUpFence();
+      }
       groupTenures.add(tenure);
       groups.start(logs.indexOf(log), tenure);
       return tenure;

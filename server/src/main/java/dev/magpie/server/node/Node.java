@@ -201,6 +201,7 @@ public final class Node implements AutoCloseable {
             processors,
             seatKeeper::leads);
     WarmUp.giveWayTo(api::connections, core::events);
+    TakeoverWarmUp.beginIfUseful(core, control, processors);
     backend.begin(new NodeBackend.Joined(member, storage, clock, core, fellows));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();

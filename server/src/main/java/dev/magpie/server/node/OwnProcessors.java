@@ -163,6 +163,11 @@ final class OwnProcessors implements Processors {
   }
 
   @Override
+  public boolean needsWarmUp() {
+    return WarmUp.hasBegun();
+  }
+
+  @Override
   public boolean isWarm() {
     return !WarmUp.isUnderWay();
   }

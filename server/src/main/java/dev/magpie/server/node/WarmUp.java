@@ -1,5 +1,7 @@
 package dev.magpie.server.node;
 
+import dev.magpie.server.publish.SummaryWriter;
+import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.baseline.Baseline;
@@ -40,6 +42,10 @@ final class WarmUp {
 
   private WarmUp() {}
 
+  static boolean hasBegun() {
+    return BEGUN.get();
+  }
+
   static boolean isUnderWay() {
     return underWay;
   }
@@ -61,14 +67,19 @@ final class WarmUp {
     }
   }
 
+  /** Does what the publisher does with a window's root, and throws it away. */
+  static void publish(Layout layout, WindowPart root) {
+    WindowResult result = Results.of(layout, root.summaries(), root.counts(), false, 0);
+    Baseline baseline = new Baseline(layout, Map.of());
+    Json.toBytes(baseline.assess(result, root.summaries(), root.suspects()));
+    Baseline.fromBytes(baseline.toBytes(), layout, Map.of());
+    SummaryWriter.fit(SummaryWriter.summaryOf(root.summaries(), root.counts())).toBytes();
+  }
+
   private static void run() {
     long beganNanos = System.nanoTime();
     try {
-      WindowPart root = Rehearsal.run(() -> needless.getAsBoolean());
-      WindowResult result = Results.of(Rehearsal.LAYOUT, root.summaries(), root.counts(), false, 0);
-      Json.toBytes(
-          new Baseline(Rehearsal.LAYOUT, Map.of())
-              .assess(result, root.summaries(), root.suspects()));
+      publish(Rehearsal.LAYOUT, Rehearsal.run(() -> needless.getAsBoolean()));
       LOG.info("Warmed up in {} ms", (System.nanoTime() - beganNanos) / 1_000_000);
     } catch (CancellationException e) {
       LOG.info("Real traffic has come, so the warm-up ends early");

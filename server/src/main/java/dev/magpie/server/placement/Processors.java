@@ -25,6 +25,11 @@ public interface Processors {
   /** False while the code that they run is too cold to fold a window in time. */
   boolean isWarm();
 
+  /** Whether the node is meant for a load at which cold code would delay a result. */
+  default boolean needsWarmUp() {
+    return false;
+  }
+
   /** Runs a thread for a moment, and gives the share of a processor that it got. */
   CompletableFuture<Double> trySpeed();
 }

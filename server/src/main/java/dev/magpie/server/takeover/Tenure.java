@@ -42,6 +42,7 @@ public final class Tenure {
   private volatile @Nullable LogWriter writer;
   private long nextIndex;
   private long fencingMs;
+  private volatile boolean warmsUpFence;
   private volatile boolean serving;
   private volatile long checkedMs;
   private volatile long appendDelayMs;
@@ -71,7 +72,24 @@ public final class Tenure {
 
   /** Fences earlier writers, then runs the task with {@link #nextIndex} at the log's end. */
   public void takeOver(LogStore logs, Runnable then) {
-    await(unlessReplaced(() -> logs.takeOver(log, epoch)), then);
+    Supplier<CompletableFuture<LogWriter>> takeover = () -> unlessReplaced(() -> logs.takeOver(log, epoch));
+    await(warmsUpFence ? takeover.get().thenCompose(first -> againIfEmpty(first, takeover)) : takeover.get(), then);
+  }
+
+  /**
+   * Has a new log opened twice, so that there is a segment to fence. Otherwise a node that founded
+   * its logs would first run that code when another has failed. Call before the tenure begins.
+   */
+  public void warmUpFence() {
+    warmsUpFence = true;
+  }
+
+  private CompletableFuture<LogWriter> againIfEmpty(LogWriter first, Supplier<CompletableFuture<LogWriter>> takeover) {
+    if (first.start() > 0 || hasEnded()) {
+      return CompletableFuture.completedFuture(first);
+    }
+    first.close();
+    return takeover.get();
   }
 
   /** See {@link LogStore#takeOver(String, long, LongUnaryOperator)}. */
