@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Version;
+import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.runtime.NoAnswer;
 import dev.magpie.server.runtime.Peers;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +119,18 @@ public final class NettyPeers implements Peers, AutoCloseable {
   @Override
   public boolean hasCluster() {
     return clusterId != null;
+  }
+
+  @Override
+  public CompletableFuture<Long> ownDelayMs() {
+    long beganNanos = System.nanoTime();
+    List<CompletableFuture<Void>> turns = new ArrayList<>();
+    loops
+        .group()
+        .forEach(
+            loop ->
+                turns.add(CompletableFuture.completedFuture(null).thenRunAsync(() -> {}, loop)));
+    return Futures.all(turns).handle((turned, closing) -> Futures.millisSince(beganNanos));
   }
 
   /** Those that this node has dialled, and those that it has accepted. */

@@ -62,6 +62,14 @@ public interface Peers {
     return true;
   }
 
+  /**
+   * Completes once each thread that carries messages has come round, with how long that took. Until
+   * then a late answer may lie unread at this node.
+   */
+  default CompletableFuture<Long> ownDelayMs() {
+    return CompletableFuture.completedFuture(0L);
+  }
+
   /** Answers one type of request from now on. The handler runs on any thread and must not block. */
   <R, Q extends Request<R>> void serve(Class<Q> type, Function<Q, CompletableFuture<R>> handler);
 }

@@ -38,6 +38,7 @@ final class LeaderFitness implements AutoCloseable {
   private static final int TICKS_BETWEEN_RARE_PROBES = 10;
   // A probe waits for a processor here and at the other end.
   private static final int STALLS_OF_A_PROBE = 2;
+  private static final CompletableFuture<Long> NO_DELAY = CompletableFuture.completedFuture(0L);
 
   private final class Link {
     final long seat;
@@ -87,6 +88,7 @@ final class LeaderFitness implements AutoCloseable {
   private final Runnable whileOutclassed;
   private final ScheduledExecutorService thread = Threads.scheduler("voter-links");
   private final Stalls stalls = new Stalls();
+  private CompletableFuture<Long> socketDelay = NO_DELAY;
   private volatile boolean wellConnected;
   private volatile boolean outclassed;
   private volatile Set<Long> dispensable = Set.of();
@@ -136,7 +138,7 @@ final class LeaderFitness implements AutoCloseable {
   }
 
   void tick(long latenessMs) {
-    stalls.tickWasLateBy(latenessMs);
+    stalls.tickWasLateBy(Math.max(latenessMs, socketDelayMs()));
     links.forEach(Link::tick);
     long good =
         links.stream()
@@ -153,5 +155,19 @@ final class LeaderFitness implements AutoCloseable {
     if (outclassed && othersAreFit) {
       whileOutclassed.run();
     }
+  }
+
+  /**
+   * A timer's thread mostly sleeps, and so gets a processor sooner than a busy socket's does. That
+   * one's delay is measured only while a probe is late.
+   */
+  private long socketDelayMs() {
+    if (!socketDelay.isDone()) {
+      return 0;
+    }
+    long delayMs = socketDelay.join();
+    boolean probeIsLate = links.stream().anyMatch(link -> !link.probe.isDone());
+    socketDelay = probeIsLate ? peers.ownDelayMs() : NO_DELAY;
+    return delayMs;
   }
 }

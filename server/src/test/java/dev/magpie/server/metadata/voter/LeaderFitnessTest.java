@@ -28,6 +28,7 @@ class LeaderFitnessTest {
   private Predicate<String> lost = address -> false;
   private final List<String> probed = new ArrayList<>();
   private long fellowFollower;
+  private long socketDelayMs;
   private int tick;
   private boolean resigned;
 
@@ -45,6 +46,12 @@ class LeaderFitnessTest {
   void aVoterThatKeepsWaitingForAProcessorNeitherResignsNorLeavesItsLeaderSoSoon()
       throws IOException {
     assertThat(after(tick -> tick % 2 * 250)).isEqualTo(new Verdict(false, 1000));
+  }
+
+  @Test
+  void aLeaderWhoseSocketThreadsAreBehindDoesNotBlameItsLinks() throws IOException {
+    socketDelayMs = 250;
+    assertThat(after(tick -> 5)).isEqualTo(new Verdict(false, 1000));
   }
 
   @Test
@@ -132,6 +139,11 @@ class LeaderFitnessTest {
   }
 
   private final class SlowPeers implements Peers {
+    @Override
+    public CompletableFuture<Long> ownDelayMs() {
+      return CompletableFuture.completedFuture(socketDelayMs);
+    }
+
     @Override
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
       CompletableFuture<R> reply = new CompletableFuture<>();
