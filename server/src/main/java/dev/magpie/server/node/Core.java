@@ -117,7 +117,8 @@ public final class Core {
     if (ownsShards) {
       Weigher.start(context, control, groups::eventsOf, processors);
       failover =
-          new FailoverController(context, control, failoverSettings, processors, new Duties(processors));
+          new FailoverController(
+              context, control, failoverSettings, processors, new Duties(processors));
     } else {
       failover = null;
     }

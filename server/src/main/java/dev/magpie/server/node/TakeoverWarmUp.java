@@ -84,7 +84,8 @@ final class TakeoverWarmUp {
   private void publish(WindowPart part) {
     if (part.summaries().heapBytes() <= MAX_PART_BYTES) {
       List<WindowPart> sent = List.of(WindowPart.fromBytes(part.toBytes()));
-      WarmUp.publish(context.layout(), WindowPart.root(sent, context.foldSettings(), MAX_PART_BYTES));
+      WarmUp.publish(
+          context.layout(), WindowPart.root(sent, context.foldSettings(), MAX_PART_BYTES));
     }
   }
 }

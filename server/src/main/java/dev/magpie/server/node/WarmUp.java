@@ -1,13 +1,13 @@
 package dev.magpie.server.node;
 
-import dev.magpie.server.publish.SummaryWriter;
-import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.baseline.Baseline;
 import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.publish.Results;
+import dev.magpie.server.publish.SummaryWriter;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.shard.Rehearsal;
 import dev.magpie.server.shard.WindowPart;

@@ -72,8 +72,13 @@ public final class Tenure {
 
   /** Fences earlier writers, then runs the task with {@link #nextIndex} at the log's end. */
   public void takeOver(LogStore logs, Runnable then) {
-    Supplier<CompletableFuture<LogWriter>> takeover = () -> unlessReplaced(() -> logs.takeOver(log, epoch));
-    await(warmsUpFence ? takeover.get().thenCompose(first -> againIfEmpty(first, takeover)) : takeover.get(), then);
+    Supplier<CompletableFuture<LogWriter>> takeover =
+        () -> unlessReplaced(() -> logs.takeOver(log, epoch));
+    await(
+        warmsUpFence
+            ? takeover.get().thenCompose(first -> againIfEmpty(first, takeover))
+            : takeover.get(),
+        then);
   }
 
   /**
@@ -84,7 +89,8 @@ public final class Tenure {
     warmsUpFence = true;
   }
 
-  private CompletableFuture<LogWriter> againIfEmpty(LogWriter first, Supplier<CompletableFuture<LogWriter>> takeover) {
+  private CompletableFuture<LogWriter> againIfEmpty(
+      LogWriter first, Supplier<CompletableFuture<LogWriter>> takeover) {
     if (first.start() > 0 || hasEnded()) {
       return CompletableFuture.completedFuture(first);
     }
