@@ -28,6 +28,14 @@ public interface Documents {
   /** May be stale, but is never older than a write that this node has seen succeed or conflict. */
   CompletableFuture<Document> read(String name);
 
+  /**
+   * Like {@link #read}, for a document that is read again and again. The store may be asked only
+   * when it has changed, so an answer does not show that the store is within reach.
+   */
+  default CompletableFuture<Document> readCached(String name) {
+    return read(name);
+  }
+
   /** Sees every write that completed anywhere before the call, at the price of a vote. */
   CompletableFuture<Document> readLatest(String name);
 

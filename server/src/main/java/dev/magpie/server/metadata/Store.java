@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -36,6 +37,8 @@ final class Store {
 
   private final StoreSession session;
   private final CompletableFuture<Void> wentBack = new CompletableFuture<>();
+  private final Map<String, Document> cached = new ConcurrentHashMap<>();
+  private final Watcher evictor = this::evict;
 
   Store(StoreSession session) {
     this.session = session;
@@ -122,7 +125,44 @@ final class Store {
   }
 
   CompletableFuture<Document> read(String path) {
-    return session.call((zk, result) -> read(zk, path, result));
+    return session.call((zk, result) -> read(zk, path, null, result));
+  }
+
+  /**
+   * Keeps the answer until the entry or the connection changes. ZooKeeper tells of a change before
+   * any answer that reflects it, so this is never older than what the session has seen otherwise.
+   */
+  CompletableFuture<Document> readCached(String path) {
+    Document known = cached.get(absolute(path));
+    if (known != null) {
+      return CompletableFuture.completedFuture(known);
+    }
+    return session.call(
+        (zk, result) -> {
+          // It is stored on the thread that also runs the watcher, and so in the right order.
+          CompletableFuture<Document> answer = new CompletableFuture<>();
+          answer.whenComplete(
+              (entry, failure) -> {
+                if (failure != null) {
+                  result.completeExceptionally(failure);
+                  return;
+                }
+                // An absent entry gets no watch.
+                if (entry.exists()) {
+                  cached.put(absolute(path), entry);
+                }
+                result.complete(entry);
+              });
+          read(zk, path, evictor, answer);
+        });
+  }
+
+  private void evict(WatchedEvent event) {
+    if (event.getPath() == null) {
+      cached.clear();
+    } else {
+      cached.remove(event.getPath());
+    }
   }
 
   /** A new session is used only once this entry, as that session reads it, has passed the test. */
@@ -130,15 +170,16 @@ final class Store {
     session.admitBy(
         zk -> {
           CompletableFuture<Document> entry = new CompletableFuture<>();
-          read(zk, path, entry);
+          read(zk, path, null, entry);
           return entry.thenApply(test::test);
         });
   }
 
-  private void read(ZooKeeper zk, String path, CompletableFuture<Document> result) {
+  private void read(
+      ZooKeeper zk, String path, @Nullable Watcher watcher, CompletableFuture<Document> result) {
     zk.getData(
         absolute(path),
-        false,
+        watcher,
         (code, p, context, bytes, stat) ->
             settle(
                 result,

@@ -27,6 +27,11 @@ final class StoredDocuments implements Documents {
   }
 
   @Override
+  public CompletableFuture<Document> readCached(String name) {
+    return store.readCached(pathOf(name));
+  }
+
+  @Override
   public CompletableFuture<Document> readLatest(String name) {
     return store.readLatest(pathOf(name));
   }

@@ -109,6 +109,24 @@ class MetadataTest {
   }
 
   @Test
+  void aCachedReadAsksOnlyAfterAChangeAndIsNeverOlderThanAConflict() throws Exception {
+    Documents ours = first.documents();
+    Documents theirs = rig.startOther("n").join().documents();
+    assertThat(ours.readCached("a").get().exists()).isFalse();
+
+    for (int version = 0; version < 20; version++) {
+      assertThat(theirs.write("a", bytes("x"), version - 1).get()).isTrue();
+      assertThat(ours.write("a", bytes("y"), version - 1).get()).isFalse();
+      Documents.Document read = ours.readCached("a").get();
+      assertThat(read.version()).isEqualTo(version);
+      await("it is cached", () -> ours.readCached("a").get().equals(ours.readCached("a").get()));
+    }
+
+    ours.delete("a").get();
+    assertThat(ours.readCached("a").get().exists()).isFalse();
+  }
+
+  @Test
   void racingNodesNeverPassTheRegionLimit() throws Exception {
     List<RegionRegistry> nodes = List.of(first.regions(), rig.startOther("n").join().regions());
     first.regions().replace(List.of(), 21, false).get();

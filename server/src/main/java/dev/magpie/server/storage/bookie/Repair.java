@@ -236,7 +236,9 @@ public final class Repair {
       Segment open = known.open();
       boolean due = open == null || isMine(open) || (rounds + reads.size()) % shares == 0;
       reads.add(
-          due ? all.read(log).thenApply(Manifests.Versioned::manifest) : completedFuture(known));
+          due
+              ? all.readCached(log).thenApply(Manifests.Versioned::manifest)
+              : completedFuture(known));
     }
     return reads;
   }

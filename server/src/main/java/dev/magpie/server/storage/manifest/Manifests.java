@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -78,11 +79,21 @@ public final class Manifests {
 
   /** May be stale. */
   public CompletableFuture<Versioned> read(String log) {
+    return read(log, documents::read);
+  }
+
+  private CompletableFuture<Versioned> read(
+      String log, Function<String, CompletableFuture<Document>> reader) {
     Versioned before = newest.getOrDefault(log, ABSENT);
-    return documents
-        .read(nameOf(log))
+    return reader
+        .apply(nameOf(log))
         .thenCompose(
             document -> mayFollow(document, before) ? learn(log, document) : readLatest(log));
+  }
+
+  /** See {@link Documents#readCached}. */
+  public CompletableFuture<Versioned> readCached(String log) {
+    return read(log, documents::readCached);
   }
 
   /** If the metadata has gone back in time, it forgets what it had seen of the log. */
