@@ -44,7 +44,6 @@ public final class Publisher {
   private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
   private static final long TICK_MS = 20;
-  private static final long IDLE_TICK_MS = 100;
 
   /** Requests go out this long before the window ends, so that they are waiting at its seal. */
   private static final long HEAD_START_MS = 40;
@@ -171,7 +170,7 @@ public final class Publisher {
     Arrays.fill(progressMs, lastTickMs);
     tenure.atEnd(() -> feed.setWaitingFor(List.of()));
     tenure.beginServing();
-    tenure.repeat(this::tickMs, this::tick);
+    tenure.repeat(TICK_MS, this::tick);
     tenure.repeat(feed.expiryPauseMs(), this::trim);
   }
 
@@ -183,12 +182,6 @@ public final class Publisher {
       feed.overflowOf(oldest)
           .thenCompose(ref -> context.logs().trim(Context.OVERFLOW_LOG, ref.index()));
     }
-  }
-
-  private long tickMs() {
-    long untilDueMs = layout.endOf(nextToGather) - HEAD_START_MS - context.timeMs();
-    boolean idle = gatherings.isEmpty() && !folding && untilDueMs > 2 * IDLE_TICK_MS;
-    return idle ? IDLE_TICK_MS : TICK_MS;
   }
 
   private void tick() {

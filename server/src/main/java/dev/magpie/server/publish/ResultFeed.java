@@ -90,8 +90,7 @@ public final class ResultFeed {
 
   private static final long FOLLOW_WAIT_MS = 400;
   private static final long FOLLOW_TIMEOUT_MS = FOLLOW_WAIT_MS + 400;
-  private static final long FOLLOW_PAUSE_MS = 15;
-  private static final long TICK_MS = 100;
+  private static final long TICK_MS = 25;
   private static final long CONFIRM_PAUSE_MS = 10;
   private static final long CONFIRM_TIMEOUT_MS = 700;
 
@@ -472,7 +471,6 @@ public final class ResultFeed {
           context
               .peers()
               .ask(source.peerAddress(), new Follow(latest(), limits.window()), FOLLOW_TIMEOUT_MS);
-      following.whenComplete((reply, failure) -> loop.schedule(FOLLOW_PAUSE_MS, this::follow));
       boolean firstHand = source.equals(view.ownerOf(Context.RESULTS_LOG));
       loop.after(
           following,

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -282,14 +281,9 @@ public final class Tenure {
   }
 
   public void repeat(long periodMs, Runnable task) {
-    repeat(() -> periodMs, task);
-  }
-
-  /** The period is asked for after each run. */
-  public void repeat(LongSupplier periodMs, Runnable task) {
     task.run();
     loop.atNextTick(
-        periodMs.getAsLong(),
+        periodMs,
         () -> {
           if (!hasEnded()) {
             repeat(periodMs, task);
