@@ -1,6 +1,6 @@
 # A few heavy sources of spans could lock out the light ones
 
-Status: partly fixed.
+Status: fixed by [an index over the log](span-index.md). A source's memory no longer grows with its spans, and the test that was expected to fail now passes with such sources. The rest of this page is from before that.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 

@@ -43,7 +43,7 @@ so the change is a new period in [the schedule of attributes](bug-span-attribute
 - **The outer span's latency.** The inner span is confirmed, and its window may be published, before the outer comes. A published window never changes. So the first one's latency and merchant stand.
 - **Two inner spans side by side, both before their outer span.** Until it comes, the exports are byte for byte those of two requests on one connection, which must both count.
 - **An SDK that sets no flags, with an intermediate span in neither export.** The inner span's parent is then just an unknown id, as is that of a second call by the same caller, which must count.
-- **Spans further apart than the memory:** six minutes, or one without flags. A request's root looks the same whether or not a forgotten inner span was counted, so only unbounded memory could tell.
+- **Spans further apart than the memory:** six minutes, or one without flags and source. A request's root looks the same whether or not a forgotten inner span was counted, so only unbounded memory could tell.
 - **No source, resources that differ, and no flags.** A proxy that makes no client span passes its own span's id on. Its export and that of the service behind it are then byte for byte these two, and each service's span must count.
 - **No source, resources that differ, and an intermediate span in neither export.** They are byte for byte the root of one process, and a request that a second process serves under a connection's span, in the same trace.
   The intermediate span may come later or never. If it came earlier, a table of all internal spans could tell, which is weighed above.
@@ -77,6 +77,8 @@ The note now has a key of its own, and `aWinnerIsSavedByItsRetryWhenBothSavesHav
 The tests had all used one instant. The top bit of each byte is now flipped, and `timesPairThemAtAnyTimeOfDay` and `aRequestOfAConnectionIsNotPairedWithOneThatEndedBeforeIt` failed before.
 
 ## Cost
+
+These limits now hold only for spans without a source. The others are [found in the log](span-index.md), with all their marks, for six minutes.
 
 By arithmetic, a brief mark lasts 8 seals where a span lasts 38, so a group takes 1,400 spans a second where it took 1,700.
 Without flags a span leaves two brief marks (1,200). One under a connection's span also leaves a lasting one (770), and one with a missing parent of its own leaves two (520). A table of 20 MiB, a little less than a node's, did fill at 1,400 and at 1,200, and refused 1%. A span takes 32 bytes in the log in place of 16, and 80 or more between nodes.

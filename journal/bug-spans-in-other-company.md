@@ -1,6 +1,6 @@
 # Spans that come again in other company count again
 
-Status: fixed.
+Status: fixed. [An index over the log](span-index.md) has since lifted the limit under "Cost".
 
 Found by the authors, who had described it as a limit. The checks from outside of commit d1b29dd counted it as a bug.
 

@@ -1,7 +1,7 @@
 # Knowing a retried OpenTelemetry export
 
 Groups now [remember each span](bug-spans-in-other-company.md), which this page turned down. The six minutes and the bounds on forgotten times still hold.
-The rates below do not: OpenTelemetry now takes [about a hundredth of the design load](../docs/guide/opentelemetry.md#how-many-spans).
+The rates below do not: see [the index over the log](span-index.md).
 
 ## The problem
 

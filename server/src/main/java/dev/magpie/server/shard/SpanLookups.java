@@ -111,13 +111,16 @@ final class SpanLookups {
     long oldestMs = tenure.loop().nowMs() - CACHED_MS;
     for (Iterator<Cached> all = cache.values().iterator(); all.hasNext(); ) {
       Cached oldest = all.next();
-      if (cacheBytes <= allowanceBytes.getAsLong() / PARTS_PER_CACHE
-          && oldest.sinceMs >= oldestMs) {
+      if (!isCacheFull() && oldest.sinceMs >= oldestMs) {
         return;
       }
       cacheBytes -= oldest.bytes;
       all.remove();
     }
+  }
+
+  private boolean isCacheFull() {
+    return cacheBytes > allowanceBytes.getAsLong() / PARTS_PER_CACHE;
   }
 
   long heapBytes() {
@@ -241,11 +244,15 @@ final class SpanLookups {
         Cached cached = cachedAt(entry);
         read.get(i).get().forEach(batch -> addTo(cached, batch));
         scan(next.search, entry, cached);
+        if (isCacheFull()) {
+          // If it pushed the latest entries out, each miss would cause more.
+          cache.remove(entry);
+          cacheBytes -= cached.bytes;
+        }
       } else {
         next.search.skipLost(entry);
       }
     }
-    trimCache();
     boolean complete = next.search.missing().isEmpty();
     endTurn(complete);
     if (complete) {

@@ -1,12 +1,17 @@
 package dev.magpie.server.shard.session;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.shard.session.Account.Exporter;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -18,22 +23,19 @@ import java.util.function.Function;
  */
 final class SpanIndex {
   /** A run, its place in a list, and its numbers in a checkpoint. */
-  static final int RUN_BYTES = 56 + 6 + 24;
+  static final int RUN_BYTES = 56 + 6 + 25;
 
   /** The map's entry and key, and a list with its array. Its first run's exporter pays. */
   private static final int SOURCE_BYTES = 40 + 24 + 24 + 24;
 
-  /** An item's head in a checkpoint, without its token. */
-  private static final int ITEM_BYTES = 14;
-
   private static final int RUNS_PER_ITEM = 1024;
 
-  /** What one exporter has in up to 32 neighbouring entries, between two seals. */
+  /** What one exporter has in up to 64 neighbouring entries, between two seals. */
   private static final class Run {
     final Exporter exporter;
     final long firstEntry;
     // Bit i stands for the entry i places after the first.
-    int entries;
+    long entries;
     long fromMs = Long.MAX_VALUE;
     long toMs;
     int seals;
@@ -47,14 +49,14 @@ final class SpanIndex {
     }
 
     void writeTo(ByteSink out) {
-      out.unsigned(firstEntry).unsigned(Integer.toUnsignedLong(entries));
+      out.unsigned(firstEntry).unsigned(entries);
       out.unsigned(fromMs).unsigned(toMs - fromMs);
       out.unsigned(4L * seals + (hasInner ? 2 : 0) + (early ? 1 : 0));
     }
 
     static Run readFrom(ByteSource in, Exporter exporter) {
       Run run = new Run(exporter, in.unsigned());
-      run.entries = (int) in.unsigned();
+      run.entries = in.unsigned();
       run.fromMs = in.unsigned();
       run.toMs = run.fromMs + in.unsigned();
       long rest = in.unsigned();
@@ -77,7 +79,7 @@ final class SpanIndex {
   /** Notes that the entry has these spans and marks. */
   void add(long source, Account account, SpanIds spans, long entry, long presentMs) {
     Run run = runFor(charges.exporterOf(account, source), entry);
-    run.entries |= 1 << (entry - run.firstEntry);
+    run.entries |= 1L << (entry - run.firstEntry);
     run.fromMs = Math.min(run.fromMs, spans.earliestMs());
     run.toMs = Math.max(run.toMs, spans.latestMs());
     run.hasInner |= spans.hasInnerMarks();
@@ -86,12 +88,12 @@ final class SpanIndex {
 
   private Run runFor(Exporter exporter, long entry) {
     List<Run> runs = bySource.get(exporter.source);
-    for (int i = runs == null ? -1 : runs.size() - 1; i >= 0; i--) {
-      Run run = runs.get(i);
+    for (int back = 1; runs != null && back <= runs.size(); back++) {
+      Run run = runs.get(runs.size() - back);
       if (entry < run.firstEntry) {
         throw new IllegalArgumentException("entry " + entry + " follows " + run.firstEntry);
       }
-      if (run.seals > 0 || entry >= run.firstEntry + Integer.SIZE) {
+      if (run.seals > 0 || entry >= run.firstEntry + Long.SIZE) {
         break;
       }
       if (run.exporter.equals(exporter)) {
@@ -105,13 +107,8 @@ final class SpanIndex {
 
   private void append(Run run) {
     List<Run> runs = bySource.computeIfAbsent(run.exporter.source, first -> new ArrayList<>(2));
-    charges.charge(run.exporter, bytesOf(run) + (runs.isEmpty() ? SOURCE_BYTES : 0));
+    charges.charge(run.exporter, RUN_BYTES + (runs.isEmpty() ? SOURCE_BYTES : 0));
     runs.add(run);
-  }
-
-  /** Each may need an item of its own, if two tokens take turns. */
-  private static long bytesOf(Run run) {
-    return RUN_BYTES + ITEM_BYTES + run.exporter.account.token.length();
   }
 
   /** Tells the search each entry that may hold something that it seeks. */
@@ -120,8 +117,8 @@ final class SpanIndex {
     for (int i = 0; runs != null && i < runs.size(); i++) {
       Run run = runs.get(i);
       if (search.concerns(run.fromMs, run.toMs, run.hasInner, i == runs.size() - 1)) {
-        for (int left = run.entries; left != 0; left &= left - 1) {
-          search.require(run.firstEntry + Integer.numberOfTrailingZeros(left), run.toMs);
+        for (long left = run.entries; left != 0; left &= left - 1) {
+          search.require(run.firstEntry + Long.numberOfTrailingZeros(left), run.toMs);
         }
       }
     }
@@ -135,7 +132,7 @@ final class SpanIndex {
         run.seals = run.early && run.toMs >= sealedMs ? 0 : run.seals + 1;
         if (run.seals >= forgetAfterSeals) {
           forgotten.add(run.exporter.source, run.toMs);
-          charges.charge(run.exporter, -bytesOf(run));
+          charges.charge(run.exporter, -RUN_BYTES);
         }
       }
       if (runs.removeIf(run -> run.seals >= forgetAfterSeals)) {
@@ -162,16 +159,17 @@ final class SpanIndex {
 
   void writeTo(Checkpoint checkpoint) {
     for (List<Run> runs : bySource.values()) {
-      for (int from = 0, to = 0; from < runs.size(); from = to) {
-        Exporter exporter = runs.get(from).exporter;
-        int most = Math.min(runs.size(), from + RUNS_PER_ITEM);
-        while (to < most && runs.get(to).exporter.equals(exporter)) {
-          to++;
-        }
-        ByteSink out = ExporterCharges.write(exporter, checkpoint.begin(Checkpoint.Item.SPAN_RUNS));
-        out.unsigned(to - from);
-        runs.subList(from, to).forEach(run -> run.writeTo(out));
-      }
+      Multimaps.index(runs, run -> run.exporter)
+          .asMap()
+          .forEach((exporter, own) -> write(exporter, own, checkpoint));
+    }
+  }
+
+  private static void write(Exporter exporter, Collection<Run> runs, Checkpoint checkpoint) {
+    for (List<Run> some : Iterables.partition(runs, RUNS_PER_ITEM)) {
+      ByteSink out = ExporterCharges.write(exporter, checkpoint.begin(Checkpoint.Item.SPAN_RUNS));
+      out.unsigned(some.size());
+      some.forEach(run -> run.writeTo(out));
     }
   }
 
@@ -180,5 +178,10 @@ final class SpanIndex {
     for (int left = in.count(); left > 0; left--) {
       append(Run.readFrom(in, exporter));
     }
+    // Another token may have runs of this source too.
+    List<Run> runs = Objects.requireNonNull(bySource.get(exporter.source));
+    charges.charge(runs.get(0).exporter, -SOURCE_BYTES);
+    runs.sort(Comparator.comparingLong(run -> run.firstEntry));
+    charges.charge(runs.get(0).exporter, SOURCE_BYTES);
   }
 }

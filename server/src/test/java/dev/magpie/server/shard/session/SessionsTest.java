@@ -812,6 +812,45 @@ class SessionsTest {
   }
 
   @Test
+  void aSourcesNextSpansNeedNoEntryWhateverOtherClocksSay() {
+    offer(spans("api-1", 0, 7, 8));
+    offer(spans("fast", 0, 9, 10));
+    SpanSearch search = new SpanSearch("api-1", spans("api-1", 2, 9, 10).spans());
+
+    sessions.direct(search);
+
+    assertThat(search.missing()).isEmpty();
+  }
+
+  @Test
+  void aSpanThatMayLieInALostEntryIsRejectedAndALaterOneIsSaved() {
+    offer(spans("api-1", 0, 9));
+    Batch retry = spans("api-1", 0, 9, 10);
+    SpanSearch search = new SpanSearch("api-1", retry.spans());
+    sessions.direct(search);
+
+    search.skipLost(search.missing().first());
+
+    NewSpans judged = sessions.newSpansOf(retry, search, OPEN);
+    assertThat(requireNonNull(judged.batch()).earliestMs()).isEqualTo(10 * WINDOW_MS);
+    assertThat(requireNonNull(judged.rejection()).reason()).isEqualTo(Reason.TOO_OLD);
+  }
+
+  @Test
+  void spansAreKnownAgainWhileTwoTokensTakeTurns() {
+    for (int i = 0; i < 300; i++) {
+      offer(spans("api-1", i, 10).sentWith(i % 2 == 0 ? "old" : "new", TokenLimits.NONE));
+      reload();
+    }
+
+    for (int i = 0; i < 300; i++) {
+      assertThat(datingOf(spans("api-1", i, 10))).isNotNull();
+    }
+    age(8);
+    assertThat(sessions.usage().fullness()).isZero();
+  }
+
+  @Test
   void eachSpanOfABatchIsJudgedByItself() {
     offer(spans("api-1", 0, 9));
     age(8);
