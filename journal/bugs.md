@@ -119,6 +119,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [Behind a very slow link, the Java client got no receipt any more](bug-client-starves-on-slow-link.md)
 - [The client's README gave its timeout as 600 ms](bug-client-timeout-in-readme.md)
 - [The Java client could wait 10 s for a silent node, and starved when the network became slow at once](bug-client-waits-ten-seconds.md)
+- [A suspend dated the buffered events of Python and Node later](bug-suspend-dates-events-later.md)
 - [Repeated jumps of a clock source added up](bug-clock-jumps-add-up.md)
 - [One valid batch of colliding merchant names stopped a group's thread](bug-colliding-merchants-stall.md)
 - [A limited token could freeze a group's thread with colliding names](bug-colliding-names-stall-groups.md)

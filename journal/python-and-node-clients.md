@@ -33,7 +33,7 @@ The system's offset is clamped into those bounds. So a right clock is used as it
 Taking the greeting's time alone would have delayed every watermark, and so every result, by the way from the node.
 
 A greeting is renewed after ten minutes (30 ms at a drift of 50 ppm), and at once when the system's clock has stepped against the monotonic one, as after a suspend.
-An event that waits in the buffer through such a suspend is dated later by its length.
+Events that wait in the buffer through a suspend [keep their dates](bug-suspend-dates-events-later.md).
 
 ## Forks and exits in Python
 

@@ -12,6 +12,9 @@ for await (const line of createInterface({ input: process.stdin })) {
   if (command === "record") {
     const [merchant, region, latencyUs, failed, timeMs] = fields;
     console.log(String(client.record(merchant, region, Number(latencyUs), failed === "true", timeMs ? Number(timeMs) : undefined)));
+  } else if (command === "step") {
+    Date.now = () => trueNow() + Number(fields[0]);
+    console.log();
   } else {
     const stats = await client[command](Number(fields[0]));
     console.log([stats.saved, stats.pending, stats.dropped, stats.invalid, stats.refused, stats.unknown, stats.redated].join(" "));

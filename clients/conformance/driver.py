@@ -15,6 +15,9 @@ for line in sys.stdin.buffer:
     if command == "record":
         merchant, region, latency_us, failed, time_ms = fields
         print(client.record(merchant, region, int(latency_us), failed == "true", time_ms=int(time_ms) if time_ms else None), flush=True)
+    elif command == "step":
+        clock_error_ms = fields[0]
+        print(flush=True)
     else:
         stats = client.stats() if command == "stats" else getattr(client, command)(int(fields[0]) / 1000)
         print(stats.saved, stats.pending, stats.dropped, stats.invalid, stats.refused, stats.unknown, stats.redated, flush=True)

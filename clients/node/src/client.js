@@ -41,6 +41,7 @@ export class MagpieClient {
     try {
       event = {
         recordedMs: nowMs(),
+        systemMs: Date.now(),
         timeMs: timeMs === undefined ? undefined : checkNumber("timeMs", timeMs, Number.MIN_SAFE_INTEGER, 2 ** 53),
         merchant: checkName("merchant", merchant),
         region: checkName("region", region),

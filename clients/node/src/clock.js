@@ -1,6 +1,8 @@
 // The cluster's time, kept by the monotonic clock, so that a wrong system clock misdates nothing.
 import { performance } from "node:perf_hooks";
 
+/** @import { Event } from "./wire.js" */
+
 const RENEW_MS = 600_000;
 const RENEW_ROUGH_MS = 20_000;
 const TOLERANCE_MS = 100;
@@ -28,5 +30,22 @@ export class ClusterClock {
   /** Clocks drift. And if the two have moved apart, the monotonic one may have stood still with the machine. */
   isStale() {
     return nowMs() >= this.#renewAtMs || Math.abs(systemOffsetMs() - this.#systemOffsetMs) > TOLERANCE_MS;
+  }
+
+  /**
+   * Rewrites the events' monotonic times as if that clock had never stood still, so that this offset dates them.
+   * The system's clock says when it may have stood still, and the two greetings say for how long at most.
+   * @param {Event[]} buffer
+   * @param {ClusterClock | undefined} former
+   */
+  adopt(buffer, former) {
+    if (former && Math.max(Math.abs(this.offsetMs - former.offsetMs), Math.abs(this.#systemOffsetMs - former.#systemOffsetMs)) <= TOLERANCE_MS) return;
+    const base = former ?? this;
+    for (const event of buffer) {
+      let stepMs = event.systemMs - event.recordedMs - base.#systemOffsetMs;
+      if (Math.abs(stepMs) <= TOLERANCE_MS || (former && stepMs < 0)) stepMs = 0;
+      event.recordedMs += Math.min(0, base.offsetMs + stepMs - this.offsetMs);
+      event.systemMs = event.recordedMs + this.#systemOffsetMs;
+    }
   }
 }

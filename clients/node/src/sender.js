@@ -5,6 +5,7 @@ import { connect } from "./link.js";
 import { Nodes } from "./nodes.js";
 import { encodeBatch, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK } from "./wire.js";
 
+/** @import { ClusterClock } from "./clock.js" */
 /** @import { Link } from "./link.js" */
 /** @import { Outbox, SentBatch } from "./outbox.js" */
 /** @import { Settings } from "./settings.js" */
@@ -41,6 +42,8 @@ export class Sender {
   #hangUp;
   /** @type {Link | undefined} once its node has greeted */
   #link;
+  /** @type {ClusterClock | undefined} */
+  #lastClock;
 
   // Each client has its own phases, so that a fleet does not send all at once.
   #phase = Math.random();
@@ -146,6 +149,8 @@ export class Sender {
     this.#heard();
     if (this.#link) return;
     this.#link = link;
+    link.clock.adopt(this.#outbox.buffer, this.#lastClock);
+    this.#lastClock = link.clock;
     this.#advancedAtMs = this.#cutAtMs = nowMs();
     if (this.#outbox.sent.size === 0) this.#troubleSinceMs = undefined;
   }

@@ -13,6 +13,7 @@ const FAILED = 2;
 /**
  * @typedef {object} Event
  * @property {number} recordedMs by the monotonic clock
+ * @property {number} systemMs the same moment by the system's clock
  * @property {number | undefined} timeMs if the caller gave one
  * @property {string} merchant
  * @property {string} region

@@ -80,7 +80,8 @@ class Client:
                 _name("merchant", merchant),
                 _name("region", region),
                 _number("latency_us", latency_us, 0, LATENCY_LIMIT_US),
-                bool(failed))
+                bool(failed),
+                time.time_ns() // 1_000_000)
         except Exception as fault:
             sender.outbox.count("invalid")
             sender.log.warn("drops an event: %s", fault)

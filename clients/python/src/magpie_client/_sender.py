@@ -5,7 +5,7 @@ import secrets
 import threading
 
 from . import _wire
-from ._clock import now_ms
+from ._clock import ClusterClock, now_ms
 from ._link import Link, Waiter
 from ._log import Log
 from ._nodes import ClusterPin, Nodes
@@ -45,6 +45,7 @@ class Sender:
         self._stopped = threading.Event()
         self._waiter: Waiter | None = None
         self._link: Link | None = None
+        self._last_clock: ClusterClock | None = None
         self._sequence = 0
 
         # Each client has its own phases, so that a fleet does not send all at once.
@@ -128,6 +129,8 @@ class Sender:
             self._connect_timeout_ms = min(2 * self._connect_timeout_ms, _MAX_CONNECT_TIMEOUT_MS)
             raise
         self._pin.check(self._link.greeting)
+        self._link.clock.adopt(self.outbox.buffer, self._last_clock)
+        self._last_clock = self._link.clock
         self._nodes.greeted(self._link.greeting.nodes)
         self._advanced_at_ms = self._cut_at_ms = now_ms()
         if not self.outbox.sent:

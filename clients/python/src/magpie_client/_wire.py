@@ -13,8 +13,8 @@ LAST_WATERMARK = (1 << 63) - 1
 _ROWS_WITH_WATERMARK = 3
 _FAILED = 2
 
-# When it was recorded by the monotonic clock, its time if the caller gave one, merchant, region, latency, failed.
-Event = tuple[int, int | None, bytes, bytes, int, bool]
+# When it was recorded by the monotonic clock, its time if the caller gave one, merchant, region, latency, failed, and the system's time.
+Event = tuple[int, int | None, bytes, bytes, int, bool, int]
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,7 @@ def encode_rows(events: list[Event], offset_ms: int) -> bytes:
     rows = bytearray()
     flags = bytearray()
     previous_ms = 0
-    for recorded_ms, time_ms, merchant, region, latency_us, failed in events:
+    for recorded_ms, time_ms, merchant, region, latency_us, failed, _ in events:
         if time_ms is None:
             time_ms = recorded_ms + offset_ms
         rows += _NAME_LENGTHS[len(merchant)]

@@ -23,6 +23,7 @@ import org.slf4j.Logger;
  * <pre>
  * record merchant region latency failed [time]    true or false
  * stats|flush|close milliseconds                  the {@link Counts}, and then the redated events
+ * step milliseconds                               anything
  * </pre>
  */
 final class ClientProcess implements AutoCloseable {
@@ -104,6 +105,11 @@ final class ClientProcess implements AutoCloseable {
       assertThat(ask("record", e.merchant(), e.region(), e.latencyUs(), e.failed(), e.timeMs()))
           .isEqualToIgnoringCase("true");
     }
+  }
+
+  /** Sets the system's clock this far ahead of the true time, and leaves the monotonic one. */
+  void stepClock(long aheadMs) throws IOException {
+    ask("step", aheadMs);
   }
 
   Counts stats() throws IOException {

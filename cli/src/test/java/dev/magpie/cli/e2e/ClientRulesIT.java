@@ -270,6 +270,55 @@ class ClientRulesIT {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void bufferedEventsKeepTheirDatesThroughSuspends(Language language) throws Exception {
+    try (ClientProcess client = new ClientProcess(language, node.url())) {
+      // The first suspend comes before any greeting, and the others between two.
+      bufferThroughSteps(client, 0, 1, HOUR_MS);
+      bufferThroughSteps(client, 1, 3, 3 * HOUR_MS);
+    }
+    assertThat(hoursAheadOfSavedEvents()).containsExactly(0L, 0L, 1L, 1L, 1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PYTHON", "NODE"})
+  void aStepOfTheSystemsClockIsNotTakenForASuspend(Language language) throws Exception {
+    try (ClientProcess client = new ClientProcess(language, node.url())) {
+      bufferThroughSteps(client, 0, 0, 0);
+      bufferThroughSteps(client, -1, 1, 0);
+    }
+    assertThat(hoursAheadOfSavedEvents()).hasSize(6).containsOnly(0L);
+  }
+
+  /** Records an event at each hour of the system's clock, while the client has no connection. */
+  private void bufferThroughSteps(
+      ClientProcess client, int firstHour, int lastHour, long clusterAheadMs) throws Exception {
+    node.turnAway();
+    int before = node.turnedAway.get();
+    client.record("acct", "eu", 1, false);
+    eventually(() -> assertThat(node.turnedAway).hasValueGreaterThan(before));
+    for (int hour = firstHour; hour <= lastHour; hour++) {
+      client.stepClock(hour * HOUR_MS);
+      client.record("acct", "eu", 1, false);
+    }
+    node.serve(
+        () -> {
+          long timeMs = System.currentTimeMillis() + clusterAheadMs;
+          return new Reply.Greeting(StubNode.WINDOW_MS, List.of(), timeMs, "ours", 0);
+        },
+        node::save);
+    client.flush();
+  }
+
+  private List<Long> hoursAheadOfSavedEvents() {
+    long nowMs = System.currentTimeMillis();
+    return node.saved().stream()
+        .map(event -> Math.round((double) (event.timeMs() - nowMs) / HOUR_MS))
+        .sorted()
+        .toList();
+  }
+
   @Test
   void pythonsThreadsAndForkedChildrenSendEachEventOnce() throws Exception {
     assumeTrue(Language.PYTHON.isInstalled());

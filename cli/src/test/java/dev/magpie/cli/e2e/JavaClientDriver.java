@@ -7,8 +7,9 @@ import dev.magpie.client.MagpieClient;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Drives the Java client for the conformance suite, by the commands of {@link ClientProcess}. */
 final class JavaClientDriver {
@@ -18,17 +19,21 @@ final class JavaClientDriver {
 
   public static void main(String[] args) throws Exception {
     BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-    Duration clockError = Duration.ofMillis(Long.parseLong(args[4]));
+    AtomicLong clockErrorMs = new AtomicLong(Long.parseLong(args[4]));
     try (MagpieClient client =
         MagpieClient.builder(args[0], args[1].split(",", -1))
             .cluster(args[2].isEmpty() ? null : args[2])
             .bufferBytes(Long.parseLong(args[3]) * EVENT_BYTES)
-            .clock(InstantSource.offset(InstantSource.system(), clockError))
+            .clock(() -> Instant.now().plusMillis(clockErrorMs.get()))
             .build()) {
       for (String line; (line = in.readLine()) != null; ) {
         String[] fields = line.split("\t", -1);
         System.out.println(
-            fields[0].equals("record") ? record(client, fields) : counts(client, fields));
+            switch (fields[0]) {
+              case "record" -> record(client, fields);
+              case "step" -> String.valueOf(clockErrorMs.getAndSet(Long.parseLong(fields[1])));
+              default -> counts(client, fields);
+            });
       }
     }
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class StubNode implements AutoCloseable {
   private record Role(Supplier<Reply.Greeting> greeting, Script script) {}
 
   final List<Batch> received = new CopyOnWriteArrayList<>();
+  final AtomicInteger turnedAway = new AtomicInteger();
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -69,6 +71,11 @@ final class StubNode implements AutoCloseable {
     role = new Role(greeting, script);
   }
 
+  synchronized void turnAway() throws IOException {
+    hangUp();
+    role = null;
+  }
+
   Reply.Saved save(Batch batch) {
     return new Reply.Saved(batch.id().sequence(), save(batch, batch.events()), null);
   }
@@ -96,6 +103,7 @@ final class StubNode implements AutoCloseable {
   private synchronized void admit(Socket socket) throws IOException {
     Role now = role;
     if (now == null) {
+      turnedAway.incrementAndGet();
       socket.close();
     } else {
       sockets.add(socket);
