@@ -73,3 +73,5 @@ Storage is at 0.35 to 0.40 cores, which is nearly twice the roofline of its desi
 
 A log that is also the store, written directly into reused files by the thread that reads the sockets, would replace the first two rows by about 0.02 and save a hand-off or two.
 That is **about 0.18 cores, or a tenth of the servers' CPU** without the JIT, and half of the disk's traffic. It is an estimate. A takeover would then replay from the disk and not from the page cache, unless the open window is kept in memory.
+
+It has [since been built](write-once.md), and gained 0.13 cores.

@@ -58,9 +58,47 @@ Five nodes with two cores each took 12 million events a second on one disk, in t
 On a volume that reads 125 MB/s, one log's window at the reference load would take 0.1 s (an estimate). `storage.engine = "buffered"` is for such disks.
 I did not build a cache of the open window, since it would take 200 MB of each node's memory at the reference load, and more with the rate.
 
+## Which engine is the default
+
+`StorageBench` ran five nodes in one process, on four cores of a busy machine and with cold code. Each figure is one run, in cores.
+
+| Engine | The reference load: all of storage | Its threads that write files | Four times that load: all | Those threads |
+|---|--:|--:|--:|--:|
+| `bookkeeper` | 0.38, 0.37 | 0.19, 0.19 | | |
+| `buffered` | 0.30, 0.26 | 0.11, 0.09 | 0.78 | 0.41 |
+| **`direct`** | 0.25, 0.24 | 0.07, 0.06 | 0.43 | 0.11 |
+
+So writing once gained 0.09 cores, and writing directly another 0.03. The second grows faster than the rate, probably because fresh pages are dear in a virtual machine.
+
+**Direct writes cost queries most.** One thread reads a log at 200 to 480 MB/s from the disk, and at 3 to 7 GB/s from the page cache. A first query over five minutes of the reference load reads 1.2 GB on each machine.
+Reading one log of 13 took 1.0 to 2 times its bytes from the disk, so read-ahead wastes little. We chose `direct` because every event pays for its write and few are ever read, and because a retention of an hour would not fit the page cache anyway.
+
+## What came after
+
+| Change | What it gained by itself |
+|---|---|
+| A frame that takes several reads is no longer copied together | The bookies' socket threads went from 0.20 and 0.16 cores to 0.19 and 0.14, at four times the reference load. |
+| The journal keeps its buffers | They went on to 0.13 and 0.15, which is within the noise. In a profile, clearing memory that Netty's pool had just freed was 9% of those threads. |
+| A row of entries opens its files once | Reading an entry of 60 KB from the page cache went from 26 to 18 µs. |
+
+I expected a gain from one frame for each peer and one answer for each beat. But a bookie's socket thread wakes only four or five times a beat, for three peers and their answers, so the writes are already joined. It was not built.
+At high rates the sockets' threads mostly copy: into the kernel and out of it, once from the heap, and once into the journal's buffer.
+
+Storage is now at 0.24 cores, against a floor of about 0.08. Idle logs still take 0.10 in this benchmark: the writers' tick and the probes 0.05, the marks 0.02, and looking after files and manifests the rest.
+I left those alone. How soon a writer leaves a restarted member rests on the first, and what an old disk can hide on the second.
+
+A node's return from a pause [once delayed a result by 4.5 s](speed-of-the-merged-code.md). In one run above, the old engine's disk was busy all the time from that moment on. The new engine had no such delay in three runs.
+So the disk is the likelier cause than repair's CPU, but that run was not traced.
+
 ## The tests
 
 The tests that fail writes, cut the power, rot bytes or delete files now run on both engines, and all others on the new one. `FailingCompactionTest` fails each call of a move.
 
 `FailingWritesTest` demands that a sweep meets more than 20 calls. The new engine made only 18 writes for the same run, so it gets its entries in bursts of two.
+The torture's usual load makes entries under 4 KB, which are copied. So it also ran with 150,000 events a second from 12 senders, through nine kinds of disk fault (seed 4101), and kept every promise.
+
+Planted bugs were caught as losses: no sync, deleting before all ledgers are counted, and deleting a file that a replay needs. A move without its checkpoint lost nothing, since the replay then supplies the entries.
+
+Reading the code again showed a fault that no test had. On a full disk each seal took 12 KB of padding with its checkpoint, which came back only with a full file, and a spent disk has 12 MB. A full disk now ends the file at each checkpoint.
+
 A direct write cannot go on where a short one has ended, so the rest of that file goes through the page cache.

@@ -7,8 +7,8 @@ public enum StorageEngine {
 
   /**
    * Writes events once, through the page cache, so that takeovers and queries find recent ones in
-   * memory. Off, since its writes take three times the CPU. Turn it on where reading the disk is
-   * slow, as with a throttled network volume.
+   * memory. Off, since it costs a cluster 0.03 cores at the reference load and 0.3 at four times
+   * that. Turn it on if queries over minutes must be quick, or reading the disk is slow.
    */
   BUFFERED,
 

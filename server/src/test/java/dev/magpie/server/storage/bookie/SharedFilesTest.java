@@ -11,11 +11,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Entries that stay where the journal wrote them, and how their space comes back. */
+@Tag("slow")
 @Timeout(120)
 class SharedFilesTest {
   private static final long KEPT = 100_000;
@@ -126,7 +128,7 @@ class SharedFilesTest {
       bookie.disk.admit(64 << 20, 0, false);
       bookie.disk.measureFree();
       assertThat(bookie.add(KEPT, 0, 100).get()).isTrue();
-      Path first = bookie.journalFiles().get(0);
+      Path first = SharedFiles.pathOf(bookie.disk.ledgers(), 1);
 
       bookie.await(() -> Files.notExists(first));
       assertThat(bookie.ask(KEPT, 0, 100)).isEqualTo(Knows.HAS_IT);
