@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.server.cluster.Copies;
+import dev.magpie.server.log.StorageEngine;
 import dev.magpie.server.otlp.SpanAttributes;
-import dev.magpie.server.storage.bookie.StorageEngine;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

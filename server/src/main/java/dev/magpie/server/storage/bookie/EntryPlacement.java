@@ -2,6 +2,7 @@ package dev.magpie.server.storage.bookie;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.server.log.StorageEngine;
 import dev.magpie.server.storage.fleet.LedgerEntry;
 import dev.magpie.server.storage.manifest.LedgerIds;
 import dev.magpie.server.storage.manifest.ManifestTail;

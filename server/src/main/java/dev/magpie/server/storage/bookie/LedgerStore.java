@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.magpie.server.log.StorageEngine;
 import dev.magpie.server.runtime.Futures;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.storage.bookie.LedgerFiles.Appender;

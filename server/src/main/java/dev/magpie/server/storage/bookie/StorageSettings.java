@@ -1,5 +1,6 @@
 package dev.magpie.server.storage.bookie;
 
+import dev.magpie.server.log.StorageEngine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.server.log.StorageEngine;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import dev.magpie.server.storage.manifest.History;
 import dev.magpie.server.storage.manifest.Manifest;

@@ -3,6 +3,7 @@ package dev.magpie.server.storage.bookie;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.log.LogStore;
+import dev.magpie.server.log.StorageEngine;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.lab.disk.FaultyDisk;
 import dev.magpie.lab.disk.FaultyDisk.Fault;
 import dev.magpie.server.Folders;
+import dev.magpie.server.log.StorageEngine;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import java.io.BufferedReader;
 import java.io.IOException;

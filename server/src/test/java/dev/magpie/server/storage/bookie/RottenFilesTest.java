@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Folders;
+import dev.magpie.server.log.StorageEngine;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import java.io.IOException;
 import java.nio.file.Files;

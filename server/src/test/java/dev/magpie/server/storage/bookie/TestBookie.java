@@ -1,6 +1,7 @@
 package dev.magpie.server.storage.bookie;
 
 import dev.magpie.server.Folders;
+import dev.magpie.server.log.StorageEngine;
 import dev.magpie.server.storage.StorageCluster;
 import dev.magpie.server.storage.fleet.Addressee;
 import dev.magpie.server.storage.fleet.Bookies.Added;

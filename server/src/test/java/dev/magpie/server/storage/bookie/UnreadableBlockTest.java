@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.lab.disk.FaultyDisk;
+import dev.magpie.server.log.StorageEngine;
 import dev.magpie.server.storage.fleet.Bookies.Knows;
 import java.io.BufferedReader;
 import java.io.IOException;

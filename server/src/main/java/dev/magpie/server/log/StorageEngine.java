@@ -1,6 +1,9 @@
-package dev.magpie.server.storage.bookie;
+package dev.magpie.server.log;
 
-/** How a store writes. Each engine opens the folders of the others. See journal/write-once.md. */
+/**
+ * How a node writes its copies. Each engine opens the folders of the others. See
+ * journal/write-once.md.
+ */
 public enum StorageEngine {
   /** Writes events once, past the page cache. This is the default. */
   DIRECT,
