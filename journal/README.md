@@ -100,13 +100,15 @@ Read these first:
 | [beat-and-warm-up](beat-and-warm-up.md) † | And the work for each entry, and of cold code? | One beat for the cluster, and a rehearsal at the start. † [Large clusters](wake-ups.md) beat more slowly, and [real events](overload.md) end the rehearsal. |
 | [batch-interval](batch-interval.md) | How often does a client send? | Every 500 ms, and at once for the last events of a window. |
 | [ways-in-and-out](ways-in-and-out.md) | How fast are JSON, replays, `fold` and `status`? | Plain input is read from its bytes, and readers wake the port. A binary batch is mostly the kernel's work. |
+| [shorter-port](shorter-port.md) | How near is the port to its floor? | A fifth cheaper, and the kernel is now over half of it. io_uring and longer rounds gain little or nothing. |
+| [backlog-with-idle-cores](backlog-with-idle-cores.md) | Why did 15 M events a second build a backlog? | The shared disk, credit's limit and the cold start. |
 | [cost-of-a-batch](cost-of-a-batch.md) | What does a batch cost on both sides of the socket? | Mostly the kernel and TLS. The client uses the JDK's selector, and the node wakes less often. |
 | [reconnect-storm](reconnect-storm.md) | Why did a cluster with TLS stay saturated? | It shook hands with callers that had left. Now the newest goes first. |
 | [cost-results](cost-results.md) | What did those two give? | A third less server CPU, and a third fewer bytes. |
 | [the-close](the-close.md) | How is a window closed without a burst? | Pool what is exact, cut counters before copying them, and fold busy regions just before the end. |
 | [gk-from-cells](gk-from-cells.md) | How are latencies summarised without sorting them? | One recorder for a group and region, whose steps come from fine cells. |
 | [review-of-the-new-format](review-of-the-new-format.md) | What did a reviewer find in the columns and the dictionary? | A valid batch that was refused, and two smaller faults. |
-| [speed-of-the-merged-code](speed-of-the-merged-code.md) | What do the cheaper parts add up to? | A failure at peak costs about a third of the time. No gain in CPU at the reference load, and an untraced backlog at five times that. |
+| [speed-of-the-merged-code](speed-of-the-merged-code.md) | What do the cheaper parts add up to? | A failure at peak costs about a third of the time. No gain in CPU at the reference load, and [a backlog](backlog-with-idle-cores.md) at five times that. |
 | [measured-again](measured-again.md) | Did the rules for overload cost anything? | No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy. |
 | [runs-on-many-machines](runs-on-many-machines.md) | What did 0.2 carry on up to 80 machines, and as 1,000 nodes? | 100 M events a second; a machine among 40 carried 62% of one among five. |
 | [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |
