@@ -108,8 +108,9 @@ public final class BatchBuilder {
   /** For a new region, the index that it will get. */
   private int indexOf(String region) {
     int count = regions.size();
+    int hash = region.hashCode();
     for (int i = 0; i < Math.min(count, SCANNED_REGIONS); i++) {
-      if (regions.get(i).equals(region)) {
+      if (regions.get(i).hashCode() == hash && regions.get(i).equals(region)) {
         return i;
       }
     }

@@ -106,7 +106,7 @@ public final class Rehearsal {
       }
       List<Batch> batches = new ArrayList<>();
       for (String source : sources) {
-        batches.add(batchOf(new BatchId(source, "rehearsal", sequence)));
+        batches.add(batchOf(new BatchId(source, BatchId.RAW, sequence)));
       }
       GroupEntry entry =
           new GroupEntry(

@@ -163,6 +163,8 @@ final class PlainBatchJson {
       return END;
     }
     int key = readKey(EVENT_KEYS, seen);
+    // White space before the value is a part of what repeats.
+    peek();
     if (place < valueKeys.length) {
       valueKeys[place] = key;
       gapOffsets[place] = from;
@@ -265,18 +267,38 @@ final class PlainBatchJson {
   }
 
   private long number() {
+    if (at + 2 * Long.BYTES > json.length) {
+      return anyNumber();
+    }
+    long first = Words.get(json, at);
+    int digits = Words.countDigits(first);
+    if (digits == 0 || (byte) first == '0') {
+      return anyNumber();
+    }
+    if (digits < Long.BYTES) {
+      at += digits;
+      return Words.valueOfDigits(first, digits);
+    }
+    return longNumber(first);
+  }
+
+  /** Its first word is all digits. */
+  private long longNumber(long first) {
+    long second = Words.get(json, at + Long.BYTES);
+    int more = Words.countDigits(second);
+    if (more == 0 || more == Long.BYTES) {
+      return anyNumber();
+    }
+    at += Long.BYTES + more;
+    return Words.valueOfDigits(first, Long.BYTES) * POWERS_OF_TEN[more]
+        + Words.valueOfDigits(second, more);
+  }
+
+  private long anyNumber() {
     peek();
     int start = at;
     int end = start;
     long value = 0;
-    for (int digits = Long.BYTES; digits == Long.BYTES && end + Long.BYTES <= json.length; ) {
-      long word = Words.get(json, end);
-      digits = Words.countDigits(word);
-      if (digits > 0) {
-        value = value * POWERS_OF_TEN[digits] + Words.valueOfDigits(word, digits);
-        end += digits;
-      }
-    }
     for (int digit; end < json.length && (digit = (char) (json[end] - '0')) <= 9; end++) {
       value = 10 * value + digit;
     }

@@ -13,6 +13,7 @@ class PlainBatchJsonTest {
   private static final String BODY =
       """
       {"events": [{"time_ms":1799000000123,"merchant":"Zürich","region":"eu-west-1","latency_us":0},
+        {"time_ms":1799000000124,"merchant":"m","region":"eu-west-1","latency_us":4711},
         {"failed": true, "region" : "xeu-west-1", "note": "ü", "n": null, "time_ms": 10,
          "latency_us": 1099511627775, "merchant": "m"},
         {"time_ms":5,"merchant":"acct_0123456789","region":"eu-west-1","latency_us":7,"failed":false}],
@@ -23,6 +24,14 @@ class PlainBatchJsonTest {
   @Test
   void aPlainBatchNeedsNoGeneralParser() {
     assertThat(isTakenJustAsByTheGeneralParser(BODY.getBytes(UTF_8))).isTrue();
+  }
+
+  @Test
+  void numbersOfEveryLengthAreRead() {
+    for (int digits = 1; digits <= 18; digits++) {
+      String body = BODY.replace(": 20,", ":" + "987654321012345678".substring(0, digits) + ",");
+      assertThat(isTakenJustAsByTheGeneralParser(body.getBytes(UTF_8))).isTrue();
+    }
   }
 
   @Test
