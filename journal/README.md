@@ -41,6 +41,8 @@ Read these first:
 | [session-memory](session-memory.md) | How are sessions bounded and shared? | In bytes of heap. New sessions are refused, and existing ones remember less. |
 | [retries](retries.md) | How is a retry known at any age, and told from other events? | Forgetting leaves a bound behind, and each batch has a digest. |
 | [otlp-retries](otlp-retries.md) | How is a retried trace export known? | By 80 bits of its hash, for six minutes. Overturned: [each span is known by itself](bug-spans-in-other-company.md). |
+| [span-index](span-index.md) | How can a million spans a second each count once? | Their fingerprints stay in the log, and are found by source and time. |
+| [otlp-grpc](otlp-grpc.md) | How is OTLP taken over gRPC? | By Netty's HTTP/2 on the same port, translated to the HTTP route. |
 | [spans-that-do-not-count](spans-that-do-not-count.md) | Which spans count, and how is a loss seen? | The outermost server span of a process. A fault stays in its span, and is counted by its reason. |
 | [event-flags](event-flags.md) | How does an event say that it was sampled? | By a byte for each event, which a batch or an entry has only if one is set. |
 | [python-and-node-clients](python-and-node-clients.md) | How do other languages send? | Binary rows on one connection, dated by the cluster's time, with a session for each process. |

@@ -74,7 +74,7 @@ Those runs end long before the index is full. So one node on three cores of a bu
 - Memory now limits the sources: a run takes 87 bytes for six minutes. That is about 11,000 sources that export every second, by arithmetic. At first a run had 32 entries, which at a million spans a second would have held only 5,600.
 - A log with spans is kept for six minutes, or 21 if they are dated ahead, even under a shorter retention.
 - A batch that needs a read waits for one more beat, and a window waits up to 250 ms for such batches.
-- Marks with a source now last six minutes, where most lasted one. But two nested spans are missed if the host's clock was set back between their starts *and* a later run of that source lies between their exports.
+- Marks with a source now last six minutes, where most lasted one. But two nested spans are missed if the host's clock was stepped between their starts *and* a later run of that source lies between their exports.
 
 ## What went wrong on the way
 
