@@ -27,7 +27,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Partly fixed
 
-- [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
@@ -77,6 +76,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [Results that were given up are published again if the time has gone back](bug-lost-results-and-time-set-back.md)
 - [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
 - [Storage believed metadata that had gone back in time](bug-second-line.md)
+- [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [Nested server spans in separate exports counted twice](bug-nested-spans-apart.md)
 - [A host with a slow clock and no instance id lost every span](bug-slow-clock-without-a-source.md)
 - [Requests whose callers hung up filled a node's heap](bug-abandoned-reads-fill-heap.md)

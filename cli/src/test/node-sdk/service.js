@@ -13,7 +13,11 @@ const patience = 90_000;
 const Exporter = { json: JsonExporter, protobuf: ProtobufExporter, grpc: GrpcExporter }[encoding];
 const compression = encoding === "json" ? "none" : "gzip";
 const exporter = new Exporter({ url, timeoutMillis: patience, compression });
+// So that a second run with the same input is a retry.
+let ids = 0;
+const nextId = (digits) => (++ids).toString(16).padStart(digits, "0");
 const provider = new BasicTracerProvider({
+  idGenerator: { generateTraceId: () => nextId(32), generateSpanId: () => nextId(16) },
   resource: resourceFromAttributes({ "service.instance.id": source }),
   spanProcessors: [new BatchSpanProcessor(exporter, { exportTimeoutMillis: patience })],
   forceFlushTimeoutMillis: patience,

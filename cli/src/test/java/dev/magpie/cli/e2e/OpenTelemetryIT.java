@@ -109,8 +109,7 @@ class OpenTelemetryIT {
                 secrets.ca().toAbsolutePath().toString(),
                 "OTEL_EXPORTER_OTLP_HEADERS",
                 "Authorization=Bearer%20" + token);
-        nodeSdk("grpc", settings)
-            .export(url.replace("127.0.0.1", "localhost"), "node", List.of(ofNode));
+        exportOverGrpcFromNode(url.replace("127.0.0.1", "localhost"), settings, ofNode);
       }
 
       assertThat(rig.replaySince(first))
@@ -120,7 +119,7 @@ class OpenTelemetryIT {
     }
   }
 
-  /** The Java SDK's spans are sent to a node that is then killed, and again to another. */
+  /** Each SDK's spans are sent to a node that is then killed, and again to another. */
   @Test
   void exportsOverGrpcAreCountedOnceThroughAKill() throws Exception {
     try (Rig rig = new Rig(3, 16)) {
@@ -131,13 +130,15 @@ class OpenTelemetryIT {
 
       javaSdk(OtlpGrpcSpanExporter.builder())
           .export(rig.node(1).url().toString(), "java", List.of(events));
+      List<Event> ofNode = events(random);
+      if (hasNodeSdk()) {
+        exportOverGrpcFromNode(rig.node(1).url().toString(), Map.of(), ofNode);
+      }
       rig.node(1).kill();
       Service compressing = javaSdk(OtlpGrpcSpanExporter.builder().setCompression("gzip"));
       eventually(() -> compressing.export(rig.node(2).url().toString(), "java", List.of(events)));
       if (hasNodeSdk()) {
-        List<Event> ofNode = events(random);
-        // This exporter never retries, so it uses the source whose group has just answered.
-        nodeSdk("grpc", Map.of()).export(rig.node(2).url().toString(), "java", List.of(ofNode));
+        exportOverGrpcFromNode(rig.node(2).url().toString(), Map.of(), ofNode);
         events.addAll(ofNode);
       }
 
@@ -145,6 +146,12 @@ class OpenTelemetryIT {
           .map(Row::event)
           .containsExactlyInAnyOrderElementsOf(events);
     }
+  }
+
+  /** This exporter does not retry by itself. */
+  private static void exportOverGrpcFromNode(
+      String url, Map<String, String> environment, List<Event> events) throws Exception {
+    eventually(() -> nodeSdk("grpc", environment).export(url, "node", List.of(events)));
   }
 
   private static boolean hasNodeSdk() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.node.Core;
@@ -315,6 +316,10 @@ class SpanAttributeScenariosTest {
   private CompletableFuture<Boolean> save(Simulation world, Core core, int index) {
     Export export =
         Export.read(Encoding.JSON, exports.get(index), core.spanAttributes().proposal());
+    if (export.report().message().contains("too far ahead")) {
+      // The span is dated at the end of another node's proposal, and this one's ends sooner.
+      return CompletableFuture.failedFuture(Refusal.conflict(export.report().message()));
+    }
     Batch batch = export.takeBatches().get(0);
     readings
         .get(index)
