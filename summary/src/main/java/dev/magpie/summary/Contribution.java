@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 
 /**
@@ -29,7 +30,7 @@ public final class Contribution {
   public static final int MERGE_KEEP = CounterSummary.DEFAULT_MERGE_KEEP;
 
   /** Latency summaries beyond this are held as bytes. The reference load's fit. */
-  static final int MAX_UNPACKED_BYTES = 1_500_000;
+  public static final int MAX_UNPACKED_BYTES = 1_500_000;
 
   private static final Envelope ENVELOPE = new Envelope('W', 3);
 
@@ -83,12 +84,21 @@ public final class Contribution {
    *     another window or was made with other settings
    */
   public static Contribution fold(List<Contribution> parts, FoldSettings settings, Stage stage) {
-    return fold(parts, settings, stage, MAX_UNPACKED_BYTES);
+    return fold(parts, settings, stage, MAX_UNPACKED_BYTES, Runnable::run);
   }
 
-  /** For a result that will be read at once: so much of it is left as objects, and not packed. */
+  /**
+   * The same, with the same bytes.
+   *
+   * @param maxUnpackedBytes so much is left as objects, for a result that will be read at once
+   * @param helpers may fold some of the regions meanwhile, if those are many
+   */
   public static Contribution fold(
-      List<Contribution> parts, FoldSettings settings, Stage stage, long maxUnpackedBytes) {
+      List<Contribution> parts,
+      FoldSettings settings,
+      Stage stage,
+      long maxUnpackedBytes,
+      Executor helpers) {
     ShardSet shards = coveredBy(parts, settings);
     List<Contribution> ordered =
         parts.stream().sorted(Comparator.comparingInt(part -> part.shards.first())).toList();
@@ -99,7 +109,8 @@ public final class Contribution {
             ordered.stream().map(Contribution::latencies).toList(),
             plan,
             mergeAt(stage),
-            maxUnpackedBytes);
+            maxUnpackedBytes,
+            helpers);
     return new Contribution(
         settings,
         parts.get(0).window,

@@ -16,6 +16,9 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -39,6 +42,10 @@ final class RegionLatencies {
       double spent = Double.isFinite(summary.rankError()) ? summary.rankError() : 0;
       return new Size(tuples + summary.tuples(), Math.max(rankError, spent));
     }
+
+    Size plus(Size other) {
+      return new Size(tuples + other.tuples, Math.max(rankError, other.rankError));
+    }
   }
 
   /** {@code sizes} has the plan's leaves, and then the outputs of its steps. */
@@ -58,6 +65,9 @@ final class RegionLatencies {
   /** The map's entry and the objects around a region's arrays. */
   private static final int REGION_BYTES = 300;
 
+  private static final int REGIONS_PER_SLICE = 128;
+  private static final int MAX_SLICES = 8;
+
   private final SortedMap<String, Held> byName = new TreeMap<>();
   private long events;
   private long unpackedBytes;
@@ -70,14 +80,75 @@ final class RegionLatencies {
     summaries.forEach(this::put);
   }
 
-  /** Runs the plan for each region in turn. */
   static Fold fold(
       List<RegionLatencies> parts,
       MergePlan plan,
       MergePlan.Merge<LatencySummary> merge,
       long maxUnpackedBytes) {
-    SortedSet<String> names = new TreeSet<>();
-    parts.forEach(part -> names.addAll(part.byName.keySet()));
+    return fold(parts, plan, merge, maxUnpackedBytes, Runnable::run);
+  }
+
+  /**
+   * Runs the plan for each region. Many regions are cut into slices, which the helpers may take.
+   * This thread folds all that they have not begun, so it never waits for one to be free.
+   */
+  static Fold fold(
+      List<RegionLatencies> parts,
+      MergePlan plan,
+      MergePlan.Merge<LatencySummary> merge,
+      long maxUnpackedBytes,
+      Executor helpers) {
+    SortedSet<String> sorted = new TreeSet<>();
+    parts.forEach(part -> sorted.addAll(part.byName.keySet()));
+    List<String> names = List.copyOf(sorted);
+    int count = Math.min(MAX_SLICES, 1 + names.size() / REGIONS_PER_SLICE);
+    List<FutureTask<Fold>> slices = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      List<String> slice = names.subList(i * names.size() / count, (i + 1) * names.size() / count);
+      slices.add(
+          new FutureTask<>(() -> foldSlice(slice, parts, plan, merge, maxUnpackedBytes / count)));
+    }
+    slices.subList(1, count).forEach(helpers::execute);
+    slices.forEach(FutureTask::run);
+    RegionLatencies root = new RegionLatencies();
+    Size[] sizes = noSizes(plan);
+    for (FutureTask<Fold> slice : slices) {
+      Fold folded = outcomeOf(slice);
+      root.putAll(folded.root);
+      Arrays.setAll(sizes, node -> sizes[node].plus(folded.sizes.get(node)));
+    }
+    return new Fold(root, List.of(sizes));
+  }
+
+  private static Fold outcomeOf(FutureTask<Fold> slice) {
+    try {
+      return slice.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw e.getCause() instanceof RuntimeException own ? own : new IllegalStateException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("a fold was interrupted", e);
+    }
+  }
+
+  /** The two must have no region in common. */
+  private void putAll(RegionLatencies other) {
+    byName.putAll(other.byName);
+    events = Math.addExact(events, other.events);
+    unpackedBytes += other.unpackedBytes;
+    packedBytes += other.packedBytes;
+    heapBytes += other.heapBytes;
+  }
+
+  private static Fold foldSlice(
+      List<String> names,
+      List<RegionLatencies> parts,
+      MergePlan plan,
+      MergePlan.Merge<LatencySummary> merge,
+      long maxUnpackedBytes) {
     Size[] sizes = noSizes(plan);
     RegionLatencies root = new RegionLatencies();
     for (String name : names) {

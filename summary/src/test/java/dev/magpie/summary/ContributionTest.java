@@ -52,6 +52,27 @@ class ContributionTest {
   }
 
   @Test
+  void manyRegionsFoldToTheSameBytesWhetherHelpersRunOrNot() {
+    FoldSettings both = FoldSettings.of(2, 2);
+    List<Contribution> parts = new ArrayList<>();
+    for (int shard = 0; shard < 2; shard++) {
+      ShardRecorder recorder = new ShardRecorder(both, shard);
+      for (int i = 0; i < 20_000; i++) {
+        recorder.add("m", "r" + i % (700 + shard), i);
+      }
+      parts.add(recorder.seal(1));
+    }
+
+    Contribution alone = Contribution.fold(parts, both, Stage.ROOT, 100_000, never -> {});
+    Contribution helped =
+        Contribution.fold(parts, both, Stage.ROOT, 100_000, task -> new Thread(task).start());
+
+    assertThat(helped.toBytes()).isEqualTo(alone.toBytes());
+    assertThat(helped.answer(1, 0.5).regions()).hasSize(701);
+    assertThat(helped.tuples()).isEqualTo(helped.latencies().size().tuples());
+  }
+
+  @Test
   void aShrunkPartTravelsAndFoldsWithOneThatHasItsRanks() {
     ShardRecorder large = new ShardRecorder(SETTINGS, 0);
     new Random(0).longs(1000, 1 << 20, 2 << 20).forEach(latency -> large.add("m", "r", latency));

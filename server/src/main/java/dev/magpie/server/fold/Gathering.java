@@ -478,7 +478,7 @@ public final class Gathering {
     loop.after(
         CompletableFuture.supplyAsync(
             () ->
-                WindowPart.fold(smallest, context.foldSettings(), Stage.NODE)
+                WindowPart.fold(smallest, context.foldSettings(), Stage.NODE, context.compute())
                     .shrunkTo(limits.heldBytes(true)),
             context.compute()),
         folded -> {

@@ -365,7 +365,7 @@ public final class NodeFold {
     WindowPart folded =
         ready.size() == 1
             ? ready.get(0)
-            : WindowPart.fold(ready, context.foldSettings(), Stage.NODE);
+            : WindowPart.fold(ready, context.foldSettings(), Stage.NODE, context.compute());
     byte[] bytes = folded.shrunkTo(shrinkToBytes).toBytes();
     return new Fetched(bytes, bytes.length, deferred);
   }

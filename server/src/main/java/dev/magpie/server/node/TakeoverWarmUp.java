@@ -85,7 +85,8 @@ final class TakeoverWarmUp {
     if (part.summaries().heapBytes() <= MAX_PART_BYTES) {
       List<WindowPart> sent = List.of(WindowPart.fromBytes(part.toBytes()));
       WarmUp.publish(
-          context.layout(), WindowPart.root(sent, context.foldSettings(), MAX_PART_BYTES));
+          context.layout(),
+          WindowPart.root(sent, context.foldSettings(), MAX_PART_BYTES, Runnable::run));
     }
   }
 }

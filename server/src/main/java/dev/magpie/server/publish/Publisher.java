@@ -407,7 +407,9 @@ public final class Publisher {
           usual.baseline().assessWithoutShards(Results.withoutShards(layout, settings, window)),
           RangeSummary.withoutShards(settings, window));
     }
-    WindowPart root = WindowPart.root(parts, settings, FoldLimits.of(context).largePartBytes());
+    WindowPart root =
+        WindowPart.root(
+            parts, settings, FoldLimits.of(context).largePartBytes(), context.compute());
     long bytes = parts.stream().mapToLong(WindowPart::sentBytes).sum();
     WindowResult first = Results.of(layout, root.summaries(), root.counts(), false, bytes);
     List<WindowResult.Merchant> top = first.topMerchants();

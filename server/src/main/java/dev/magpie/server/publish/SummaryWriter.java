@@ -50,9 +50,18 @@ public final class SummaryWriter {
       // It could not be stored, and to make it would take several copies of the root.
       return RangeSummary.unknown(root.settings(), root.window());
     }
-    return RangeSummary.of(
-            2 * root.tuples() > MAX_BYTES_WITH_RANKS ? root.withoutRanks() : root, counts.redated())
-        .withFlagged(counts.sampled(), counts.failures());
+    if (2 * root.tuples() <= MAX_BYTES_WITH_RANKS) {
+      RangeSummary whole = exactly(root, counts);
+      if (whole.heapBytes() <= MAX_BYTES_WITH_RANKS) {
+        return whole;
+      }
+    }
+    // The root drops them without being unpacked again.
+    return exactly(root.withoutRanks(), counts);
+  }
+
+  private static RangeSummary exactly(Contribution root, WindowCounts counts) {
+    return RangeSummary.of(root, counts.redated()).withFlagged(counts.sampled(), counts.failures());
   }
 
   static RangeLimits limitsIn(WindowResult result) {

@@ -71,7 +71,7 @@ public final class Rehearsal {
     Rehearsal rehearsal = new Rehearsal(needless);
     List<WindowPart> parts =
         IntStream.range(0, LAYOUT.groups()).mapToObj(rehearsal::playGroup).toList();
-    WindowPart root = WindowPart.fold(parts, FOLD, Stage.ROOT);
+    WindowPart root = WindowPart.fold(parts, FOLD, Stage.ROOT, Runnable::run);
     for (int fold = 0; fold < FOLDS; fold++) {
       rehearsal.playSecondRound(root.summaries());
     }

@@ -9,6 +9,7 @@ import dev.magpie.summary.suspect.SuspectSummary;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * What some shards add to a window: their summaries, and some exact counts.
@@ -22,13 +23,18 @@ public record WindowPart(
   }
 
   /** Refuses parts that share a shard. */
-  public static WindowPart fold(List<WindowPart> parts, FoldSettings settings, Stage stage) {
-    return of(Contribution.fold(summariesOf(parts), settings, stage), parts);
+  public static WindowPart fold(
+      List<WindowPart> parts, FoldSettings settings, Stage stage, Executor helpers) {
+    return of(
+        Contribution.fold(
+            summariesOf(parts), settings, stage, Contribution.MAX_UNPACKED_BYTES, helpers),
+        parts);
   }
 
   /** The last fold, which may take so many bytes to spare its readers the unpacking. */
-  public static WindowPart root(List<WindowPart> parts, FoldSettings settings, long bytes) {
-    return of(Contribution.fold(summariesOf(parts), settings, Stage.ROOT, bytes), parts);
+  public static WindowPart root(
+      List<WindowPart> parts, FoldSettings settings, long bytes, Executor helpers) {
+    return of(Contribution.fold(summariesOf(parts), settings, Stage.ROOT, bytes, helpers), parts);
   }
 
   private static List<Contribution> summariesOf(List<WindowPart> parts) {

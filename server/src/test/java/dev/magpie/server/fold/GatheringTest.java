@@ -127,7 +127,8 @@ class GatheringTest {
     gathering.becomeNext();
     pursue();
     assertThat(gathering.missingGroups()).isEmpty();
-    return WindowPart.fold(gathering.parts(), context.foldSettings(), Stage.ROOT).summaries();
+    return WindowPart.fold(gathering.parts(), context.foldSettings(), Stage.ROOT, Runnable::run)
+        .summaries();
   }
 
   private static Directory directory() {
