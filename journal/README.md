@@ -25,6 +25,8 @@ Read these first:
 | [suspects](suspects.md) | Who is slow or failing? | Two more counter tables and exact counts by source, by limits that each group's own entries state. |
 | [baseline](baseline.md) | What has changed, and against what? | Averages that freeze during a change, stored in each result's entry. |
 | [rollup](rollup.md) | How is an hour or a day answered? | Keep each window's root, and fold aligned blocks of 8. |
+| [history](history.md) | How is a year answered? | A log of UTC hours and four longer periods, which expires 370 days after the results. |
+| [queries](queries.md) | How is any filter answered? | Scan the entries where a copy lies, for as long as somebody polls, and pause while a result is due. No index. |
 
 ## Events, keys and retries
 

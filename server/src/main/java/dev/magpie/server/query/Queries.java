@@ -48,8 +48,7 @@ public final class Queries {
     this.feed = feed;
     long bytes = context.heap().queries();
     this.foldMemory = new QueryMemory(Math.max(MIN_BYTES, bytes / 4));
-    new Scans(this.context, loop, new ScanThreads(this.threads, threads.count()), bytes * 3 / 4)
-        .serve();
+    new Scans(context, loop, new ScanThreads(this.threads, threads.count()), bytes * 3 / 4).serve();
   }
 
   /** Both ends are included. Complete or cancel the future to stop the query on all nodes. */

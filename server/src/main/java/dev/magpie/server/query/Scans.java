@@ -74,7 +74,8 @@ final class Scans {
   private final Map<Scan, Job> jobs = new HashMap<>();
 
   Scans(Context context, Loop loop, ScanThreads threads, long bytes) {
-    this.context = context;
+    // A search reads only heads, and would time out if each waited behind the scans.
+    this.context = context.withCompute(Runnable::run);
     this.loop = loop;
     this.threads = threads.executor();
 

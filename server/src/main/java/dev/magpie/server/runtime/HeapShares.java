@@ -4,7 +4,7 @@ package dev.magpie.server.runtime;
  * Divides a node's heap among everything that input can make grow. Each user of a share refuses or
  * evicts when it is full, so the sum holds even if all are full at once.
  *
- * <p>The shares add up to at most 89%, for every heap from {@link #LEAST_BYTES} on. The rest is for
+ * <p>The shares add up to at most 93%, for every heap from {@link #LEAST_BYTES} on. The rest is for
  * the storage and metadata engines, for what a thread holds during one step of its work, and for
  * the collector, which needs free space to be quick.
  *
@@ -80,7 +80,7 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
 
   /**
    * Scans for queries, and the parts that they send. From a heap of 2 GB on, it is what the folds
-   * of ranges leave of their 10%. On a smaller one, up to 4% come out of the rest.
+   * of ranges leave of their 10%.
    */
   public long queries() {
     return Math.max(percent(4), percent(10) - 2 * rangeFold());

@@ -29,6 +29,7 @@ class HeapSharesTest {
               + (long) limits.replays() * HeapShares.BYTES_PER_REPLAY;
 
       assertThat(sum).as("of %d MB", bytes >> 20).isLessThanOrEqualTo(bytes * 89 / 100);
+      assertThat(sum + heap.queries()).isLessThanOrEqualTo(bytes * 93 / 100);
       assertThat(heap.parsers()).isGreaterThanOrEqualTo(2);
       assertThat(limits.replays()).isGreaterThanOrEqualTo(bytes < 200 << 20 ? 1 : 2);
       assertThat(limits.connections()).isGreaterThan(400);

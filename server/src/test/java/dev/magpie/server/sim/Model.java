@@ -216,7 +216,7 @@ final class Model {
       storeBlock(entry);
     } else if (log.equals(Context.OVERFLOW_LOG)) {
       chunks.add(entry);
-    } else {
+    } else if (!log.equals(Context.HISTORY_LOG)) {
       durableEventsOrResult(log, entry);
     }
   }
