@@ -59,3 +59,11 @@ Nodes with one core each on a 32-core AMD EPYC, each with 300,000 events a secon
 
 **Our wrong guess was that the 18% between five and twenty nodes is the cluster's.** Four clusters of five that never talk to each other cost 17% more than one, and even the compiler, which does the same work, costs a quarter more.
 That is the full host: its caches, and cores that share their units. Beside that control, twenty nodes cost 15% more before, and 1.4% now. Against the lone five the ratio is 1.19.
+
+## Three scenarios that held by chance
+
+- The scenario of a new owner that its standbys never heard passed without its rule: among nine nodes, every line of standbys now has one of the owner's witnesses. It runs with 14 nodes as well.
+- "A standby that cannot fence leaves the log to the next" failed with 2 of 16 seeds. That standby loses its own logs at the same moment, which changes the line, and a third node rightly took over in time.
+  The exact heir is now asserted where the line stands still, and the old case asserts one timely takeover by any able node.
+- "Only the first standby replays" failed with 3 of 16, since it also counted what simulated readers asked of that node. It now counts only the dead node's groups, and no reader asks for a replay.
+  It also caught a second standby that replays with only 2 of 16 seeds, because that lacked the manifests. It is now given them.

@@ -75,6 +75,8 @@ class FailoverScenariosTest {
   @RepeatedTest(2)
   void onlyTheFirstStandbyReplaysALogWhileTheVotersElect() {
     Simulation world = cluster(5, 10_000);
+    world.readers.asksForReplays = false;
+    world.scheduler.runFor(2000);
     runUntilIntoWindow(world, 3000);
     Host dead = world.ownerOf(Context.RESULTS_LOG);
     // It is first in line for no group, and the results log needs no replay.
@@ -82,11 +84,14 @@ class FailoverScenariosTest {
     List<String> groups = logsOf(world, dead).stream().filter(log -> log.startsWith("g")).toList();
     assertThat(groups).noneMatch(log -> standby(world, log, 0).equals(second));
     assertThat(groups).anyMatch(log -> standby(world, log, 1).equals(second));
-    long read = second.entriesRead;
+    // This has it read the manifests, without which it could not replay during the election.
+    groups.forEach(requireNonNull(second.core()).context().logs()::canFence);
+    world.scheduler.runFor(100);
+    List<Integer> read = groups.stream().map(second.entriesRead::count).toList();
     world.metadata.down.lastFor(2000);
     dead.crash();
     world.scheduler.runFor(1900);
-    assertThat(second.entriesRead).isEqualTo(read);
+    assertThat(groups).map(second.entriesRead::count).isEqualTo(read);
   }
 
   private static void assertThatFirstStandbysInherit(Simulation world, Host dead, long withinMs) {
@@ -130,10 +135,10 @@ class FailoverScenariosTest {
     Simulation world = cluster(5, 10_000);
     runUntilIntoWindow(world, 7000);
     Host heir = standby(world, GROUP, 0);
-    long read = heir.entriesRead;
+    long read = heir.entriesRead.size();
     Host dead = world.ownerOf(GROUP);
     dead.crash();
-    while (heir.entriesRead == read) {
+    while (heir.entriesRead.size() == read) {
       world.scheduler.runFor(1);
     }
     world.scheduler.runFor(100);
@@ -616,18 +621,37 @@ class FailoverScenariosTest {
     assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
+  /** As the voters' leader it has no logs to lose, so the line stands still. */
   @RepeatedTest(SEEDS)
   void aStandbyThatCannotFenceLeavesTheLogToTheNext() {
     Simulation world = cluster(5, 1000);
-    Host second = standby(world, GROUP, 1);
     Host first = standby(world, GROUP, 0);
-    first.noLogs.lastFor(60_000);
+    world.metadata.leader = first;
+    world.scheduler.runFor(4000);
+    assertThat(world.logsServedBy(first)).isZero();
+    assertThat(standby(world, GROUP, 0)).isEqualTo(first);
+    Host second = standby(world, GROUP, 1);
+
+    assertThat(heirBesideAFirstStandbyThatCannotFence(world)).isEqualTo(second);
+  }
+
+  /** Each log that it loses changes the line, so another node may become the next. */
+  @RepeatedTest(SEEDS)
+  void aStandbyThatIsLosingItsOwnLogsLeavesTheLogToAnother() {
+    Simulation world = cluster(5, 1000);
+    List<Host> unable = List.of(world.ownerOf(GROUP), standby(world, GROUP, 0));
+
+    assertThat(heirBesideAFirstStandbyThatCannotFence(world)).isNotIn(unable);
+  }
+
+  private static Host heirBesideAFirstStandbyThatCannotFence(Simulation world) {
+    standby(world, GROUP, 0).noLogs.lastFor(60_000);
     world.scheduler.runFor(1100);
     long epoch = world.metadata.truth().epochOf(GROUP);
     world.ownerOf(GROUP).crash();
     world.scheduler.runFor(1200);
-    assertThat(world.ownerOf(GROUP)).isEqualTo(second);
     assertThat(world.metadata.truth().epochOf(GROUP)).isEqualTo(epoch + 1);
+    return world.ownerOf(GROUP);
   }
 
   /** It reaches the other bookies, so its storage seems well to it. */

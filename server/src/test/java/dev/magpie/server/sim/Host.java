@@ -1,5 +1,7 @@
 package dev.magpie.server.sim;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.server.cluster.Availability;
 import dev.magpie.server.cluster.Member;
@@ -77,7 +79,8 @@ final class Host {
   @Nullable Long rememberedMs;
   @Nullable Life life;
 
-  long entriesRead;
+  /** By log. */
+  final Multiset<String> entriesRead = HashMultiset.create();
 
   private long msPerEntryRead;
   private long msPerFold;
@@ -169,8 +172,8 @@ final class Host {
   }
 
   /** How long until these entries are worked off. */
-  long replay(int entries) {
-    entriesRead += entries;
+  long replay(String log, int entries) {
+    entriesRead.add(log, entries);
     return work(entries * msPerEntryRead);
   }
 

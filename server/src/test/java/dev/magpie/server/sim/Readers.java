@@ -25,6 +25,9 @@ final class Readers {
   private final Layout layout;
   private long shown;
 
+  /** False for a scenario that counts what the nodes read of their own accord. */
+  boolean asksForReplays = true;
+
   Readers(Scheduler scheduler, Plan plan, Model model, Calls calls) {
     this.scheduler = scheduler;
     this.plan = plan;
@@ -83,6 +86,9 @@ final class Readers {
   }
 
   private void replay() {
+    if (!asksForReplays) {
+      return;
+    }
     int group = (int) scheduler.between(0, layout.groups() - 1);
     long now = layout.windowOf(scheduler.timeOfDayMs());
     long from = Math.max(model.firstWindow, now - scheduler.upTo(40));

@@ -61,7 +61,7 @@ final class Simulation {
   final Clocks clocks;
   final List<Source> sources = new ArrayList<>();
 
-  private final Readers readers;
+  final Readers readers;
 
   Simulation(Scheduler scheduler, Plan plan) {
     this(scheduler, plan, StoragePlan.DEDICATED);

@@ -124,7 +124,7 @@ final class WatchedLogStore implements LogStore {
                 from < logs.trimOf(log).below
                     ? LogException.<List<byte[]>>failed("trimmed")
                     : CompletableFuture.completedFuture(entries))
-        .thenCompose(this::workOff)
+        .thenCompose(entries -> workOff(log, entries))
         .whenComplete(
             (entries, failure) -> {
               if (failure == null) {
@@ -142,8 +142,8 @@ final class WatchedLogStore implements LogStore {
             });
   }
 
-  private CompletableFuture<List<byte[]>> workOff(List<byte[]> entries) {
-    long ms = life.host.replay(entries.size());
+  private CompletableFuture<List<byte[]>> workOff(String log, List<byte[]> entries) {
+    long ms = life.host.replay(log, entries.size());
     if (ms == 0) {
       return CompletableFuture.completedFuture(entries);
     }
