@@ -101,6 +101,7 @@ Read these first:
 | [columns](columns.md) † | How is the work for each event cut? | An entry holds its events by field, and each merchant once. † Older data is now [refused](upgrading.md), and the columns are [planes of bytes](one-pass.md). |
 | [one-pass](one-pass.md) † | Can an event be checked, stored and counted in one pass? | Not quite. The owner decodes it once, into arrays that are both stored and summarised, for a third less CPU. † Entries now share [a dictionary](dictionary.md). |
 | [dictionary](dictionary.md) | A list of frequent merchants, or a dictionary? And what should clients send? | A bounded dictionary for each run of entries. Clients send columns, whose numbers the log takes as they are. |
+| [packed-summarising](packed-summarising.md) | Can a group take 50 ns an event, and what does a source cost? | No: 108 in place of 137. Events are summarised from their packed columns, and floods skip the dictionary. A session takes 470 bytes. |
 | [beat-and-warm-up](beat-and-warm-up.md) † | And the work for each entry, and of cold code? | One beat for the cluster, and a rehearsal at the start. † [Large clusters](wake-ups.md) beat more slowly, and [real events](overload.md) end the rehearsal. |
 | [batch-interval](batch-interval.md) | How often does a client send? | Every 500 ms, and at once for the last events of a window. |
 | [ways-in-and-out](ways-in-and-out.md) | How fast are JSON, replays, `fold` and `status`? | Plain input is read from its bytes, and readers wake the port. A binary batch is mostly the kernel's work. |
@@ -110,6 +111,7 @@ Read these first:
 | [reconnect-storm](reconnect-storm.md) | Why did a cluster with TLS stay saturated? | It shook hands with callers that had left. Now the newest goes first. |
 | [cost-results](cost-results.md) | What did those two give? | A third less server CPU, and a third fewer bytes. |
 | [the-close](the-close.md) | How is a window closed without a burst? | Pool what is exact, cut counters before copying them, and fold busy regions just before the end. |
+| [tracing-the-close](tracing-the-close.md) | Where does a healthy result spend its 0.2 s? | Half before the last seal. The fold now runs while the seal is written, and many regions on several threads. |
 | [gk-from-cells](gk-from-cells.md) | How are latencies summarised without sorting them? | One recorder for a group and region, whose steps come from fine cells. |
 | [review-of-the-new-format](review-of-the-new-format.md) | What did a reviewer find in the columns and the dictionary? | A valid batch that was refused, and two smaller faults. |
 | [speed-of-the-merged-code](speed-of-the-merged-code.md) | What do the cheaper parts add up to? | A failure at peak costs about a third of the time. No gain in CPU at the reference load, and [a backlog](backlog-with-idle-cores.md) at five times that. |

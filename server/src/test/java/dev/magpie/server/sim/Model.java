@@ -429,7 +429,8 @@ final class Model {
     while (columns.get(2).hasMore()) {
       regions.add(columns.get(2).text());
     }
-    long number = columns.get(6).unsigned();
+    long firstNew = columns.get(6).unsigned();
+    long number = firstNew;
     ByteBuffer digits = digitsIn(columns.get(5), items.get(5));
     if (number == 1) {
       merchants.clear();
@@ -445,8 +446,9 @@ final class Model {
         merchants.put(number, new String(name, UTF_8));
       }
     }
-    columns.get(6).unsigned(); // Whether the run ends here.
+    boolean inSeries = (columns.get(6).unsigned() & 2) != 0;
     int numberBits = BigInteger.valueOf(columns.get(6).unsigned() - 1).bitLength();
+    List<Long> series = inSeries ? StoredNumbers.series(columns.get(6), firstNew) : List.of();
     int eventCount = 0;
     List<Piece> pieces = new ArrayList<>();
     long latestMs = 0;
@@ -471,7 +473,10 @@ final class Model {
             () -> named + " has other flags than were sent");
         String merchant =
             merchants.get(
-                StoredNumbers.bits(items.get(6), columns.get(6).skip(0), numberBits, eventCount++));
+                inSeries
+                    ? series.get(eventCount++)
+                    : StoredNumbers.bits(
+                        items.get(6), columns.get(6).skip(0), numberBits, eventCount++));
         scheduler.check(
             merchant != null && stored.timeMs() >= earliestMs,
             Promise.SAVED_ONCE,
@@ -493,10 +498,10 @@ final class Model {
         pieces.add(new Piece(id, id, settledBelow, events, withdrawal));
       }
     }
-    columns.get(6).skip((eventCount * numberBits + 7) / 8 + 8);
+    columns.get(6).skip(inSeries ? 0 : (eventCount * numberBits + 7) / 8 + 8);
     columns.get(7).skip(8);
     scheduler.check(
-        columns.stream().noneMatch(ByteSource::hasMore),
+        columns.stream().noneMatch(ByteSource::hasMore) && series.size() <= eventCount,
         Promise.SAVED_ONCE,
         () -> "an entry holds more than its batches");
     return pieces;

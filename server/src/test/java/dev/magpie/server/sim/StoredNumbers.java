@@ -35,6 +35,25 @@ record StoredNumbers(long timeMs, int region, long latencyUs, int flags) {
     return events;
   }
 
+  /** Each event's merchant, from the form in which only those that break a series are given. */
+  static List<Long> series(ByteSource in, long firstNew) {
+    long events = in.unsigned();
+    List<Long> numbers = new ArrayList<>();
+    long highest = firstNew - 1;
+    while (in.hasMore()) {
+      for (long left = in.unsigned(); left > 0; left--) {
+        numbers.add(++highest);
+      }
+      long given = in.unsigned();
+      numbers.add(given);
+      highest = Math.max(highest, given);
+    }
+    while (numbers.size() < events) {
+      numbers.add(++highest);
+    }
+    return numbers;
+  }
+
   private static long[] column(ByteSource in, byte[] bytes, int count, long width) {
     int at = in.skip((int) (count * width + 7) / 8);
     return IntStream.range(0, count).mapToLong(i -> bits(bytes, at, (int) width, i)).toArray();
