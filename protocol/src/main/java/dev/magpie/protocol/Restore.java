@@ -61,12 +61,15 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
     /** A plan lies in one document of the metadata. */
     public static final int MAX_RUNS = 10_000;
 
-    public Plan {
+    // Not compact, since NullAway would not see that the shape may be null.
+    public Plan(String backup, long windowMs, StoredSummary.@Nullable Shape shape, List<Run> runs) {
       if (backup == null || runs == null || runs.isEmpty() || runs.size() > MAX_RUNS) {
         throw Refusal.invalid("runs", "must list 1 to " + MAX_RUNS + " runs of a named backup");
       }
-      Names.check("backup", backup);
-      runs = List.copyOf(runs);
+      this.backup = Names.check("backup", backup);
+      this.windowMs = windowMs;
+      this.shape = shape;
+      this.runs = List.copyOf(runs);
     }
 
     public long pieces() {
