@@ -23,12 +23,12 @@ When the group came back, it waited for its own backlog and lacked nothing. The 
 `StrandedSenders` keeps the senders with watermarks that a window closed without while the roll call showed an outage. Each counts for its usual events until its watermark has reached the open windows,
 or until 4.5 s after the outage, by when a client has tried twice. All twelve seeds now mark exactly the windows that lack events.
 
-The list is not in the log. If such a group's log also moves during the outage, after its sessions have ceased to be live, the new owner does not know these senders.
+Our first fix kept the list in memory only, so a group whose log also moved forgot these senders again. It is now part of the checkpoint, and a new owner takes the outage to have lasted until its takeover.
 
 ## Cost
 
-While it has such senders, a node calls the roll once a second. A large sender that dies during an outage marks windows until that is over, where it marked two.
+A seal that adds to the list or clears it writes a checkpoint. The list has at most 4,097 names, which no budget is charged for. While it has such senders, a node calls the roll once a second. A large sender that dies during an outage marks windows until that is over, where it marked two.
 
 ## Test
 
-The one above, unchanged.
+The one above, unchanged, and `theNextOwnersOfTheOtherGroupsStillMarkWindowsForStrandedSenders`, which fails if the checkpoint lacks the list.

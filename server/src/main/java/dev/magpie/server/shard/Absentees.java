@@ -58,7 +58,6 @@ final class Absentees {
   }
 
   private final Layout layout;
-  private final StrandedSenders stranded;
   private final Map<String, Absentee> bySource = new HashMap<>();
   // Those whose source is unknown.
   private final Map<String, Absentee> byToken = new HashMap<>();
@@ -69,11 +68,6 @@ final class Absentees {
 
   Absentees(Layout layout) {
     this.layout = layout;
-    this.stranded = new StrandedSenders(layout);
-  }
-
-  StrandedSenders stranded() {
-    return stranded;
   }
 
   /** To be called for each batch that the log takes. */
@@ -81,7 +75,6 @@ final class Absentees {
     String source = batch.id().source();
     if (batch.label().hasWatermark()) {
       bySource.remove(source);
-      stranded.noteWatermark(source, batch.label().watermarkMs(), open.oldest());
       return;
     }
     recent[counterOf(source)] += batch.size();

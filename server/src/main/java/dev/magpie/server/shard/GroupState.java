@@ -425,7 +425,8 @@ final class GroupState {
    */
   private boolean isCheckpointDue(boolean hasRoom) {
     long ageMs = stamp.servedMs() - checkpointServedMs;
-    if (hasRoom && retriedSinceCheckpoint && ageMs >= RETRIES_LOGGED_WITHIN_MS) {
+    boolean retriesAreDue = retriedSinceCheckpoint && ageMs >= RETRIES_LOGGED_WITHIN_MS;
+    if (hasRoom && (retriesAreDue || sessions.stranded().needsCheckpoint())) {
       return true;
     }
     // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.

@@ -43,6 +43,8 @@ final class Shortfalls {
   private final BooleanSupplier marksAreUsed;
   // The windows that the last owner would have marked, for senders that this one does not know.
   private final RangeSet<Long> inherited;
+  // An outage that stranded the last owner's senders is taken to have lasted until the takeover.
+  private final long inheritedOutageMs;
   private long outageMs = Long.MIN_VALUE;
   private long calledForWindow;
   private long silentMs;
@@ -66,6 +68,7 @@ final class Shortfalls {
     this.silentMs = context.timeMs() - ROLL_CALL_LEAD_MS;
     this.marksAreUsed = marksAreUsed;
     this.inherited = state.lastSeal().interrupted();
+    this.inheritedOutageMs = state.sessions().stranded().isEmpty() ? 0 : context.timeMs();
   }
 
   /** To be called at each tick and before each seal. */
@@ -77,7 +80,8 @@ final class Shortfalls {
       absentees.suspect(liveSenders(), outageMs, true);
     }
     lookForMissingNodes(nowMs);
-    if (!absentees.stranded().isEmpty() && nowMs - rollCall.findings().calledMs() >= WATCH_MS) {
+    if (!state.sessions().stranded().isEmpty()
+        && nowMs - rollCall.findings().calledMs() >= WATCH_MS) {
       rollCall.call();
     }
   }
@@ -151,8 +155,7 @@ final class Shortfalls {
     }
     List<Laggard> overdue = laggards.stream().filter(one -> one.marked() && !negligible).toList();
     List<Absentees.Lack> lacks = absentees.lacks();
-    lacks.addAll(
-        absentees.stranded().noteClosing(oldestOpen, overdue, rollCall.findings().outageMs()));
+    lacks.addAll(lacksOfStranded(overdue));
     for (Absentees.Lack lack : lacks) {
       if (lack.lastWindow() < oldestOpen) {
         continue;
@@ -169,6 +172,18 @@ final class Shortfalls {
     }
     sources.values().forEach(one -> added.merge(one.from(), new Totals(1, 0, 0), Totals::plus));
     return SourcesBehind.of(added, List.copyOf(sources.values()), interrupted(window, laggards));
+  }
+
+  private List<Absentees.Lack> lacksOfStranded(List<Laggard> overdue) {
+    long elsewhereMs = Math.max(inheritedOutageMs, rollCall.findings().outageMs());
+    long lastWindow = layout.windowOf(elsewhereMs + ClosingRule.PATIENCE_MS);
+    if (lastWindow < state.oldestOpen()) {
+      state.sessions().stranded().forget();
+      return List.of();
+    }
+    return state.sessions().stranded().add(overdue).entrySet().stream()
+        .map(lack -> new Absentees.Lack(lack.getKey(), lastWindow, lack.getValue()))
+        .toList();
   }
 
   /** It may reach beyond the windows that close, which tells the next owner. */

@@ -173,6 +173,27 @@ class HeldUpSendersScenariosTest {
   }
 
   @Test
+  void theNextOwnersOfTheOtherGroupsStillMarkWindowsForStrandedSenders() {
+    begin(2000);
+    String closed = Context.groupLog(0);
+    world.hosts.forEach(host -> host.cannotOpen = closed::equals);
+    Host owner = world.ownerOf(closed);
+    owner.crash();
+    world.start(owner);
+    fleet.senders.forEach(sender -> sender.source.strandAt(owner, 29_000));
+    world.scheduler.runFor(16_000);
+    for (Host host : world.hosts) {
+      host.crash();
+      world.start(host);
+      world.scheduler.runFor(2000);
+    }
+
+    assertThat(resultsWithin(world, 7000))
+        .isNotEmpty()
+        .allMatch(one -> one.result().events() == 0 && one.result().cutShort());
+  }
+
+  @Test
   void aWindowWaitsForASenderWithoutWatermarksThatWaitsForASlowTakeover() {
     List<Source> sources =
         IntStream.range(0, 6).mapToObj(i -> fleet.add(50, false).source).toList();

@@ -30,7 +30,8 @@ final class Checkpoint {
     BRIEF_MARKS,
     WINNER,
     FORGOTTEN_WINNERS,
-    SPAN_RUNS
+    SPAN_RUNS,
+    STRANDED
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

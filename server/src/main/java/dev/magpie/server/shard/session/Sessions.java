@@ -100,6 +100,7 @@ public final class Sessions {
   private final Map<String, Account> accounts = new TreeMap<>();
   private final Datings datings = new Datings();
   private final LiveSessions live;
+  private final StrandedSenders stranded = new StrandedSenders();
   private final Tombstones tombstones;
   private final SpanMemory spanMemory;
   private long budgetBytes;
@@ -475,6 +476,9 @@ public final class Sessions {
     }
     session.noteTime(madeMs);
     live.add(session, batch, open.newest() - 1, dating.equals(open), budgetBytes);
+    if (!stranded.isEmpty() && batch.label().watermarkMs() >= layout.startOf(open.oldest())) {
+      stranded.noteCaughtUp(batch.id().source());
+    }
     shortenHistoriesToFit();
     return dating;
   }
@@ -535,6 +539,10 @@ public final class Sessions {
     long more = session.historyBytes() - bytesBefore;
     session.source.account.historyBytes += more;
     historyBytes += more;
+  }
+
+  public StrandedSenders stranded() {
+    return stranded;
   }
 
   public boolean hasLiveSenders() {
@@ -630,6 +638,7 @@ public final class Sessions {
       spanAttributes.writeTo(checkpoint.begin(Checkpoint.Item.ATTRIBUTES));
     }
     live.writeTo(checkpoint);
+    stranded.writeTo(checkpoint);
     for (Account account : accounts.values()) {
       checkpoint.begin(Checkpoint.Item.ACCOUNT).text(account.token).unsigned(account.depth);
     }
@@ -651,6 +660,7 @@ public final class Sessions {
         case LOSS -> noteLoss(in.unsigned());
         case ATTRIBUTES -> spanAttributes = AttributeSchedule.readFrom(in);
         case UNTRACKED -> live.noteUntracked(in.signed());
+        case STRANDED -> stranded.load(in);
         case TOMBSTONE -> tombstones.load(in);
         case ACCOUNT -> accountOf(in.text()).depth = (int) in.unsigned();
         case SESSION -> {
