@@ -36,7 +36,8 @@ The next step would be a reader for protobuf alone that makes no object for a sp
 
 ## Measured
 
-`journal/span-index/run.py` made all these runs, once each. One source in twenty has a wrong clock, and one export in a hundred is followed by half of an earlier one. In every run the results counted exactly the spans that were confirmed.
+`journal/span-index/run.py` made all these runs, once each. One source in twenty has a wrong clock, and one export in a hundred is followed by half of an earlier one. In every run the results counted exactly the spans that were confirmed, but for one early run that was 4,096 short.
+The script then left out the windows from before the load, into which slow clocks' spans can be redated. That is the likely cause, and was not proved. It now counts all windows, and the 15 runs since were exact.
 
 Five nodes with two cores and 2 GB each, for 44 s on a quiet machine:
 
@@ -49,6 +50,7 @@ Five nodes with two cores and 2 GB each, for 44 s on a quiet machine:
 | 3 M/s | 512 | 6,000 | none | 1.0 M/s | 9.6 | |
 
 Those runs end long before the index is full. So one node on three cores of a busy machine took 300,000 a second from 6,000 sources for 450 s: 135 million spans, none refused, on 1.4 cores.
+With an export of 40 spans from each source every second, it took 101 million in 420 s, on 1.5 cores. Exports of 10 spans took 0.63 cores for 30,000 a second.
 
 | Change | By itself |
 |---|---|
