@@ -35,3 +35,16 @@ The generator was at most 64 ms behind, on 6 of its 22 cores. Storage's limit is
 
 A group on a node of two cores now gets 8 MB. With 15 MB, the four groups of a node could take in twice what its inboxes hold, and 2,341 batches were refused in the cold start, against 541.
 I had expected the limit to be the whole cause, and the disk none of it.
+
+## Afterwards
+
+These runs have the new limit, each copy written once, and the day's other changes up to "Say that a first query reads from the disks". Each is one run, and the host kept their processors waiting for 55 to 186 s.
+
+| Offered | Results, s | Median receipt | Server cores | The disk |
+|---|---|--:|--:|---|
+| 15 M/s | 0.68, 0.51, 0.22; 0.007% redated | 66 ms | 3.1 to 4.0, or 0.234 CPU-s for a million | 390 MB/s, at times 80% busy |
+| 22 M/s | 4.4, 4.4, 11.2; 29% redated | 4.9 s | 4.4 while it kept up | 550 MB/s at 43%; after 22 GB, 340 to 450 at 100% |
+| 30 M/s | the run timed out | | 7 in the first 30 s, then 4.4 to 4.9 | 750 MB/s; after 18 GB, 320 to 460 at 100% |
+
+**So the goal of 30 M/s is not shown.** One such disk for five nodes carries about 15 M events a second for long. With a disk each, they would need 160 MB/s.
+The processors seem to suffice. One node of two cores, with four groups and one copy, took its quarter of 30 M/s on 0.8 cores, with results after 0.2 to 0.5 s. But the generator of those two runs, on four cores, began 3 s behind, so they do not count as a pass.

@@ -3,7 +3,7 @@
 ## The problem
 
 The threads of the port and of the peers' sockets took 0.62 cores at the reference load, a quarter of the server. The goal was 0.2. JSON was to become three times as fast as in 0.3.0.
-**A binary batch now costs the port 22% less, so that goal is missed. Large JSON requests are 2.7 times as fast, and small ones 1.25 times.**
+**A binary batch now costs the port 22% less, so that goal is missed. Large JSON requests are 2.7 to 2.8 times as fast, and small ones 1.25 times.**
 
 The machine was busy with other work. So the variants of each comparison ran at the same time on the same six cores, and only figures of one table can be compared. Each is one run.
 
@@ -21,7 +21,10 @@ One node had four groups, 1,500 senders and 750,000 events a second, as each own
 - **The check.** Over half of it was the digest, which mixed in each event's values one by one. That digest is stored, and lets a retry come in another encoding, so it had to stay.
   A session now says by its name, `stamped:raw:`, that it repeats the very same bytes, and gets a digest of those. In a loop, the check went from between 19 and 23 ns an event to between 8 and 10. A batch in columns also no longer keeps four bytes for each event.
 - **One piece.** A frame used to cross Netty's pipeline in three slices, and be copied into two arrays. The connection now hands its input to the session.
-- **The receipt** skips the pipeline only if nothing is queued and the socket takes it whole. Whatever has to be kept still goes the old way, so the limits exist once. With TLS every receipt does.
+- **The receipt** skips the pipeline only if nothing is queued and the socket takes it whole. Whatever has to be kept still goes the old way, so the limits exist once. With TLS every receipt goes the old way.
+
+On five nodes of two cores at the reference load, with the day's other changes, the port and the peers' sockets took 0.49 cores. With TLS they took 0.70, against 0.77 in 0.3.0,
+and the whole server 0.741 CPU-seconds for a million events, against 0.899. That is 0.82 where the goal is 0.7, in one pair on a host that was shorter of time for the new code.
 
 ### The floor
 
@@ -64,9 +67,10 @@ That is a node's share of 100,000 sources on 40 machines, so nothing was changed
 |---|--:|--:|--:|
 | 600,000 events a second: cores of the parsers | 0.377 | 0.132 | 0.110 |
 | … of the whole node | 0.874 | 0.514 | 0.502 |
-| As fast as 250 connections can: events a second for each core of the node | 912,000 | not run | 2,446,000 |
+| As fast as 250 connections can: events a second for each core of the node | 912,000; 952,000 | not run | 2,446,000; 2,677,000 |
 
 Digits are read eight at a time. The text between an event's values, and its region, are compared by words with those of the event before. I had hoped for half of the parser's time, and got a sixth.
+In a loop it went from 119 ns an event to 98, and then, after the table's runs, to 89 with numbers that are read without a loop.
 A body is also let go once it is parsed, and not when it is answered. At about 4 M events a second the collector took 0.21 cores before that and 0.06 after, in runs with 400 and 250 connections.
 
 | 10 events a request, 3,000 requests a second, to three nodes in turn | 0.3.0 | Before | Forwarded on the beat |
@@ -88,7 +92,7 @@ Three times is out of reach for small requests: the kernel alone takes over a th
 | Columns are made straight from the client's buffer | 30 ns and 47 allocated bytes an event, against 32 to 38 ns and 86 bytes |
 | The check counts latencies by their value, and no longer keeps each | 1 MB for a region and thread, and the few slow ones, against four bytes an event that were read nine times |
 | The check reads a redated batch without a map | that was 8% of the benchmark in a run that redated 7% |
-| More threads for the clients and for making events | not measured apart |
+| More threads for the clients and for making events | not measured apart. They wake more often: with TLS, the clients' threads took 0.81 cores, against 0.54 for the rows of 0.3.0 |
 | A client with 512 events a batch cuts one more about 130 ms before its cut at a window's end | by arithmetic, half the events to save between the end and the result, for up to 5% more batches from those clients |
 | The watermark also follows the last event, less twice the disorder that the client has seen | an application that records in order no longer pays at a window's end for a hold-up of some seconds before; not measured apart |
 
