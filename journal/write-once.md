@@ -95,7 +95,7 @@ So the disk is the likelier cause than repair's CPU, but that run was not traced
 The tests that fail writes, cut the power, rot bytes or delete files now run on both engines, and all others on the new one. `FailingCompactionTest` fails each call of a move.
 
 `FailingWritesTest` demands that a sweep meets more than 20 calls. The new engine made only 18 writes for the same run, so it gets its entries in bursts of two.
-The torture's usual load makes entries under 4 KB, which are copied. So it also ran with 150,000 events a second from 12 senders, through nine kinds of disk fault (seed 4101), and kept every promise.
+The torture's usual load makes entries under 4 KB, which are copied. So it also ran with 150,000 events a second from 12 senders, through nine kinds of disk fault (seed 4101), and with five nodes through four kinds (seed 4102). Both runs kept every promise.
 
 Planted bugs were caught as losses: no sync, deleting before all ledgers are counted, and deleting a file that a replay needs. A move without its checkpoint lost nothing, since the replay then supplies the entries.
 
