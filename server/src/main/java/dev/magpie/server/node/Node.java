@@ -27,6 +27,8 @@ import dev.magpie.server.security.InnerPorts;
 import dev.magpie.server.shard.entry.Packing;
 import dev.magpie.server.storage.bookie.StorageFolder;
 import dev.magpie.server.takeover.FailoverController;
+import dev.magpie.server.takeover.Heirs;
+import dev.magpie.server.takeover.LogState;
 import dev.magpie.server.time.ClusterClock;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
@@ -225,7 +227,9 @@ public final class Node implements AutoCloseable {
           .announce(Availability.LEAVING)
           .thenCompose(
               announced ->
-                  failover == null ? CompletableFuture.completedFuture(null) : failover.handOver())
+                  failover == null
+                      ? CompletableFuture.completedFuture(null)
+                      : handOver(failover, parts.core().context()))
           .orTimeout(HAND_OVER_MS, TimeUnit.MILLISECONDS)
           .exceptionally(
               failure -> {
@@ -242,6 +246,11 @@ public final class Node implements AutoCloseable {
       failover.stop();
     }
     closeResources();
+  }
+
+  private CompletableFuture<Void> handOver(FailoverController failover, Context context) {
+    List<String> logs = failover.states().stream().map(LogState::log).toList();
+    return failover.handOver().thenCompose(claimed -> Heirs.awaitOpening(context, control, logs));
   }
 
   /** The voters, who are known before there is a cluster. */

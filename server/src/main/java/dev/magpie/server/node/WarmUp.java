@@ -11,6 +11,7 @@ import dev.magpie.server.publish.SummaryWriter;
 import dev.magpie.server.runtime.Threads;
 import dev.magpie.server.shard.Rehearsal;
 import dev.magpie.server.shard.WindowPart;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,7 +24,10 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
-  /** With shorter windows, the first real folds do the same job within seconds. */
+  /**
+   * With shorter windows, real folds soon do the same job. Nodes that share their processors, as in
+   * a local cluster, leave it to those.
+   */
   private static final long MIN_WINDOW_MS = 5000;
 
   /** A node with less is not meant for a load at which cold code matters. */
@@ -58,13 +62,19 @@ final class WarmUp {
 
   static void beginIfUseful(NodeConfig config) {
     if (config.has(Role.SHARD)
-        && config.settings().layout().windowMs() >= MIN_WINDOW_MS
+        && (config.settings().layout().windowMs() >= MIN_WINDOW_MS || !sharesProcessors())
         && Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES
         && !BEGUN.getAndSet(true)) {
       Thread thread = Threads.daemon("warm-up", WarmUp::run);
       underWay = true;
       thread.start();
     }
+  }
+
+  /** The launcher goes by the same sign. */
+  private static boolean sharesProcessors() {
+    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .anyMatch(option -> option.startsWith("-XX:ActiveProcessorCount="));
   }
 
   /** Does what the publisher does with a window's root, and throws it away. */

@@ -129,7 +129,7 @@ class StandbyTest {
   }
 
   /** Gives the same answer whichever method is called. */
-  private static <T> T stub(Class<T> type, Function<Object[], Object> answer) {
+  static <T> T stub(Class<T> type, Function<Object[], Object> answer) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
