@@ -26,6 +26,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    KnownAddresses.shortenCache();
     KnownAddresses.install();
     NodeConfig settings = configuration.read();
     LogEncoder.speakFor(settings.id());

@@ -3,6 +3,7 @@ package dev.magpie.cli.e2e;
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Version;
 import java.nio.file.Files;
@@ -60,6 +61,7 @@ class ReleaseIT {
           hosts = ["NET4"]
           roles = ["ingest", "api"]
           small = true
+          certificate_names = ["front.test", "*.pods.magpie.test"]
           """
               .formatted(port)
               .replace("DIR", dir.toString())
@@ -87,6 +89,7 @@ class ReleaseIT {
           "8",
           "--duration",
           "3s");
+      assertClientsTrustOnlyTheCertifiedNames(net + "4", port);
       assertThat(nodes.get(0).info().arguments().orElseThrow())
           .contains("-Xmx400m")
           .doesNotContain("-Xms384m");
@@ -104,6 +107,18 @@ class ReleaseIT {
       nodes.forEach(Process::destroyForcibly);
       nodes.forEach(node -> node.onExit().join());
     }
+  }
+
+  private void assertClientsTrustOnlyTheCertifiedNames(String address, int port) throws Exception {
+    Path hosts =
+        Files.writeString(
+            dir.resolve("hosts"), address + " front.test a.pods.magpie.test other.test\n");
+    String names = "MAGPIE_JAVA_OPTS=-Djdk.net.hosts.file=" + hosts;
+    run(names, "bin/magpie", "status", "--url", "https://front.test:" + port);
+    run(names, "bin/magpie", "status", "--url", "https://a.pods.magpie.test:" + port);
+    assertThatThrownBy(
+            () -> run(names, "bin/magpie", "status", "--url", "https://other.test:" + port))
+        .hasMessageContaining("subject alternative");
   }
 
   /** The JVM prints its flags and ends, so no node starts. */

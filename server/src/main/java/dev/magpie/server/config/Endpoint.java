@@ -26,6 +26,13 @@ public record Endpoint(String id, String host, Ports ports) {
         "host must be an address that others can reach; " + host + " belongs in listen");
   }
 
+  /** Returns the name if it is that of a host, or a wildcard such as {@code *.corp.example}. */
+  public static String checkCertifiable(String id, String name) {
+    Endpoint unused =
+        new Endpoint(id, name.replaceFirst("^\\*\\.(?=.)", "any."), Ports.from(Ports.DEFAULT));
+    return name;
+  }
+
   private static boolean fitsAUrl(String host) {
     try {
       return new URI("http", host, null, null).getHost() != null;

@@ -220,9 +220,7 @@ public record Inventory(Path installDir, Path configDir, List<Node> nodes) {
         // An endpoint refuses what is no host's name.
         place
             .group()
-            .list(
-                "certificate_names",
-                name -> new Endpoint(place.id(), name, Ports.from(Ports.DEFAULT)).host()));
+            .list("certificate_names", name -> Endpoint.checkCertifiable(place.id(), name)));
   }
 
   private static Map<String, Object> endpointOf(Place place) {

@@ -11,6 +11,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
+import java.security.Security;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -37,9 +38,19 @@ public final class KnownAddresses implements InvocationHandler {
   private final Object resolver;
   private final Map<String, InetAddress[]> known = new ConcurrentHashMap<>();
   private final Set<String> refreshing = ConcurrentHashMap.newKeySet();
+  private final Set<String> failing = ConcurrentHashMap.newKeySet();
 
   private KnownAddresses(Object resolver) {
     this.resolver = resolver;
+  }
+
+  /**
+   * Has the JVM keep answers and failures for a second, since a node that is new or has moved is
+   * out of reach for as long. Call before any lookup.
+   */
+  public static void shortenCache() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
   /** Call once. It does nothing if {@code java.net} is not open. */
@@ -95,8 +106,11 @@ public final class KnownAddresses implements InvocationHandler {
   private void refresh(String name, Method method, Object[] arguments, CountDownLatch done) {
     try {
       lookUp(name, method, arguments);
+      failing.remove(name);
     } catch (ReflectiveOperationException failed) {
-      LOG.warn("Cannot look up {}, so its last known address is used", name);
+      if (failing.add(name)) {
+        LOG.warn("Cannot look up {}, so its last known address is used", name);
+      }
     } finally {
       refreshing.remove(name);
       done.countDown();

@@ -3,7 +3,6 @@ package dev.magpie.server.security;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
-import dev.magpie.server.config.Ports;
 import dev.magpie.server.config.SecurityFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -71,8 +70,7 @@ public final class Secrets {
     if (hosts.isEmpty()) {
       throw new IllegalArgumentException("a node needs a host");
     }
-    // An endpoint refuses names that no node could have.
-    hosts.forEach(host -> new Endpoint(nodeId, host, Ports.from(Ports.DEFAULT)));
+    hosts.forEach(host -> Endpoint.checkCertifiable(nodeId, host));
     SecurityFiles files = SecurityFiles.in(dir, nodeId);
     try {
       new Authority(ca(), caKey()).certify(nodeId, hosts, files);

@@ -16,28 +16,50 @@ class KnownAddressesTest {
   @Test
   void aNameKeepsItsLastAddressWhileTheNameServerFailsOrIsSilent(@TempDir Path folder)
       throws Exception {
+    assertThat(outputOf(Lookups.class, 0, folder))
+        .contains(
+            "first: 10.0.0.1",
+            "never known: none",
+            "moved: 10.0.0.2",
+            "failing: 10.0.0.2",
+            "silent: 10.0.0.2");
+  }
+
+  @Test
+  void newAndMovedNamesAreFoundAfterASecond(@TempDir Path folder) throws Exception {
+    assertThat(outputOf(CachedLookups.class, 30, folder))
+        .contains("before: 10.0.0.1 none", "after: 10.0.0.2 10.0.0.3");
+  }
+
+  private static String outputOf(Class<?> program, int cacheSeconds, Path folder) throws Exception {
     Process java =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-opens=java.base/java.net=ALL-UNNAMED",
-                "-Dsun.net.inetaddr.ttl=0",
+                "-Dsun.net.inetaddr.ttl=" + cacheSeconds,
                 "-Djdk.net.hosts.file=" + folder.resolve("hosts"),
                 "-cp",
                 System.getProperty("java.class.path"),
-                Lookups.class.getName())
+                program.getName())
             .redirectErrorStream(true)
             .start();
     try {
       assertThat(java.waitFor(30, SECONDS)).isTrue();
-      assertThat(new String(java.getInputStream().readAllBytes(), UTF_8))
-          .contains(
-              "first: 10.0.0.1",
-              "never known: none",
-              "moved: 10.0.0.2",
-              "failing: 10.0.0.2",
-              "silent: 10.0.0.2");
+      return new String(java.getInputStream().readAllBytes(), UTF_8);
     } finally {
       java.destroyForcibly();
+    }
+  }
+
+  static final class CachedLookups {
+    public static void main(String[] args) throws Exception {
+      KnownAddresses.shortenCache();
+      Path hosts = Path.of(System.getProperty("jdk.net.hosts.file"));
+      Files.writeString(hosts, "10.0.0.1 old\n");
+      System.out.println("before: " + Lookups.addressOf("old") + " " + Lookups.addressOf("new"));
+      Files.writeString(hosts, "10.0.0.2 old\n10.0.0.3 new\n");
+      Thread.sleep(1100);
+      System.out.println("after: " + Lookups.addressOf("old") + " " + Lookups.addressOf("new"));
     }
   }
 

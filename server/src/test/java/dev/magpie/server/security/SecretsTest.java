@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.magpie.protocol.Pem;
 import dev.magpie.server.config.SecurityFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,21 @@ class SecretsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ApiSecurity.open(showing(node, ours.certify("front", HOSTS))))
         .withMessageContaining("pass for a node");
+  }
+
+  @Test
+  void aWildcardMayStandOnlyForTheFirstLabel(@TempDir Path dir) throws Exception {
+    Secrets secrets = Secrets.open(dir);
+    SecurityFiles files = secrets.certify("n1", List.of("*.corp.example"));
+
+    assertThat(Pem.certificates(files.certificate()).get(0).getSubjectAlternativeNames())
+        .extracting(kindAndName -> kindAndName.get(1).toString())
+        .containsExactly("*.corp.example");
+    for (String name : List.of("*", "*.", "a.*.example", "*.*.example", "*.10.0.1")) {
+      assertThatIllegalArgumentException()
+          .as(name)
+          .isThrownBy(() -> secrets.certify("n1", List.of(name)));
+    }
   }
 
   @Test
