@@ -137,6 +137,7 @@ Read these first:
 | [security](security.md) † | How are six ports secured? | One TLS hook for all of Netty's, and tokens in a file. † Sessions now have [limits for each source and each token](session-memory.md). |
 | [lean-archive](lean-archive.md) | What does the release archive need? | No RocksDB, but all that its pages link to. |
 | [settings-from-the-environment](settings-from-the-environment.md) | How does a container get its settings? | A variable for each key, typed by the reader's question. Unknown ones only warn. |
+| [kubernetes](kubernetes.md) | What does Kubernetes need, and why was a rolling restart slow? | Names that are cached for 1 s. The old node left too soon, and the new one took logs while it was cold. |
 | [safe-to-stop](safe-to-stop.md) | When may a rolling restart go on? | When a fresh status shows that every holder of data has caught up. |
 | [deployment](deployment.md) | How are many machines set up? | From one list, into a folder for each host. |
 | [time](time.md) | What may move the cluster's time? | A slow slew, or a leap after five minutes of unanimous clocks. It never goes back. |

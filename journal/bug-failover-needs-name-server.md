@@ -22,7 +22,7 @@ Java 17 has no interface for resolvers, so the launcher opens the package `java.
 
 ## Cost
 
-It depends on a private field of the JDK, and was tried on Java 17 and 25. A node warns if the field is missing. The JVM now caches an address for 10 s instead of 30, so that a node which moves is found no later than before.
+It depends on a private field of the JDK, and was tried on Java 17 and 25. A node warns if the field is missing. The JVM now caches an address for 10 s instead of 30, so that a node which moves is found no later than before ([later 1 s](kubernetes.md#names)).
 A process that starts while the name server is away knows no addresses, and waits for it.
 
 ## Test

@@ -24,3 +24,4 @@ Three nodes from the release archive, with their settings in the environment, sh
 
 Before the restarts, results came 60 to 110 ms after their windows. So the pause of 10 s did not come back, now that `/-/ready` waits for the storage, and these runs show no gain in the worst result.
 They do show that the cluster was not whole for a second or two after `/-/ready`. The aim of 1 s was missed in both. A starting JVM took the same two cores, and I did not separate that from the handover.
+[A later trace](kubernetes.md#where-a-rolling-restart-lost-its-time) did.

@@ -21,6 +21,8 @@
         <include>*/*.md</include>
         <include>docs/**</include>
         <include>monitoring/**</include>
+        <include>integrations/kubernetes/Dockerfile</include>
+        <include>integrations/kubernetes/chart/**</include>
         <include>clients/python/*</include>
         <include>clients/python/src/magpie_client/*</include>
         <include>clients/node/*</include>
