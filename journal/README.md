@@ -85,6 +85,7 @@ Read these first:
 | [slow-machines](slow-machines.md) † | Why did 40 machines carry so little? | The slowest set the limit, so busy machines get a handicap. † Handicaps are now [planned all at once](overload.md). |
 | [overload](overload.md) † | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. † Overload [no longer moves logs](one-detector.md). |
 | [fair-shares](fair-shares.md) † | Who is refused under overload? | Whoever holds the most, by dynamic thresholds for tokens and sources. † Batches now [wait for credit](flow-control.md). |
+| [first-takeover](first-takeover.md) | Can a first takeover be as quick as a later one? | Not yet. Nodes rehearse a fence and a replay; the voters' leader is still a cold heir. |
 | [where-a-takeover-spends-its-time](where-a-takeover-spends-its-time.md) | Why does one failure at peak cost seconds? | The replay and the backlog compete for full processors. The heap is now taken at the start, and the survivors share the logs. |
 | [flow-control](flow-control.md) | Why did a backlog slow Magpie down? | Batches were refused and sent again. Now they wait in their sockets for credit, oldest window first. |
 | [draining](draining.md) | When may a node's disk be erased? | When no manifest lists it, and each heeds the numbered drain. |
@@ -121,6 +122,7 @@ Read these first:
 | [storage-protocol](storage-protocol.md) | How does a bookie's answer prove which request it is for? | By frames of our own, in place of BookKeeper's client and server. |
 | [write-once](write-once.md) | Can the journal also be the store? | Yes, with pointers in the ledgers' files. It halves the disk's traffic, and takes a quarter of the CPU for writing. |
 | [storage-cpu](storage-cpu.md) | How far is storage from the hardware? | Sending a beat's entries together and a protocol of our own nearly halved it. It is still twice the roofline of a journal with ledgers. |
+| [compilers](compilers.md) | Can options make the JIT cheaper, or a restart quicker? | None of nine did without a lasting cost. A restart of all is short of CPU throughout. |
 | [crash-of-all](crash-of-all.md) | Where does the time go after a crash of all nodes? | Journals are now replayed during the election. Most of the rest is cold code and the backlog. |
 | [append-path](append-path.md) † | What does an entry cost on its way to the disks? | Mostly wake-ups. The beat is now 50 ms everywhere, and the writers share their sockets' thread. That halved it; the aim was a third. † Two changes that it dropped [are now in](storage-cpu.md). |
 | [wake-ups](wake-ups.md) | Why were a thousand nodes slow? | They woke too often. Beyond 128 members the beat is 50 ms. |
@@ -144,6 +146,7 @@ Read these first:
 | [time-floor](time-floor.md) | What keeps a leap through crashes and bad disks? | A floor in the metadata, in place of the voters' files and the rules that read them. |
 | [reserved-windows](reserved-windows.md) | What keeps a window from being published twice if the results log is lost? | The publisher reserves a minute of windows in the metadata. Results no longer go on for ever without voters. |
 | [forgotten-bytes](forgotten-bytes.md) | How does a resumed machine tell an old answer from a new one? | Each frame has a nonce, a chained checksum and an echo, so the connection ends. |
+| [one-tick](one-tick.md) | How can heartbeats cost less? | All periodic tasks of all nodes run at the same moments. An idle cluster is still far above 0.1 cores. |
 | [quiet-voters](quiet-voters.md) | What do the voters cost an idle cluster? | Seven changes save a quarter of its wake-ups. The aim of 0.1 cores is missed. |
 | [time-to-join](time-to-join.md) | Where does a start after a crash of all spend its time? | In cold code and the JIT, and not in waits of the voters. |
 | [vmclock](vmclock.md) | Can a machine learn that it was resumed from a snapshot? | Where the hypervisor counts resumes. The node then halts. Not tried on a real hypervisor. |

@@ -398,6 +398,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [The voters' own log took the last room of full disks](bug-voter-log-takes-last-room.md)
 - [A running voter did not notice that some of its files were deleted](bug-voter-loses-some-files.md)
 - [On busy processors the voters kept deposing their leader](bug-voters-churn-under-load.md)
+- [A leader with busy socket threads resigned for poor links](bug-leader-blames-links-for-own-sockets.md)
 - [A new node was refused if it listed the voters under other names](bug-voters-listed-under-other-names.md)
 - [`give-up` could make another cluster's voter trust its disk](bug-vouch-reaches-other-cluster.md)
 - [A flood that waited for its turn kept out the other sources at its address](bug-waiting-flood-fills-the-port.md)

@@ -5,15 +5,19 @@ import dev.magpie.server.log.DurableMark;
 import dev.magpie.server.placement.Processors;
 import dev.magpie.server.runtime.Loop;
 import dev.magpie.server.shard.WindowPart;
+import dev.magpie.server.takeover.FailoverController;
 import dev.magpie.server.takeover.LogState;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Once a node has had real traffic, it replays a window of one of its own logs a few times, and
- * makes a result of it. The code that reads, replays and publishes is then compiled for real
- * entries before the first takeover needs it. Nothing is stored or sent. Belongs to its loop.
+ * Once there is real traffic, a node replays a window of one group a few times, and makes a result
+ * of it. The code that reads, replays and publishes is then compiled for real entries before the
+ * first takeover needs it. Nothing is stored or published. Belongs to the control loop.
  */
 final class TakeoverWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(TakeoverWarmUp.class);
@@ -23,6 +27,9 @@ final class TakeoverWarmUp {
 
   /** With fewer, a replay is quick even if its code is cold. */
   private static final long MIN_EVENTS = 2_000_000;
+
+  /** Another node's events are not counted here. This is ten seconds of a busy group. */
+  private static final long MIN_ENTRIES = 200;
 
   private static final long LOOK_MS = 500;
   private static final int MAX_PART_BYTES = 4 << 20;
@@ -41,7 +48,7 @@ final class TakeoverWarmUp {
   }
 
   static void beginIfUseful(Core core, Loop loop, Processors processors) {
-    if (processors.needsWarmUp()) {
+    if (processors.needsWarmUp() && core.failover() != null) {
       new TakeoverWarmUp(core, loop, processors).lookLater();
     }
   }
@@ -53,18 +60,14 @@ final class TakeoverWarmUp {
   }
 
   private void look() {
-    List<LogState> groups =
-        core.ownedLogs().stream().filter(own -> !own.log().equals(Context.RESULTS_LOG)).toList();
-    DurableMark mark = groups.isEmpty() ? null : groups.get(0).mark();
-    if (mark == null
-        || core.events() < MIN_EVENTS
-        || !groups.stream().allMatch(LogState::serving)
-        || !hasTimeToSpare()) {
+    LogState log = busyGroup().orElse(null);
+    DurableMark mark = log == null ? null : log.mark();
+    if (log == null || mark == null || !hasTimeToSpare()) {
       lookLater();
       return;
     }
     rounds++;
-    int group = Context.logsOf(context.layout()).indexOf(groups.get(0).log());
+    int group = Context.logsOf(context.layout()).indexOf(log.log());
     long beganMs = loop.nowMs();
     loop.after(
         core.groups().rehearseReplay(group, mark).thenAcceptAsync(this::publish, context.compute()),
@@ -73,11 +76,30 @@ final class TakeoverWarmUp {
     loop.schedule(context.layout().windowMs() / 4, this::lookLater);
   }
 
+  private Optional<LogState> busyGroup() {
+    FailoverController failover = Objects.requireNonNull(core.failover());
+    List<LogState> own = failover.states();
+    if (own.isEmpty()) {
+      // The voters' leader may own no log, and yet be the heir of some.
+      return groupsAmong(failover.watchedStates())
+          .filter(log -> log.mark() != null && log.mark().end() >= MIN_ENTRIES)
+          .findFirst();
+    }
+    return core.events() >= MIN_EVENTS && own.stream().allMatch(LogState::serving)
+        ? groupsAmong(own).findFirst()
+        : Optional.empty();
+  }
+
+  private static Stream<LogState> groupsAmong(List<LogState> logs) {
+    return logs.stream().filter(log -> log.serving() && !log.log().equals(Context.RESULTS_LOG));
+  }
+
   /** The last result is out, and the next close is far off. */
   private boolean hasTimeToSpare() {
     long window = context.currentWindow();
     return core.feed().latest() == window - 1
         && context.layout().endOf(window) - context.timeMs() > context.layout().windowMs() / 2
+        && processors.isWarm()
         && !processors.areFull();
   }
 

@@ -8,6 +8,8 @@ import dev.magpie.server.log.LogWriter;
 import dev.magpie.server.runtime.DirectLoop;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,35 @@ class TenureTest {
     assertThat(began.get()).isEqualTo(!replacedMeanwhile);
     assertThat(tenure.hasEnded()).isEqualTo(replacedMeanwhile);
     assertThat(closed.get()).isEqualTo(replacedMeanwhile);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 7})
+  void onlyAnEmptyLogIsOpenedTwiceToWarmUpTheFence(long entries) {
+    List<String> calls = new ArrayList<>();
+    LogWriter writer =
+        stub(
+            LogWriter.class,
+            (self, method, given) -> {
+              if (method.getName().equals("close")) {
+                calls.add("close");
+              }
+              return method.getReturnType() == long.class ? (Object) entries : (Object) 0;
+            });
+    LogStore logs =
+        stub(
+            LogStore.class,
+            (self, method, given) -> {
+              calls.add("open");
+              return completedFuture(writer);
+            });
+    Tenure tenure = new Tenure("group-0", 1, new DirectLoop());
+
+    tenure.warmUpFence();
+    tenure.takeOver(logs, () -> calls.add("begin"));
+
+    assertThat(String.join(" ", calls))
+        .isEqualTo(entries == 0 ? "open close open begin" : "open begin");
   }
 
   private static <T> T stub(Class<T> type, InvocationHandler answers) {
