@@ -60,6 +60,12 @@ Nodes with one core each on a 32-core AMD EPYC, each with 300,000 events a secon
 **Our wrong guess was that the 18% between five and twenty nodes is the cluster's.** Four clusters of five that never talk to each other cost 17% more than one, and even the compiler, which does the same work, costs a quarter more.
 That is the full host: its caches, and cores that share their units. Beside that control, twenty nodes cost 15% more before, and 1.4% now. Against the lone five the ratio is 1.19.
 
+A second series, on later code, met a starved host. The lone five took 0.753 and the four fives 0.93 to 0.99, but the run of twenty does not count: its generator fell 14 s behind.
+Its nodes then handled 1,634 requests a second from each other, against 189 in the first series. We suspect the roll call, by which each owner asks all nodes when senders are late.
+On that host, twenty nodes gave results 1.57 and 2.02 s after two failures at the close, with none partial and at most 0.03% redated.
+
+Thirty-four real nodes on five cores, overloaded and with one pause, passed every check of the record, though three of nine results were partial. The three that we looked at had connections to 4, 5 and 6 storage nodes.
+
 ## Three scenarios that held by chance
 
 - The scenario of a new owner that its standbys never heard passed without its rule: among nine nodes, every line of standbys now has one of the owner's witnesses. It runs with 14 nodes as well.

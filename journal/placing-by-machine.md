@@ -27,3 +27,20 @@ Without the key it goes by the listed hosts and says what that is enough for. A 
 
 `status` warns from fewer than two groups a machine, and not only when machines outnumber groups: with 16 groups, the busiest of 9 to 15 machines has two, so the tenth adds nothing to the limit.
 The warning has a field of its own, since scripts wait until `waiting_for` is empty.
+
+## What room for 64 owners costs
+
+The aim was under a tenth more CPU on five machines. **It is missed.** Two clusters of five ran side by side at the reference load, with two cores a node, once before and once after storage began to write each entry once.
+Threads are in ms of CPU a second and node, with 16 groups and then 64.
+
+| | CPU-s for a million events | Groups | Storage and log | Folds | Collector | Results after, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 0.699, 0.823 (+18%) | 86, 101 | 77, 108 | 4, 11 | under 2, 6 | 0.29, 0.41 |
+| After | 0.534, 0.636 (+19%) | 73, 91 | 58, 81 | 4, 9 | under 2, 6 | 0.24, 0.31 |
+
+Every answer held. Each group still has 16 shards, so the proven bounds are the same; the intervals' widths were not compared.
+
+Each group appends twenty entries a second however little it has, so a node writes four times as many, at about 200 µs each with all copies. We had hoped that the new storage would remove most of that, and it did not.
+A profile of one node with 3 and with 13 groups found no single cause. The largest were the collector copying more tables, names that are new to four times as many dictionaries, and the samples of `WindowShares`.
+
+A beat of 100 ms on nodes with many groups should halve the entries' part, but would add 50 ms to receipts. It was not tried. So `setup` gives no room unless it is asked for, and doubling the groups under load remains worth building.
