@@ -53,3 +53,18 @@ From the second row on, each stop began 250 ms before a window's end. The two mi
 The race at the stop is rare, so these few runs cannot show what the wait gains by itself.
 
 What remains is the fence: 0.25 to 0.7 s on these two cores. Not tried: moving one log at a time, and passing the lead of the voters on before a stop.
+
+## The last runs, and a miss
+
+| Nodes | Window | The latest result in a roll | Saved, and counted | Redated, in a run with a kill of all |
+|---|---|---|---|---|
+| 3 | 1 s | 0.82 s | 643,280 | 260 |
+| 3 | 10 s | 0.89 s | 518,640 | 0, with 3 windows cut short |
+| 5 | 1 s | **4.2 s** | 972,080 | 67,235, with 65 windows cut short |
+
+No event was lost, and the rolls redated none and cut no window short. I did not trace why the kills did.
+
+Five nodes missed the aim. The two latest spells were returns, whose fences took 1.3 to 2.3 s. The warm-up took 20 s in place of 8, and all were ready only 89 s after the kill.
+So I take it for a lack of CPU, at a tenth of what the chart requests. No more cores were at hand to show that. `rehearse.py --nodes 5 --window 1` on a larger machine would.
+
+A pod is ready before it is warm and has its logs back. With 10 s between pods, the next one's hook once had to wait for that move. The chart's default is 30 s.
