@@ -41,3 +41,40 @@ So `restore` folds the coarser summaries itself.
 
 Real clusters of d9f0381 (0.2.0), d1b29dd and 3c945623 (0.3.0) were each backed up twice and restored into today's code, with one node and 12 or 13 windows. All results came back with the same bytes.
 CI does not build those releases, so it does not repeat that.
+
+## How long it takes
+
+Each figure is the wall time of one whole command at 897f9e8a, with its JVM's start. Three local nodes and the command shared four cores of an AMD EPYC VM.
+Other work kept the VM's other cores busy and shared its disk, so the figures are rough. `magpie load` had ended before the backups.
+Each full backup went to a new folder, and each restore into a cluster that had just started.
+
+| | Small | Larger |
+|---|---|---|
+| Load | `--rate 20k --sources 20 --duration 40s` | `--rate 100k --sources 100 --duration 240s` |
+| Cluster | 10 s windows, plain | `--window 1s --secure` |
+| Events | 800,001 | 24,000,000 |
+| Results | 5 | 259 to 271, with the idle windows |
+| The folder | 0.41 MB | 19.1 MB, of which 0.4 MB are results |
+| Full backup | 1.6, 1.5 and 1.5 s | 6.5, 5.4 and 5.9 s |
+| The next backup, which adds 17 idle windows | | 2.0 s |
+| Restore | 4.6 s | 17.6 and 13.4 s |
+| Restore with `--results-only`, into one plain node | | 3.3 s |
+
+Summaries are 98% of the larger folder, at about 77 KB for each busy window. The command itself used 8 to 9 s of CPU for that backup, and 12 to 17 s for its restore.
+If the time grows in proportion, 25 hours of 10 s windows would take about 3 minutes to back up and 7 to 10 to restore. That was not measured.
+
+## What a user meets
+
+These were tried once each, at the same commit.
+
+| Case | What happened |
+|---|---|
+| A secured cluster | `read.token` backs up. A restore with it is refused, and names the missing scope. |
+| `kill -9` of a backup, or of a restore after 35 pieces | The next run finishes. A restored window gets 404 until then, and 230 compared results have the same bytes afterwards. |
+| `backup.json` saved again with a byte order mark, CRLF, indentation and sorted keys | It is restored, since the checksum covers the parsed contents. |
+| Another `window`, or other `shards` | It is refused with both values. `--results-only` helps only with the shards. |
+| The dashboard: live, at a restored window, in the gap, and summed across it | It shows the restored findings, and names the 23 lost windows. It asks for each of those by itself. |
+| A missing or truncated file | Both commands name it and refuse the whole folder. A missing summary stops even `--results-only`. |
+| A backup that was killed before its summaries, and not run again | It is restored with "0 summaries" and no warning. |
+| Senders stay on the old cluster for 18 s after the new one's first window | The new cluster's rollup has 1,219 of their 19,999 events. Neither it nor `restore` mentions the rest. |
+| `verify` from before the new cluster's first window | It stops at the gap, and so checks none of the new cluster's windows. |
