@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.URI;
 import java.net.URLConnection;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -25,16 +26,23 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bits flip in the journals of real nodes. */
 @EndToEnd
 class DamagedJournalIT {
   private static final int LENGTH_OFFSET = 6 * Long.BYTES;
+  private static final int BOOKKEEPERS_HEADER_BYTES = 512;
+  private static final int BOOKKEEPERS_PADDING = -256;
 
   /** The launcher ends a node that runs out of heap, so a damaged length must allocate nothing. */
-  @Test
-  void aNodeStartsThoughTheLengthsInItsJournalHaveAFlippedBit() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "bookkeeper"})
+  void aNodeStartsThoughTheLengthsInItsJournalHaveAFlippedBit(String engine) throws Exception {
     try (Rig rig = new Rig(3, 16)) {
+      Rig.edit(
+          rig.node(3), toml -> toml.replace("[storage]", "[storage]\nengine = '" + engine + "'"));
       rig.cluster.start();
       try (Senders senders = new Senders(rig)) {
         senders.awaitProgress();
@@ -43,6 +51,9 @@ class DamagedJournalIT {
         int flipped = 0;
         for (Path marker : markersOf(victim)) {
           flipped += flipLengths(marker);
+        }
+        for (Path file : filesOf(victim, ".txn")) {
+          flipped += flipBookKeepersLengths(file);
         }
         assertThat(flipped).isPositive();
 
@@ -169,8 +180,12 @@ class DamagedJournalIT {
 
   /** Each stands for a shared file that the next start replays. */
   private static List<Path> markersOf(LocalNode node) throws IOException {
+    return filesOf(node, ".needed");
+  }
+
+  private static List<Path> filesOf(LocalNode node, String ending) throws IOException {
     try (Stream<Path> files = Files.walk(node.dataDir().resolve("storage"))) {
-      return files.filter(file -> file.toString().endsWith(".needed")).toList();
+      return files.filter(file -> file.toString().endsWith(ending)).toList();
     }
   }
 
@@ -197,6 +212,25 @@ class DamagedJournalIT {
       flipped++;
     }
     Files.write(fileOf(marker), bytes);
+    return flipped;
+  }
+
+  /** The same for the lengths that BookKeeper puts around the records. */
+  private static int flipBookKeepersLengths(Path file) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    int flipped = 0;
+    int at = BOOKKEEPERS_HEADER_BYTES;
+    while (at + Long.BYTES <= bytes.limit() && bytes.getInt(at) != 0) {
+      int length = bytes.getInt(at);
+      if (length == BOOKKEEPERS_PADDING) {
+        at += 2 * Integer.BYTES + bytes.getInt(at + Integer.BYTES);
+      } else {
+        bytes.putInt(at, length ^ (1 << 30));
+        at += Integer.BYTES + length;
+        flipped++;
+      }
+    }
+    Files.write(file, bytes.array());
     return flipped;
   }
 }

@@ -79,6 +79,10 @@ final class Model {
   // events.
   final Set<BatchId> withdrawn = new HashSet<>();
   boolean lackedRoom;
+
+  /** If so, the windows just before the first count as lost. */
+  boolean restoresAnOldBackup;
+
   private long allowedLeadMs;
 
   private final Scheduler scheduler;
@@ -216,7 +220,7 @@ final class Model {
       storeBlock(entry);
     } else if (log.equals(Context.OVERFLOW_LOG)) {
       chunks.add(entry);
-    } else if (!log.equals(Context.HISTORY_LOG)) {
+    } else if (!log.equals(Context.HISTORY_LOG) && !log.equals(Context.RESTORED_LOG)) {
       durableEventsOrResult(log, entry);
     }
   }

@@ -170,7 +170,10 @@ final class RangeReaders {
             case Missing.EXPIRED ->
                 model.hasOutlived(Context.RESULTS_LOG, window, model.summaryRetentionMs());
             case Missing.NOT_STORED -> published && model.lackedRoom;
-            default -> published && run.shards().equals(resultOf(window).missingShards());
+            default ->
+                (model.restoresAnOldBackup && window < model.firstWindow)
+                    ? run.reason().equals(Missing.LOST)
+                    : published && run.shards().equals(resultOf(window).missingShards());
           };
       long judged = window;
       scheduler.check(right, Promise.ROLLUP_NAMES_WHAT_IT_LACKS, () -> judged + " in " + missing);

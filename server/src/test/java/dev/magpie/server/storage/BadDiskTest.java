@@ -38,6 +38,7 @@ import org.apache.bookkeeper.client.LedgerHandle;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -519,21 +520,24 @@ class BadDiskTest extends StorageFixture {
     await(() -> !Files.exists(cluster.node("a").disk.resolve("cluster-test/damaged")));
   }
 
-  @Test
-  void findsAndRepairsDamageWhileItRuns() throws Exception {
+  /** Small entries lie in their ledger's file, and large ones in the shared files. */
+  @ParameterizedTest
+  @CsvSource({"\\.data, 20000", ".entries, 2000"})
+  void findsAndRepairsDamageWhileItRuns(String ending, int entryBytes) throws Exception {
+    Written entries = new Written(LOG, entryBytes);
     cluster.start("a", "b", "c");
     Client client = cluster.client();
-    written.append(writeToThree(client, 1), 100);
+    entries.append(writeToThree(client, 1), 2_000_000 / entryBytes);
     client.takeOver(LOG, 2);
     Node node = cluster.node("a");
-    await(() -> bytesInEntryLogs(node) > 1_800_000);
-    long before = bytesInEntryLogs(node);
-    damage(node, "\\.data");
+    await(() -> bytesIn(node, ending) > 1_800_000);
+    long before = bytesIn(node, ending);
+    damage(node, ending);
 
-    await(() -> bytesInEntryLogs(node) > before + 100_000);
-    written.check(client.store, 0);
+    await(() -> bytesIn(node, ending) > before + 100_000);
+    entries.check(client.store, 0);
     node.awaitRepair();
-    checkHeldBy("a", written);
+    checkHeldBy("a", entries);
   }
 
   @Test
@@ -622,8 +626,8 @@ class BadDiskTest extends StorageFixture {
     cluster.start("a", "c");
   }
 
-  private static long bytesInEntryLogs(Node node) {
-    return node.files("\\.data").stream().mapToLong(file -> file.toFile().length()).sum();
+  private static long bytesIn(Node node, String ending) {
+    return node.files(ending).stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
   /** Overwrites a few bytes in every 10 KB. */

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionsTest {
   private static final long WINDOW_MS = 60_000;
@@ -926,6 +927,29 @@ class SessionsTest {
 
     for (int i = 0; i < 1000; i++) {
       offer(spans("otlp-" + (200 + i % 20), i, 10).sentWith(token, TokenLimits.NONE));
+    }
+  }
+
+  /** It wants about a fiftieth of the room, which is a quarter of an equal share. */
+  @Test
+  @ExpectedToFail(
+      value = "Spans without a source cannot be forgotten early to make room for others",
+      withExceptions = AssertionError.class)
+  void heavyExportersWithoutASourceLeaveALighterOneAllThatItNeeds() {
+    floodInTurn(10, "");
+
+    for (int i = 0; i < 3; i++) {
+      Batch batch = thousandSpans("otlp-200", i, 10);
+      assertThatCode(() -> offer(batch)).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void heavyExportersWithoutASourceLeaveANamedSourceAllThatItNeeds() {
+    floodInTurn(30, "");
+
+    for (int i = 0; i <= 330; i++) {
+      offer(thousandSpans("named", i, 10));
     }
   }
 
