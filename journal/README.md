@@ -167,6 +167,7 @@ Read these first:
 | [suspicions](suspicions.md) | What might be broken too? | A list of what reviewers noted by reading, and nobody has shown. |
 | [review-of-the-quorum-tests](review-of-the-quorum-tests.md) | Are the changed tests as strict as those of 0.3.0? | Six checks were mended, and so was a bug of the time. One workload was made easier, which has been undone. |
 | [review-of-the-closing-rule-tests](review-of-the-closing-rule-tests.md) | Are the tests that changed with the closing rule as strict as before? | Most are, or a ruling covers them. Seven lost cases are back. The test of a longer grace is weaker, and hid that a deleted rule was needed. |
+| [review-of-the-write-once-tests](review-of-the-write-once-tests.md) | Are the tests that changed with the write-once store as strict as before? | Three lost cases are back, of which one shows an old bug. Reading found two faults of restores. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did those fixes cost together? | Nothing that shows on the servers, and about 9% of the senders' CPU. |
 | [attacks-on-the-metadata](attacks-on-the-metadata.md) | Can data still be lost through the metadata? | An hour's attack found that it could, mostly with a copy of the cluster. |
 | [bugs-found](bugs-found.md) | What was broken before that? | Each bug, with its cause, its fix and its test. |
