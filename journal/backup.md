@@ -21,7 +21,8 @@ Readers see the restore once one write to the metadata marks it as done. A clust
 A piece holds about 512 KB of results, compressed. One entry for each result would have needed 260,000 syncs in a row for a month.
 
 Nodes ask the voters for the plan only when a reader asks for a window before the cluster's first, and keep it once they have it. A poll would have cost every idle cluster something.
-If the voters do not answer, the reader hears "before this cluster's first", which is still true.
+At first, a reader heard "before this cluster's first" if the voters did not answer. A review showed that a restarted node would then deny restored windows, and a backup of it would skip them for good.
+Such a node now answers 503. One that the voters last told that no restore had begun still goes on, since otherwise every range from `from=0` would need their quorum.
 
 ## Summaries
 
@@ -34,6 +35,13 @@ So `restore` folds the coarser summaries itself.
 - A replay of a window before the cluster's first gave 200 and no events. For a restored window, that would have looked like no traffic, and `verify` would have called its result false. It now gets 410.
 - The first scrape of `/metrics` looks back 64 windows, and would have counted the old cluster's events again.
 - A range of results that breaks off in the middle of a line ends that line with a line break. So the backup parses each line before it keeps it.
+
+A review and a first user found more, which are fixed:
+
+- Results were cut into pieces file by file, so the plan for 208 days of hourly backups was too large.
+- One damaged file made the whole folder useless. `backup` now fetches it again, and `restore --skip-damaged` does without it.
+- A first backup that was interrupted could use up a cluster's one restore without a word.
+- `restore` did not say that it left out events which had gone to the old cluster after the new one began.
 
 ## What was tried
 

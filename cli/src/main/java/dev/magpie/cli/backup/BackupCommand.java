@@ -17,8 +17,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,30 +64,60 @@ public final class BackupCommand implements Callable<Integer> {
           BackupFolder.existsIn(folder)
               ? BackupFolder.open(folder)
               : BackupFolder.create(folder, cluster.clusterId(), windowMs);
+      List<String> damage;
       try (Activity activity = new Activity("Backing up")) {
-        backup.verify();
-        if (!isOf(backup, cluster, windowMs, last)) {
+        Map<Part, String> damaged = backup.damage();
+        if (!isOf(backup, damaged.keySet(), cluster, windowMs, last)) {
           throw new IllegalArgumentException(
               folder + " holds the backup of another cluster; give this one a folder of its own");
         }
         copyResults(cluster, backup, last, activity);
-        new SummaryCopier(cluster, backup, activity).copyThrough(last);
+        SummaryCopier summaries = new SummaryCopier(cluster, backup, activity);
+        summaries.copyThrough(last);
+        backup.markFinished();
+        damaged.keySet().retainAll(Set.copyOf(backup.contents().parts()));
+        damage = mend(backup, damaged, cluster, summaries);
       }
       Coverage all =
           Coverage.of(backup.contents().parts().stream().map(Part::run).toList(), last + 1);
       json.print(all, folder + " holds " + all.describe(windowMs));
+      if (!damage.isEmpty()) {
+        throw new IOException(
+            String.join("\n", damage)
+                + "\nThe cluster no longer has that. Put it back from a copy, or restore with --skip-damaged.");
+      }
     }
     return 0;
   }
 
+  /** Fetches damaged files again, and says what is wrong with those that cannot be had. */
+  private static List<String> mend(
+      BackupFolder backup, Map<Part, String> damaged, ClusterApi cluster, SummaryCopier summaries)
+      throws IOException, InterruptedException {
+    List<String> left = new ArrayList<>();
+    for (Map.Entry<Part, String> damage : damaged.entrySet()) {
+      Run file = damage.getKey().run();
+      List<String> lines =
+          file.kind() == Kind.RESULTS
+              ? ResultCopier.readAll(cluster, file.from(), file.end() - 1)
+              : summaries.linesOf(file);
+      if (!backup.mend(damage.getKey(), lines)) {
+        left.add(damage.getValue());
+      }
+    }
+    return left;
+  }
+
   /** A copy of a cluster has its id, and an old cluster tells none, so a result is compared too. */
-  private static boolean isOf(BackupFolder backup, ClusterApi cluster, long windowMs, long last)
+  private static boolean isOf(
+      BackupFolder backup, Set<Part> damaged, ClusterApi cluster, long windowMs, long last)
       throws IOException, InterruptedException {
     if (!Objects.equals(backup.contents().clusterId(), cluster.clusterId())
         || backup.contents().windowMs() != windowMs) {
       return false;
     }
-    List<Run> runs = backup.runsOf(Kind.RESULTS);
+    List<Run> runs = new ArrayList<>(backup.runsOf(Kind.RESULTS));
+    damaged.forEach(part -> runs.remove(part.run()));
     if (runs.isEmpty()) {
       return true;
     }

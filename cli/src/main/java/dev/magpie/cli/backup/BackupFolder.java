@@ -18,8 +18,10 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -33,9 +35,17 @@ final class BackupFolder {
   /** Each line of the file is one piece of the run: a result, or a summary in Base64. */
   record Part(Run run, int longestLine, String sha256) {}
 
-  /** Clusters before 0.3.0 tell no id, and those before 0.4 give no summaries. */
+  /**
+   * Clusters before 0.3.0 tell no id, and those before 0.4 give no summaries.
+   *
+   * @param finished whether some run of the backup has come to its end
+   */
   record Contents(
-      @Nullable String clusterId, long windowMs, @Nullable Shape shape, List<Part> parts) {}
+      @Nullable String clusterId,
+      long windowMs,
+      @Nullable Shape shape,
+      List<Part> parts,
+      boolean finished) {}
 
   private record Manifest(int format, String sha256, Contents contents) {}
 
@@ -57,8 +67,13 @@ final class BackupFolder {
 
   static BackupFolder create(Path folder, @Nullable String clusterId, long windowMs)
       throws IOException {
+    if (Files.exists(folder.resolve("results"))) {
+      throw new IllegalArgumentException(
+          "%s has results but no %s; put that file back, or choose a new folder"
+              .formatted(folder, MANIFEST));
+    }
     BackupFolder backup =
-        new BackupFolder(folder, new Contents(clusterId, windowMs, null, List.of()));
+        new BackupFolder(folder, new Contents(clusterId, windowMs, null, List.of(), false));
     backup.writeManifest();
     return backup;
   }
@@ -103,8 +118,20 @@ final class BackupFolder {
     return runsOf(kind).stream().mapToLong(Run::end).max().orElse(0);
   }
 
-  void add(Run run, List<String> lines) throws IOException {
-    Path file = fileOf(run);
+  /** Writes a damaged file again, and says whether it is now as the manifest lists it. */
+  boolean mend(Part part, List<String> lines) throws IOException {
+    Path file = fileOf(part.run());
+    Path mended = file.resolveSibling("mended." + file.getFileName());
+    write(mended, lines);
+    boolean matches = sha256Of(mended).equals(part.sha256());
+    Files.delete(mended);
+    if (matches) {
+      write(file, lines);
+    }
+    return matches;
+  }
+
+  private static void write(Path file, List<String> lines) throws IOException {
     DurableFiles.replace(
         file,
         draft -> {
@@ -116,6 +143,11 @@ final class BackupFolder {
             }
           }
         });
+  }
+
+  void add(Run run, List<String> lines) throws IOException {
+    Path file = fileOf(run);
+    write(file, lines);
     if (!linesOf(run).equals(lines)) {
       throw new IOException(file + " does not read back as it was written");
     }
@@ -123,6 +155,13 @@ final class BackupFolder {
     int longestLine = lines.stream().mapToInt(String::length).max().orElseThrow();
     parts.add(new Part(run, longestLine, sha256Of(file)));
     update(contents.shape(), parts);
+  }
+
+  void markFinished() throws IOException {
+    contents =
+        new Contents(
+            contents.clusterId(), contents.windowMs(), contents.shape(), contents.parts(), true);
+    writeManifest();
   }
 
   void setShape(Shape shape) throws IOException {
@@ -140,7 +179,8 @@ final class BackupFolder {
   }
 
   private void update(@Nullable Shape shape, List<Part> parts) throws IOException {
-    contents = new Contents(contents.clusterId(), contents.windowMs(), shape, parts);
+    contents =
+        new Contents(contents.clusterId(), contents.windowMs(), shape, parts, contents.finished());
     writeManifest();
   }
 
@@ -153,17 +193,18 @@ final class BackupFolder {
     }
   }
 
-  /** Throws unless every file is there, and is as it was written. */
-  void verify() throws IOException {
+  /** What is wrong with each file that is not as it was written. */
+  Map<Part, String> damage() throws IOException {
+    Map<Part, String> damage = new LinkedHashMap<>();
     for (Part part : contents.parts()) {
       Path file = fileOf(part.run());
       if (!Files.exists(file)) {
-        throw new IllegalArgumentException(file + " is missing from the backup");
-      }
-      if (!sha256Of(file).equals(part.sha256())) {
-        throw new IllegalArgumentException(file + " is damaged: its checksum does not match");
+        damage.put(part, file + " is missing");
+      } else if (!sha256Of(file).equals(part.sha256())) {
+        damage.put(part, file + " is damaged");
       }
     }
+    return damage;
   }
 
   private Path fileOf(Run run) {

@@ -1,5 +1,6 @@
 package dev.magpie.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.cli.backup.BackupFolder.Contents;
 import dev.magpie.cli.backup.BackupFolder.Part;
 import dev.magpie.cli.backup.ResultCopier.Page;
@@ -18,6 +19,8 @@ import dev.magpie.server.Context;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +36,15 @@ import picocli.CommandLine.Option;
     footer = "  magpie restore --from /backups/magpie")
 @SuppressWarnings("NullAway.Init")
 public final class RestoreCommand implements Callable<Integer> {
+  record Outcome(Coverage restored, long eventsLeftOut) {
+    String describe(long windowMs) {
+      String leftOut =
+          "Left out: %,d events that went to the old cluster after this one began. This cluster's results for that time lack them, and do not say so. The old ones stay in the backup.\n"
+              .formatted(eventsLeftOut);
+      return "Restored " + restored.describe(windowMs) + (eventsLeftOut == 0 ? "" : leftOut);
+    }
+  }
+
   private static final String PATH = "/v1/restore";
 
   @Mixin private JsonOption json;
@@ -48,18 +60,25 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Leaves the summaries out, for a cluster with other shards or another spread.")
   private boolean resultsOnly;
 
+  // Saves what is left of a damaged backup. Off, since a cluster takes only one restore, and a copy
+  // of the file may exist. See journal/backup.md.
+  @Option(
+      names = "--skip-damaged",
+      description = "Goes on without files that are damaged or missing.")
+  private boolean skipDamaged;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     BackupFolder backup = BackupFolder.open(folder);
-    Coverage restored;
+    Outcome outcome;
     try (Activity activity = new Activity("Checking the backup")) {
-      backup.verify();
+      List<Part> parts = usablePartsOf(backup);
       ClusterApi cluster = url.discover();
       PieceReader pieces =
           new PieceReader(backup, Context.foldSettings(cluster.read(NodeApi::settings)));
       long firstWindow =
           Json.read(cluster.read(node -> node.get(PATH)), Restore.class).firstWindow();
-      Plan plan = planOf(backup, firstWindow);
+      Plan plan = planOf(backup, parts, firstWindow);
 
       Restore progress = send(cluster, "PUT", plan);
       while (!progress.done()) {
@@ -72,18 +91,51 @@ public final class RestoreCommand implements Callable<Integer> {
           compare(cluster, run, pieces);
         }
       }
-      restored = Coverage.of(plan.runs(), firstWindow);
+      outcome =
+          new Outcome(
+              Coverage.of(plan.runs(), firstWindow), eventsFrom(firstWindow, backup, parts));
     }
-    json.print(restored, "Restored " + restored.describe(backup.contents().windowMs()));
+    json.print(outcome, outcome.describe(backup.contents().windowMs()));
     return 0;
   }
 
-  private Plan planOf(BackupFolder backup, long firstWindow) {
-    Contents contents = backup.contents();
-    List<Part> parts =
-        contents.parts().stream()
+  private List<Part> usablePartsOf(BackupFolder backup) throws IOException {
+    if (!backup.contents().finished() && !skipDamaged) {
+      throw new IllegalArgumentException(
+          "this backup was interrupted; run it again, or give --skip-damaged to restore what it has");
+    }
+    List<Part> wanted =
+        backup.contents().parts().stream()
             .filter(part -> !resultsOnly || part.run().kind() == Kind.RESULTS)
             .toList();
+    Map<Part, String> damage = backup.damage();
+    damage.keySet().retainAll(Set.copyOf(wanted));
+    if (!damage.isEmpty() && !skipDamaged) {
+      throw new IllegalArgumentException(
+          String.join("\n", damage.values())
+              + "\nPut that back from a copy, back up again, or give --skip-damaged to do without it.");
+    }
+    return wanted.stream().filter(part -> !damage.containsKey(part)).toList();
+  }
+
+  /** The events that went to the old cluster after the new one had begun. */
+  private static long eventsFrom(long firstWindow, BackupFolder backup, List<Part> parts)
+      throws IOException {
+    long events = 0;
+    for (Part part : parts) {
+      if (part.run().kind() == Kind.RESULTS && part.run().end() > firstWindow) {
+        for (String line : backup.linesOf(part.run())) {
+          JsonNode result = Json.MAPPER.readTree(line);
+          events +=
+              result.path("window").asLong() < firstWindow ? 0 : result.path("events").asLong();
+        }
+      }
+    }
+    return events;
+  }
+
+  private Plan planOf(BackupFolder backup, List<Part> parts, long firstWindow) {
+    Contents contents = backup.contents();
     List<Run> runs = RestorePlanner.plan(parts, contents.windowMs(), firstWindow);
     if (runs.isEmpty()) {
       throw new IllegalArgumentException(

@@ -30,11 +30,15 @@ final class RestorePlanner {
       pieces.addAll(
           join(windows, Kind.SUMMARIES, 2, window -> Math.floorDiv(window - firstWindow, length)));
     }
-    for (Part part : parts) {
-      long each = Math.max(1, PIECE_CHARACTERS / part.longestLine());
-      List<Run> results = linesOf(List.of(part), Kind.RESULTS, firstWindow);
-      pieces.addAll(join(results, Kind.RESULTS, 1, window -> (window - part.run().from()) / each));
-    }
+    int longestResult =
+        parts.stream()
+            .filter(part -> part.run().kind() == Kind.RESULTS)
+            .mapToInt(Part::longestLine)
+            .max()
+            .orElse(1);
+    long each = Math.max(1, PIECE_CHARACTERS / longestResult);
+    List<Run> results = linesOf(parts, Kind.RESULTS, firstWindow);
+    pieces.addAll(join(results, Kind.RESULTS, 1, window -> window / each));
     pieces.addAll(hours);
     for (int length : PERIOD_HOURS) {
       pieces.addAll(join(hours, Kind.HISTORY, 2, window -> clock.hourOf(window) / length));

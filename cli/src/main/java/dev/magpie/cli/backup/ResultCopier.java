@@ -37,6 +37,18 @@ final class ResultCopier {
     return cluster.read(node -> readMany(node, from, to));
   }
 
+  /** All that are left of these published windows. */
+  static List<String> readAll(ClusterApi cluster, long from, long to)
+      throws IOException, InterruptedException {
+    List<String> results = new ArrayList<>();
+    for (long next = from; next <= to; ) {
+      Page page = read(cluster, next, to);
+      results.addAll(page.results());
+      next = page.end();
+    }
+    return results;
+  }
+
   /** False if the cluster has another result for this past window, or began after it. */
   static boolean mayHavePublished(ClusterApi cluster, long window, String result)
       throws IOException, InterruptedException {

@@ -6,12 +6,15 @@ import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
+import dev.magpie.protocol.Restore.Run;
 import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.publish.SummaryWriter;
 import dev.magpie.server.rollup.Hours;
 import dev.magpie.server.rollup.Rollups;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 
@@ -65,6 +68,18 @@ final class SummaryCopier {
         activity.update("Backing up summaries: " + (last - next) + " windows to go");
       }
     }
+  }
+
+  /** Those of a file's lines that the cluster still has. */
+  List<String> linesOf(Run file) throws IOException, InterruptedException {
+    List<String> lines = new ArrayList<>();
+    for (Run piece : file.eachPiece()) {
+      byte[] summary = fetch(piece.from(), piece.end() - 1).summary();
+      if (summary != null) {
+        lines.add(Base64.getEncoder().encodeToString(summary));
+      }
+    }
+    return lines;
   }
 
   private StoredSummary fetch(long from, long to) throws IOException, InterruptedException {

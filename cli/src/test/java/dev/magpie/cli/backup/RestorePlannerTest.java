@@ -9,13 +9,9 @@ import dev.magpie.protocol.Restore.Run;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestorePlannerTest {
   @Test
-  @ExpectedToFail(
-      value = "Results are cut by file, so each file takes two runs",
-      withExceptions = AssertionError.class)
   void aYearOfHourlyBackupsFitsOnePlan() {
     long hours = 365 * 24;
     List<Part> files =

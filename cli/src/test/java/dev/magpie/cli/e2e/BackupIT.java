@@ -43,6 +43,9 @@ class BackupIT {
         old.awaitPublished(old.now());
         long atFirst = run(old, "backup", "--to", backup).path("results").asLong();
         old.awaitPublished(old.now() + 9);
+        // The next backup fetches them again.
+        Files.delete(firstFileIn(backup.resolve("results")));
+        Files.writeString(firstFileIn(backup.resolve("summaries")), "damaged");
         JsonNode held = run(old, "backup", "--to", backup);
         assertThat(held.path("results").asLong()).isGreaterThan(atFirst + 8);
         assertThat(held.path("windows")).hasSize(1);
@@ -135,11 +138,14 @@ class BackupIT {
     }
   }
 
-  private static void refusesDamage(Rig rig, Path backup) throws Exception {
-    Path file;
-    try (Stream<Path> files = Files.list(backup.resolve("results"))) {
-      file = files.findFirst().orElseThrow();
+  private static Path firstFileIn(Path folder) throws Exception {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.sorted().findFirst().orElseThrow();
     }
+  }
+
+  private static void refusesDamage(Rig rig, Path backup) throws Exception {
+    Path file = firstFileIn(backup.resolve("results"));
     byte[] bytes = Files.readAllBytes(file);
     bytes[20] ^= 1;
     Files.write(file, bytes);

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * to the cluster's own first is either restored or lost. Thread-safe.
  */
 public final class RestoredPast {
-  private static final long LOOK_PAUSE_MS = 20;
+  private static final long LOOK_PAUSE_MS = 50;
   private static final long LOOK_TIMEOUT_MS = 500;
   private static final long PATIENCE_MS = 2500;
 
@@ -39,6 +39,7 @@ public final class RestoredPast {
   private final SharedQuestion<Boolean> looks;
   private final Throttle reads;
   private volatile Optional<StoredRestore> restored = Optional.empty();
+  private volatile boolean noneHadBegun;
 
   /** The loop is one for long work. */
   public RestoredPast(Context context, Documents documents, Loop loop, ResultFeed feed) {
@@ -52,21 +53,30 @@ public final class RestoredPast {
 
   /**
    * Gives {@link #firstWindow}, after asking the voters for a restore if one could concern this
-   * window. If they do not answer, readers are told that the window lies before the cluster's
-   * first, which stays true.
+   * window. If they do not answer, it fails, unless they last told this node that none had begun.
    */
   public CompletableFuture<Long> lookFor(long window) {
-    return window >= context.firstWindow() || restored.isPresent()
-        ? completedFuture(firstWindow())
-        : looks.ask().thenApply(looked -> firstWindow());
+    if (window >= context.firstWindow() || restored.isPresent()) {
+      return completedFuture(firstWindow());
+    }
+    return looks
+        .ask()
+        .thenApply(
+            answered -> {
+              if (!answered && !noneHadBegun && restored.isEmpty()) {
+                throw Refusal.unavailable("the voters do not say whether a backup was restored");
+              }
+              return firstWindow();
+            });
   }
 
   private CompletableFuture<Boolean> look() {
     CompletableFuture<Boolean> answered =
         documents
-            .read(StoredRestore.NAME)
+            .readLatest(StoredRestore.NAME)
             .thenApply(
                 document -> {
+                  noneHadBegun = !document.exists();
                   if (document.exists()) {
                     StoredRestore found = Json.read(document.bytes(), StoredRestore.class);
                     if (found.done()) {
@@ -76,7 +86,7 @@ public final class RestoredPast {
                   return true;
                 })
             .exceptionally(failure -> false);
-    loop.schedule(LOOK_TIMEOUT_MS, () -> answered.complete(false));
+    loop.schedule(noneHadBegun ? LOOK_TIMEOUT_MS : PATIENCE_MS, () -> answered.complete(false));
     return answered;
   }
 

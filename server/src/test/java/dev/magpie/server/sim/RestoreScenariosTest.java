@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What readers are told about restored windows while parts of the cluster fail. */
 class RestoreScenariosTest {
@@ -20,9 +19,6 @@ class RestoreScenariosTest {
   private final Host node = world.hosts.get(0);
 
   @Test
-  @ExpectedToFail(
-      value = "A failed look for a restore is taken for the lack of one",
-      withExceptions = AssertionError.class)
   void aRestartedNodeThatCannotAskTheVotersDoesNotDenyARestoredWindow() {
     restoreOneWindow();
     node.crash();
