@@ -80,7 +80,7 @@ final class NestingMarks {
     }
     if (!byTime || !span.statesIfParentIsRemote()) {
       addForAnyInner(Use.KEEP_BRIEFLY, isRoot ? endMs : 0, COUNTED_ABOVE, span.spanId);
-    } else if (!process.equals(source)) {
+    } else {
       add(Use.KEEP_BRIEFLY, endMs, keyOf(COUNTED_ABOVE, source, span.spanId));
     }
     for (Span each : span.below) {

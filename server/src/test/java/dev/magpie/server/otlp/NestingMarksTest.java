@@ -23,6 +23,8 @@ class NestingMarksTest {
   private static final int INTERNAL = 1;
   private static final int CLIENT = 3;
   private static final int CALLER = 99;
+  private static final int OWN_RUNS = 100;
+  private static final int NO_SPARE_BYTES = 64;
 
   private SpanGroups groups = new SpanGroups(NOW_MS, 20 << 20);
   private String source = "api-1";
@@ -189,6 +191,46 @@ class NestingMarksTest {
     assertThat(send(server(2, 1, -60_000, -59_990), server(1, CALLER, 0, 100))).hasSize(1);
   }
 
+  /** The later export has a run of its own, and no time in the log shows the step. */
+  @ParameterizedTest
+  @ValueSource(longs = {-86_400_000, -600_000, -5000, -150, -20, 20, 150, 5000, 600_000})
+  void nestedSpansArePairedAcrossAStepOfTheClockAndALaterExport(long stepMs) {
+    for (boolean flags : List.of(true, false)) {
+      statesFlags = flags;
+      List<String> pair = List.of(server(2, 1, stepMs + 1, stepMs + 9), server(1, CALLER, 0, 10));
+      for (List<String> order : Collections2.permutations(pair)) {
+        groups = new SpanGroups(NOW_MS, 20 << 20, OWN_RUNS);
+        assertThat(send(order.get(0), unrelated(stepMs + 12))).hasSize(2);
+        groups.passMinutes(1);
+        assertThat(send(order.get(1))).as("%s", order).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void anInnerSpanFindsItsRootThoughTheClockWasSetForwardBetweenTheirStarts() {
+    assertCountsInAnyOrder(1, server(1, CALLER, 0, 100), server(2, 1, 60_000, 60_010));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {150, 5000, 600_000})
+  void aGroupWithoutRoomForMarksSeesAStepOfTheClockInItsRuns(long stepMs) {
+    for (boolean flags : List.of(true, false)) {
+      statesFlags = flags;
+      String before = unrelated(-8);
+      String outer = server(1, CALLER, 0, 20);
+
+      groups = new SpanGroups(NOW_MS, NO_SPARE_BYTES, OWN_RUNS);
+      String inner = server(2, 1, 1 - stepMs, 9 - stepMs);
+      assertThat(send(before, inner, unrelated(12 - stepMs))).hasSize(3);
+      assertThat(send(outer)).isEmpty();
+
+      groups = new SpanGroups(NOW_MS, NO_SPARE_BYTES, OWN_RUNS);
+      assertThat(send(before, outer, unrelated(stepMs + 1))).hasSize(3);
+      assertThat(send(server(2, 1, stepMs + 2, stepMs + 9))).isEmpty();
+    }
+  }
+
   @Test
   void aRequestOfAConnectionMayComeMinutesAfterALaterOne() {
     send(server(3, 1, 60, 70));
@@ -220,6 +262,11 @@ class NestingMarksTest {
       merchants.addAll(groups.save(Export.read(Encoding.JSON, json.getBytes(UTF_8), ATTRIBUTES)));
     }
     return merchants;
+  }
+
+  /** A request of another trace. */
+  private String unrelated(long endMs) {
+    return server(7, CALLER, endMs - 1, endMs).replaceFirst("01", "02");
   }
 
   private String server(int id, int parent, long startMs, long endMs) {

@@ -23,11 +23,17 @@ public final class SpanGroups {
   public final Map<Omission, Integer> leftOut = new EnumMap<>(Omission.class);
 
   private final Sessions[] groups = new Sessions[LAYOUT.groups()];
-  private final SpanLog log = new SpanLog();
+  private final SpanLog log;
   private final long budgetBytes;
   private long window;
 
   public SpanGroups(long nowMs, long budgetBytes) {
+    this(nowMs, budgetBytes, 1);
+  }
+
+  /** Each batch lies so many entries after the last. */
+  SpanGroups(long nowMs, long budgetBytes, int stride) {
+    this.log = new SpanLog(stride);
     this.window = LAYOUT.windowOf(nowMs);
     this.budgetBytes = budgetBytes;
     Arrays.setAll(groups, group -> new Sessions(SETTINGS, budgetBytes));

@@ -31,7 +31,8 @@ final class Checkpoint {
     WINNER,
     FORGOTTEN_WINNERS,
     SPAN_RUNS,
-    STRANDED
+    STRANDED,
+    OFFERED_MARKS
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

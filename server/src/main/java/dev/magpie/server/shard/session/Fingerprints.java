@@ -41,6 +41,9 @@ public final class Fingerprints {
    */
   static final long DISTANT_MS = 15 * 60_000;
 
+  /** The time of a key that leaves no bound when it is forgotten. */
+  static final long TIMELESS = -1;
+
   /** A generation without its shares. It is charged to nobody. */
   private static final int GENERATION_BYTES = 40 + 24 + 64 + 80 + 16;
 
@@ -296,7 +299,9 @@ public final class Fingerprints {
     shares.forEach(
         (exporter, share) -> {
           charges.charge(exporter, -share.bytesFor(exporter));
-          forgotten.add(exporter.source, share.newestMs);
+          if (share.newestMs != TIMELESS) {
+            forgotten.add(exporter.source, share.newestMs);
+          }
         });
   }
 

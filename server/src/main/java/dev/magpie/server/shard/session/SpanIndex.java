@@ -30,6 +30,12 @@ final class SpanIndex {
 
   private static final int RUNS_PER_ITEM = 1024;
 
+  /** A source's times go back by this much without any step of its clock. */
+  private static final long DISORDER_MS = 100;
+
+  /** A span that was under way this near to the last time before a step may have seen the step. */
+  private static final long NEAR_MS = 2000;
+
   /** What one exporter has in up to 64 neighbouring entries, between two seals. */
   private static final class Run {
     final Exporter exporter;
@@ -114,9 +120,21 @@ final class SpanIndex {
   /** Tells the search each entry that may hold something that it seeks. */
   void direct(SpanSearch search) {
     List<Run> runs = bySource.get(search.source());
+    // The latest time so far that the source's clock showed during the batch's spans.
+    long reachedMs = 0;
+    boolean setBack = false;
     for (int i = 0; runs != null && i < runs.size(); i++) {
       Run run = runs.get(i);
-      if (search.concerns(run.fromMs, run.toMs, run.hasInner, i == runs.size() - 1)) {
+      setBack |= run.fromMs < reachedMs - DISORDER_MS;
+      if (search.wasUnderWay(run.toMs - NEAR_MS, run.toMs + NEAR_MS)) {
+        reachedMs = Math.max(reachedMs, run.toMs);
+      }
+      // Any gap before the next run may be a step forward.
+      long endMs =
+          setBack || i == runs.size() - 1
+              ? Long.MAX_VALUE - 1
+              : Math.max(run.toMs, runs.get(i + 1).fromMs);
+      if (search.concerns(run.fromMs, run.toMs, run.hasInner, endMs)) {
         for (long left = run.entries; left != 0; left &= left - 1) {
           search.require(run.firstEntry + Long.numberOfTrailingZeros(left), run.toMs);
         }

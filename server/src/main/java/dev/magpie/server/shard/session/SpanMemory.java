@@ -34,6 +34,7 @@ final class SpanMemory {
   private final Fingerprints briefMarks;
   private final SpanFilter withoutSource;
   private final Winners winners;
+  private final SpareRoom spare;
   // Both tables have the same kinds of items in a checkpoint.
   private Fingerprints loading;
 
@@ -43,6 +44,7 @@ final class SpanMemory {
     briefMarks = new Fingerprints(windowMs, BRIEFLY_MS, budgetBytes);
     withoutSource = new SpanFilter(budgetBytes / 8);
     winners = new Winners(windowMs, budgetBytes);
+    spare = new SpareRoom(windowMs, budgetBytes);
     loading = saved;
   }
 
@@ -236,6 +238,8 @@ final class SpanMemory {
     long source = ForgottenTimes.hashOf(id.source());
     if (isIndexed(id, spans, presentMs)) {
       index.add(source, account, spans, entry, presentMs);
+      copyMarks(spans, true, source, account, presentMs);
+      copyMarks(spans, false, source, account, presentMs);
       return;
     }
     for (int i = 0; i < spans.size(); i++) {
@@ -254,6 +258,30 @@ final class SpanMemory {
         briefMarks.add(mark.key(), Math.min(mark.timeMs(), presentMs), source, account, presentMs);
       }
     }
+  }
+
+  /** Copies the lasting or the brief marks to the heap, if it has room. The former are rare. */
+  private void copyMarks(
+      SpanIds spans, boolean lasting, long source, Account account, long presentMs) {
+    int marks = 0;
+    for (int record = 0; record < spans.records(); record++) {
+      marks += pairsSpans(spans, record, lasting) ? 1 : 0;
+    }
+    if (marks == 0 || !spare.offer(marks, bytes())) {
+      return;
+    }
+    for (int record = 0; record < spans.records(); record++) {
+      if (pairsSpans(spans, record, lasting)) {
+        Fingerprints table = lasting ? saved : briefMarks;
+        table.add(spans.keyOf(record), Fingerprints.TIMELESS, source, account, presentMs);
+      }
+    }
+  }
+
+  /** A lasting mark with a time stands for an ignored span, which only its retry seeks. */
+  private static boolean pairsSpans(SpanIds spans, int record, boolean lasting) {
+    Use use = spans.useOf(record);
+    return lasting ? use == Use.KEEP && spans.timeOf(record) == 0 : use != null && use != Use.KEEP;
   }
 
   private void addToFilter(String source, long timeMs, byte[] fingerprint) {
@@ -279,6 +307,7 @@ final class SpanMemory {
     saved.age(sealedMs);
     briefMarks.age(sealedMs);
     winners.age();
+    spare.noteSeal();
     saved.dropLiveBelow(liveFromWindow);
   }
 
@@ -301,6 +330,7 @@ final class SpanMemory {
     withoutSource.writeTo(checkpoint);
     index.writeTo(checkpoint);
     winners.writeTo(checkpoint);
+    spare.writeTo(checkpoint);
     if (!briefMarks.isEmpty()) {
       checkpoint.begin(Checkpoint.Item.BRIEF_MARKS);
       briefMarks.writeTo(checkpoint);
@@ -319,6 +349,7 @@ final class SpanMemory {
       case SPAN_RUNS -> index.load(in, accounts);
       case WINNER -> winners.load(in, accounts);
       case FORGOTTEN_WINNERS -> winners.loadForgotten(in);
+      case OFFERED_MARKS -> spare.load(in);
       case BRIEF_MARKS -> loading = briefMarks;
       default -> throw new IllegalArgumentException(item + " is not about spans");
     }

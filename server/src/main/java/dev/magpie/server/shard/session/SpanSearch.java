@@ -122,12 +122,18 @@ public final class SpanSearch {
     return source;
   }
 
+  /** Whether a span that seeks a partner may have been under way between these times. */
+  boolean wasUnderWay(long fromMs, long toMs) {
+    return Math.min(outerFromMs, innerFromMs) <= toMs && fromMs <= spans.latestMs();
+  }
+
   /**
-   * Whether spans that ended between these times matter. The partner of a nested span ends after
-   * that span starts, unless the host's clock was set in between. So the latest spans always do.
+   * Whether spans that are dated between these times matter. The partner of a nested span ends
+   * after that span starts.
+   *
+   * @param endMs when they may have ended by the batch's clock, if that was set in between
    */
-  boolean concerns(long fromMs, long toMs, boolean hasInner, boolean areLatest) {
-    long endMs = areLatest ? Long.MAX_VALUE - 1 : toMs;
+  boolean concerns(long fromMs, long toMs, boolean hasInner, long endMs) {
     return (fromMs <= spans.latestMs() && toMs >= spans.earliestMs())
         || endMs >= outerFromMs
         || (hasInner && endMs >= innerFromMs);
