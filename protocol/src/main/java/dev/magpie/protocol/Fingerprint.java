@@ -37,6 +37,11 @@ public final class Fingerprint {
     return "otlp-" + Byte.toUnsignedInt(number);
   }
 
+  /** The inverse of {@link #sharedSource}. */
+  public static byte numberOf(String sharedSource) {
+    return (byte) Integer.parseInt(sharedSource.substring(sharedSource.indexOf('-') + 1));
+  }
+
   public static boolean isSharedSource(String source) {
     return SHARED_SOURCES.contains(source);
   }

@@ -55,7 +55,9 @@ public final class SpanIds {
     PASS_ON,
     /** Seeks all keys from this one up to that of the next mark, among the same spans as those. */
     SEEK_FROM,
-    SEEK_TO;
+    SEEK_TO,
+    /** Names the trace of a span without a source. It is logged if the span is to be found by it. */
+    TRACE;
 
     public boolean keeps() {
       return this == KEEP || this == KEEP_BRIEFLY || this == KEEP_INNER_BRIEFLY;
@@ -175,6 +177,12 @@ public final class SpanIds {
   /** Its marks are the records that follow. */
   public int recordOf(int span) {
     return spans[span];
+  }
+
+  /** The key of its {@link Use#TRACE} mark, which is its first if it has one. */
+  public byte @Nullable [] traceOf(int span) {
+    int record = spans[span] + 1;
+    return record < records && useOf(record) == Use.TRACE ? keyOf(record) : null;
   }
 
   /** A new list. */

@@ -60,6 +60,9 @@ final class NestingMarks {
   /** Takes a span that no other server span of its export surrounds. */
   static void write(String source, Resource resource, Span span, Hasher hasher, ByteSink out) {
     NestingMarks marks = new NestingMarks(source, resource, span, hasher, out);
+    if (source.equals(Resource.UNNAMED)) {
+      marks.add(Use.TRACE, 0, hasher.digestOf(hasher.content().sized(span.traceId)));
+    }
     marks.writeAsOuter();
     if (span.top.mayHaveLocalParent()) {
       marks.writeAsInner();

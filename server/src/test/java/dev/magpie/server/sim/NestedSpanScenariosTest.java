@@ -17,6 +17,10 @@ import dev.magpie.server.shard.session.NewSpans;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Collections;
+import dev.magpie.protocol.Event;
+import dev.magpie.server.Spans;
+import dev.magpie.server.runtime.HeapShares;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +60,26 @@ class NestedSpanScenariosTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void eachRequestCountsOnceThroughRandomFaults(long seed) {
-    Simulation world = started(seed, 1000);
+    sendThroughFaults(started(seed, 1000));
+  }
+
+  /** Each row is one group here, whose heap is half full. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void soDoesEachThatIsFoundByItsTrace(long seed) {
+    Simulation world = started(seed, Layout.of(1000, 4, 4), 32 << 20);
+    Event event = new Event(world.scheduler.timeOfDayMs(), "m", "eu", 1);
+    for (int i = 0; i < 256; i++) {
+      Batch batch = Spans.batchOf("otlp-" + i, 0, Collections.nCopies(50, event));
+      world.model.sendSpans(batch);
+      world.calls.askAny(core -> core.ingest().save(batch), receipt -> {}, refusal -> {});
+      world.scheduler.runFor(5);
+    }
+
+    sendThroughFaults(world);
+  }
+
+  private void sendThroughFaults(Simulation world) {
     Scheduler dice = world.scheduler;
     world.addSource(500, 0);
     newRequest(world);
@@ -137,12 +160,17 @@ class NestedSpanScenariosTest {
   }
 
   private static Simulation started(long seed, long windowMs) {
+    return started(seed, new Layout(windowMs, 4, 1, 4), 2L << 30);
+  }
+
+  private static Simulation started(long seed, Layout layout, long heapBytes) {
     Seeds.silenceNodes();
     ClusterSettings settings =
         new ClusterSettings(
-            new Layout(windowMs, 4, 1, 4), "auto", "auto", 500, 8000, Scenario.HOUR_MS);
+            layout, "auto", "auto", 500, 8000, Scenario.HOUR_MS);
     Simulation world =
         new Simulation(new Scheduler(seed, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
+    world.hosts.forEach(host -> host.heap = new HeapShares(heapBytes));
     world.hosts.forEach(world::start);
     world.demandRecovery();
     return world;

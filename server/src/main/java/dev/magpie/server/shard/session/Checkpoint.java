@@ -32,7 +32,9 @@ final class Checkpoint {
     FORGOTTEN_WINNERS,
     SPAN_RUNS,
     STRANDED,
-    OFFERED_MARKS
+    OFFERED_MARKS,
+    /** The items about fingerprints that follow it are about traces. */
+    TRACES
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

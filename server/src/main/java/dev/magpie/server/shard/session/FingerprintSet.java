@@ -2,8 +2,10 @@ package dev.magpie.server.shard.session;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Fingerprint;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
@@ -13,19 +15,32 @@ import java.util.TreeSet;
  * spans can make a search long. Not thread-safe.
  */
 final class FingerprintSet {
-  /** A record is a fingerprint whose last byte is replaced by the tag. */
-  private static final int RECORD_BYTES = Fingerprint.BYTES;
+  /** A record is so much of a fingerprint, and then the tag. */
+  static final int KEY_BYTES = Fingerprint.BYTES - 1;
 
-  static final int KEY_BYTES = RECORD_BYTES - 1;
+  static final int BYTES_EACH = bytesEach(KEY_BYTES);
 
-  /** A record, its copy in a checkpoint, and its part of a page that is half full. */
-  static final int BYTES_EACH = 2 * RECORD_BYTES + 1;
-
-  private static final int HALF_PAGE_BYTES = 128 * RECORD_BYTES;
-
+  private final int keyBytes;
+  private final int recordBytes;
+  private final int halfPageBytes;
   // By their first records. Invariant: none is empty, and they do not overlap.
   private NavigableSet<byte[]> pages = newPages();
   private int size;
+
+  FingerprintSet() {
+    this(KEY_BYTES);
+  }
+
+  FingerprintSet(int keyBytes) {
+    this.keyBytes = keyBytes;
+    this.recordBytes = keyBytes + 1;
+    this.halfPageBytes = 128 * recordBytes;
+  }
+
+  /** A record, its copy in a checkpoint, and its part of a page that is half full. */
+  static int bytesEach(int keyBytes) {
+    return 2 * (keyBytes + 1) + 1;
+  }
 
   int size() {
     return size;
@@ -46,6 +61,19 @@ final class FingerprintSet {
     return at < page.length && compare(page, at, to) <= 0;
   }
 
+  /** The keys from the one up to and including the other. */
+  List<byte[]> between(byte[] from, byte[] to) {
+    List<byte[]> keys = new ArrayList<>();
+    byte[] first = pages.floor(from);
+    for (byte[] page : pages.subSet(first == null ? from : first, true, to, true)) {
+      int at = placeIn(page, from);
+      for (; at < page.length && compare(page, at, to) <= 0; at += recordBytes) {
+        keys.add(Arrays.copyOfRange(page, at, at + keyBytes));
+      }
+    }
+    return keys;
+  }
+
   /** False if it was contained already. */
   boolean add(byte[] fingerprint, byte tag) {
     byte[] page = pages.floor(fingerprint);
@@ -56,18 +84,18 @@ final class FingerprintSet {
     if (isAt(page, at, fingerprint)) {
       return false;
     }
-    byte[] grown = Arrays.copyOf(page, page.length + RECORD_BYTES);
-    System.arraycopy(page, at, grown, at + RECORD_BYTES, page.length - at);
-    System.arraycopy(fingerprint, 0, grown, at, KEY_BYTES);
-    grown[at + KEY_BYTES] = tag;
+    byte[] grown = Arrays.copyOf(page, page.length + recordBytes);
+    System.arraycopy(page, at, grown, at + recordBytes, page.length - at);
+    System.arraycopy(fingerprint, 0, grown, at, keyBytes);
+    grown[at + keyBytes] = tag;
     if (page.length > 0) {
       pages.remove(page);
     }
-    if (grown.length < 2 * HALF_PAGE_BYTES) {
+    if (grown.length < 2 * halfPageBytes) {
       pages.add(grown);
     } else {
-      pages.add(Arrays.copyOf(grown, HALF_PAGE_BYTES));
-      pages.add(Arrays.copyOfRange(grown, HALF_PAGE_BYTES, grown.length));
+      pages.add(Arrays.copyOf(grown, halfPageBytes));
+      pages.add(Arrays.copyOfRange(grown, halfPageBytes, grown.length));
     }
     size++;
     return true;
@@ -77,11 +105,11 @@ final class FingerprintSet {
     NavigableSet<byte[]> old = pages;
     pages = newPages();
     size = 0;
-    ByteSink kept = new ByteSink(HALF_PAGE_BYTES);
+    ByteSink kept = new ByteSink(halfPageBytes);
     for (byte[] page; (page = old.pollFirst()) != null; ) {
-      for (int at = 0; at < page.length; at += RECORD_BYTES) {
-        if (page[at + KEY_BYTES] != tag
-            && kept.raw(page, at, RECORD_BYTES).size() == HALF_PAGE_BYTES) {
+      for (int at = 0; at < page.length; at += recordBytes) {
+        if (page[at + keyBytes] != tag
+            && kept.raw(page, at, recordBytes).size() == halfPageBytes) {
           load(kept.toBytes());
           kept.clear();
         }
@@ -100,33 +128,33 @@ final class FingerprintSet {
   /** Takes the next of the {@link #pages} of another set. */
   void load(byte[] page) {
     pages.add(page);
-    size += page.length / RECORD_BYTES;
+    size += page.length / recordBytes;
   }
 
-  private static NavigableSet<byte[]> newPages() {
+  private NavigableSet<byte[]> newPages() {
     return new TreeSet<>((one, other) -> compare(one, 0, other));
   }
 
   /** The offset of the first record that is not less than the fingerprint. */
-  private static int placeIn(byte[] page, byte[] fingerprint) {
+  private int placeIn(byte[] page, byte[] fingerprint) {
     int low = 0;
-    int high = page.length / RECORD_BYTES;
+    int high = page.length / recordBytes;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (compare(page, middle * RECORD_BYTES, fingerprint) < 0) {
+      if (compare(page, middle * recordBytes, fingerprint) < 0) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return low * RECORD_BYTES;
+    return low * recordBytes;
   }
 
-  private static boolean isAt(byte[] page, int at, byte[] fingerprint) {
+  private boolean isAt(byte[] page, int at, byte[] fingerprint) {
     return at < page.length && compare(page, at, fingerprint) == 0;
   }
 
-  private static int compare(byte[] page, int at, byte[] fingerprint) {
-    return Arrays.compare(page, at, at + KEY_BYTES, fingerprint, 0, KEY_BYTES);
+  private int compare(byte[] page, int at, byte[] fingerprint) {
+    return Arrays.compare(page, at, at + keyBytes, fingerprint, 0, keyBytes);
   }
 }

@@ -76,8 +76,8 @@ public final class Fingerprints {
       return new Share(Math.max(newestMs, other.newestMs), spans + other.spans);
     }
 
-    long bytesFor(Exporter exporter) {
-      return SHARE_BYTES + exporter.account.token.length() + (long) BYTES_EACH * spans;
+    long bytesFor(Exporter exporter, int bytesEach) {
+      return SHARE_BYTES + exporter.account.token.length() + (long) bytesEach * spans;
     }
   }
 
@@ -117,7 +117,8 @@ public final class Fingerprints {
   private final long forgetAfterSeals;
   private final long sealsPerGeneration;
   // Each is tagged with the low byte of its generation's number.
-  private final FingerprintSet saved = new FingerprintSet();
+  private final FingerprintSet saved;
+  private final int bytesEach;
   private final NavigableMap<Long, Map<Exporter, Share>> generations = new TreeMap<>();
   private final NavigableMap<EarlyKey, Early> early = new TreeMap<>(EarlyKey.ORDER);
   private final Map<String, Live> live = new TreeMap<>();
@@ -128,6 +129,12 @@ public final class Fingerprints {
   private long seals;
 
   Fingerprints(long windowMs, long rememberedMs, long budgetBytes) {
+    this(windowMs, rememberedMs, budgetBytes, FingerprintSet.KEY_BYTES);
+  }
+
+  Fingerprints(long windowMs, long rememberedMs, long budgetBytes, int keyBytes) {
+    saved = new FingerprintSet(keyBytes);
+    bytesEach = FingerprintSet.bytesEach(keyBytes);
     distantRoom = budgetBytes / 4;
     forgotten = new ForgottenTimes(budgetBytes / 32);
     forgetAfterSeals = sealsIn(rememberedMs, windowMs);
@@ -156,6 +163,11 @@ public final class Fingerprints {
   /** Whether it has any in this range, of those that are not dated ahead. */
   boolean containsAny(byte[] from, byte[] to) {
     return saved.containsAny(from, to);
+  }
+
+  /** Those in this range that are not dated ahead. */
+  List<byte[]> between(byte[] from, byte[] to) {
+    return saved.between(from, to);
   }
 
   /** Whether nothing was ever added. */
@@ -213,24 +225,37 @@ public final class Fingerprints {
 
   /** One that is contained already gets no younger. */
   void add(byte[] fingerprint, long timeMs, long source, Account account, long presentMs) {
-    long generation = seals / sealsPerGeneration;
     if (timeMs > presentMs + EARLY_MS) {
       Early minute =
           earlyOf(charges.exporterOf(account, source), timeMs, timeMs > presentMs + DISTANT_MS);
       if (minute.spans.add(fingerprint, (byte) 0)) {
         chargeEarly(minute, 0, 1);
       }
-    } else if (saved.add(fingerprint, (byte) generation)) {
-      addShare(generation, charges.exporterOf(account, source), timeMs);
+    } else if (saved.add(fingerprint, (byte) generation())) {
+      addShare(charges.exporterOf(account, source), new Share(timeMs, 1));
     }
   }
 
-  private void addShare(long generation, Exporter exporter, long timeMs) {
+  /** For a key that can stand for several spans, none of them dated ahead. */
+  void addShared(byte[] key, long timeMs, long source, Account account) {
+    int added = saved.add(key, (byte) generation()) ? 1 : 0;
+    addShare(charges.exporterOf(account, source), new Share(timeMs, added));
+  }
+
+  /** The number of the one that is being filled. */
+  long generation() {
+    return seals / sealsPerGeneration;
+  }
+
+  boolean remembers(long generation) {
+    return generations.containsKey(generation);
+  }
+
+  private void addShare(Exporter exporter, Share more) {
     Map<Exporter, Share> shares =
-        generations.computeIfAbsent(generation, first -> new LinkedHashMap<>());
-    Share one = new Share(timeMs, 1);
-    charges.charge(exporter, shares.containsKey(exporter) ? BYTES_EACH : one.bytesFor(exporter));
-    shares.merge(exporter, one, Share::plus);
+        generations.computeIfAbsent(generation(), first -> new LinkedHashMap<>());
+    charges.charge(exporter, shares.containsKey(exporter) ? (long) bytesEach * more.spans : more.bytesFor(exporter, bytesEach));
+    shares.merge(exporter, more, Share::plus);
   }
 
   /** Where a span of this time waits. */
@@ -298,7 +323,7 @@ public final class Fingerprints {
     saved.removeAll((byte) generation);
     shares.forEach(
         (exporter, share) -> {
-          charges.charge(exporter, -share.bytesFor(exporter));
+          charges.charge(exporter, -share.bytesFor(exporter, bytesEach));
           if (share.newestMs != TIMELESS) {
             forgotten.add(exporter.source, share.newestMs);
           }
@@ -349,7 +374,7 @@ public final class Fingerprints {
     Exporter exporter = charges.read(in, accounts);
     Share share = new Share(in.unsigned(), (int) in.unsigned());
     generations.lastEntry().getValue().put(exporter, share);
-    charges.charge(exporter, share.bytesFor(exporter));
+    charges.charge(exporter, share.bytesFor(exporter, bytesEach));
   }
 
   void loadEarly(ByteSource in, Function<String, Account> accounts) {

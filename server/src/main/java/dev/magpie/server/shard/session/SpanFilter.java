@@ -68,7 +68,16 @@ final class SpanFilter {
 
   private void append(Page page) {
     pages.addLast(page);
-    if (pages.size() > maxPages) {
+    keepLatest(maxPages);
+  }
+
+  /** One page stays, so that it never has to begin again. */
+  void shrinkTo(long bytes) {
+    keepLatest(Math.max(1, bytes / PAGE_BYTES));
+  }
+
+  private void keepLatest(long count) {
+    while (pages.size() > count) {
       completeFromMs = Math.max(completeFromMs, pages.removeFirst().newestMs + 1);
     }
   }

@@ -23,23 +23,34 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most stay in the log, and are found by their source and time. Spans without a source come from
  * many clocks, so that their time says little, and those that are dated far ahead would outlast the
- * log. Both kinds are kept on the heap.
+ * log. Both kinds are kept on the heap. When that is half full, the former are found by their trace,
+ * which takes less memory but more reads.
  */
 final class SpanMemory {
   /** Each request leaves a brief mark, so this costs a sixth of the room for spans. */
   static final long BRIEFLY_MS = 60_000;
 
+  /** Of the budget. It is half of the room for spans. */
+  private static final double BY_TRACE_FROM = 0.35;
+
+  /** Of the budget. With more spans, the filter would reach no further back than the tables do. */
+  private static final double FILTER_UP_TO = 0.38;
+
   private final SpanIndex index;
+  private final TraceIndex traces;
+  private final long budgetBytes;
   private final Fingerprints saved;
   private final Fingerprints briefMarks;
   private final SpanFilter withoutSource;
   private final Winners winners;
   private final SpareRoom spare;
-  // Both tables have the same kinds of items in a checkpoint.
+  // All tables have the same kinds of items in a checkpoint.
   private Fingerprints loading;
 
   SpanMemory(long windowMs, long budgetBytes) {
+    this.budgetBytes = budgetBytes;
     index = new SpanIndex(windowMs);
+    traces = new TraceIndex(windowMs, budgetBytes);
     saved = new Fingerprints(windowMs, Fingerprints.REMEMBERED_MS, budgetBytes);
     briefMarks = new Fingerprints(windowMs, BRIEFLY_MS, budgetBytes);
     withoutSource = new SpanFilter(budgetBytes / 8);
@@ -50,6 +61,7 @@ final class SpanMemory {
 
   void direct(SpanSearch search) {
     index.direct(search);
+    traces.direct(search);
   }
 
   /** Whether all of its spans are known as saved. */
@@ -90,7 +102,8 @@ final class SpanMemory {
             batch,
             search,
             reachOf(batch, Math.max(lostBelowMs, search.lostBelowMs())),
-            latestWithRoom(batch, unknown, account, presentMs, latestMs));
+            latestWithRoom(batch, unknown, account, presentMs, latestMs),
+            bytes() < BY_TRACE_FROM * budgetBytes ? 0 : presentMs + Fingerprints.EARLY_MS);
     for (int span : unknown) {
       if (!judgement.taken.contains(batch.spans().fingerprint(span))) {
         judgement.judge(span);
@@ -130,7 +143,7 @@ final class SpanMemory {
   }
 
   private SpanJudgement.Reach reachOf(Batch batch, long lostBelowMs) {
-    long forgottenBelowMs = saved.forgottenBelowMs(batch.id().source());
+    long forgottenBelowMs = Math.max(saved.forgottenBelowMs(batch.id().source()), traces.forgottenBelowMs(batch.id().source()));
     boolean shared = Fingerprint.isSharedSource(batch.id().source());
     return (timeMs, fingerprint) ->
         timeMs < lostBelowMs
@@ -155,14 +168,16 @@ final class SpanMemory {
   /** By the group that saves the spans. Both tries of a span can be in one batch. */
   private final class Judgement extends SpanJudgement {
     private final SpanSearch search;
+    private final long byTraceBelowMs;
     // Only the keys that a later span of the batch may seek.
     private final FingerprintSet taken = new FingerprintSet();
     private final ByteSink logged = new ByteSink(256);
     private final BitSet counted = new BitSet();
 
-    Judgement(Batch batch, SpanSearch search, Reach reach, long latestMs) {
+    Judgement(Batch batch, SpanSearch search, Reach reach, long latestMs, long byTraceBelowMs) {
       super(batch, reach, latestMs, briefMarks.forgottenBelowMs(batch.id().source()));
       this.search = search;
+      this.byTraceBelowMs = byTraceBelowMs;
     }
 
     @Override
@@ -181,6 +196,14 @@ final class SpanMemory {
         taken.add(fingerprint, (byte) 0);
       }
       SpanIds.write(logged, batch.spans().timeMs(span), fingerprint);
+      byte[] trace = batch.spans().traceOf(span);
+      // A request under a connection's span leaves lasting marks, and its trace may go on for hours.
+      if (trace != null
+          && batch.spans().timeMs(span) < byTraceBelowMs
+          && marks.stream().noneMatch(mark -> mark.use() == Use.KEEP)
+          && traces.takesMoreOf(search.sourceName(), trace)) {
+        new Mark(Use.TRACE, 0, trace).writeTo(logged);
+      }
       marks.forEach(this::keep);
     }
 
@@ -223,14 +246,33 @@ final class SpanMemory {
 
   /** About what {@link #add} would charge. */
   static long bytesToAdd(BatchId id, SpanIds spans, long presentMs) {
-    return isIndexed(id, spans, presentMs)
-        ? SpanIndex.RUN_BYTES
-        : (long) FingerprintSet.BYTES_EACH * spans.records() + 4L * spans.winners().length;
+    if (isIndexed(id, spans, presentMs)) {
+      return SpanIndex.RUN_BYTES;
+    }
+    SpanIds rest = notFoundByTrace(spans);
+    return (long) TraceIndex.BYTES_EACH * (spans.size() - rest.size())
+        + (long) FingerprintSet.BYTES_EACH * rest.records() + 4L * rest.winners().length;
+  }
+
+  /** Leaves out the spans that are logged with their trace, and their marks, which are all brief. */
+  private static SpanIds notFoundByTrace(SpanIds spans) {
+    ByteSink rest = new ByteSink(SpanIds.BYTES_EACH);
+    boolean byTrace = false;
+    for (int record = 0, span = 0; record < spans.records(); record++) {
+      Use use = spans.useOf(record);
+      if (use == null) {
+        byTrace = spans.traceOf(span++) != null;
+      }
+      if (!byTrace || use == Use.KEEP) {
+        rest.raw(spans.bytes(), record * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
+      }
+    }
+    return rest.size() == spans.records() * SpanIds.BYTES_EACH ? spans : new SpanIds(rest.toBytes());
   }
 
   /** The first entry that a search may need, or the greatest long. */
   long firstEntry() {
-    return index.firstEntry();
+    return Math.min(index.firstEntry(), traces.firstEntry());
   }
 
   /** Notes what {@link #judge} gave to be logged, and in which entry it is. */
@@ -244,6 +286,16 @@ final class SpanMemory {
     }
     for (int i = 0; i < spans.size(); i++) {
       addToFilter(id.source(), spans.timeMs(i), spans.fingerprint(i));
+      byte[] trace = spans.traceOf(i);
+      if (trace != null && traces.reaches(entry)) {
+        traces.add(id.source(), source, trace, spans.timeMs(i), entry, account);
+      }
+    }
+    addToHeap(id, traces.reaches(entry) ? notFoundByTrace(spans) : spans, source, account, presentMs);
+  }
+
+  private void addToHeap(BatchId id, SpanIds spans, long source, Account account, long presentMs) {
+    for (int i = 0; i < spans.size(); i++) {
       saved.add(spans.fingerprint(i), spans.timeMs(i), source, account, presentMs);
     }
     byte[] arbitrated = spans.winners();
@@ -308,12 +360,15 @@ final class SpanMemory {
     briefMarks.age(sealedMs);
     winners.age();
     spare.noteSeal();
+    traces.age(sealedMs);
     saved.dropLiveBelow(liveFromWindow);
+    withoutSource.shrinkTo((long) (FILTER_UP_TO * budgetBytes) - bytes() + withoutSource.bytes());
   }
 
   /** What counts against the room for spans. */
   long bytes() {
     return index.bytes()
+        + traces.bytes()
         + saved.bytes()
         + briefMarks.bytes()
         + briefMarks.forgottenBytes()
@@ -331,6 +386,7 @@ final class SpanMemory {
     index.writeTo(checkpoint);
     winners.writeTo(checkpoint);
     spare.writeTo(checkpoint);
+    traces.writeTo(checkpoint);
     if (!briefMarks.isEmpty()) {
       checkpoint.begin(Checkpoint.Item.BRIEF_MARKS);
       briefMarks.writeTo(checkpoint);
@@ -350,6 +406,7 @@ final class SpanMemory {
       case WINNER -> winners.load(in, accounts);
       case FORGOTTEN_WINNERS -> winners.loadForgotten(in);
       case OFFERED_MARKS -> spare.load(in);
+      case TRACES -> loading = traces.load(in);
       case BRIEF_MARKS -> loading = briefMarks;
       default -> throw new IllegalArgumentException(item + " is not about spans");
     }
