@@ -44,6 +44,7 @@ Read these first:
 | [retries](retries.md) | How is a retry known at any age, and told from other events? | Forgetting leaves a bound behind, and each batch has a digest. |
 | [otlp-retries](otlp-retries.md) | How is a retried trace export known? | By 80 bits of its hash, for six minutes. Overturned: [each span is known by itself](bug-spans-in-other-company.md). |
 | [span-index](span-index.md) | How can a million spans a second each count once? | Their fingerprints stay in the log, and are found by source and time. |
+| [trace-index](trace-index.md) | How do spans without a source fit the heap, with their nesting marks? | A busy group keeps one key for each, which leads from its trace to the log. |
 | [otlp-grpc](otlp-grpc.md) | How is OTLP taken over gRPC? | By Netty's HTTP/2 on the same port, translated to the HTTP route. |
 | [spans-that-do-not-count](spans-that-do-not-count.md) | Which spans count, and how is a loss seen? | The outermost server span of a process. A fault stays in its span, and is counted by its reason. |
 | [event-flags](event-flags.md) | How does an event say that it was sampled? | By a byte for each event, which a batch or an entry has only if one is set. |

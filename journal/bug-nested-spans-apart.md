@@ -78,7 +78,7 @@ The tests had all used one instant. The top bit of each byte is now flipped, and
 
 ## Cost
 
-These limits now hold only for spans without a source. The others are [found in the log](span-index.md), with all their marks, for six minutes.
+These limits now hold only for long traces without a source. Other spans are found in the log, [by source](span-index.md) or [by trace](trace-index.md), with all their marks, for six minutes.
 
 By arithmetic, a brief mark lasts 8 seals where a span lasts 38, so a group takes 1,400 spans a second where it took 1,700.
 Without flags a span leaves two brief marks (1,200). One under a connection's span also leaves a lasting one (770), and one with a missing parent of its own leaves two (520). A table of 20 MiB, a little less than a node's, did fill at 1,400 and at 1,200, and refused 1%. A span takes 32 bytes in the log in place of 16, and 80 or more between nodes.

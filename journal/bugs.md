@@ -78,6 +78,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [Storage believed metadata that had gone back in time](bug-second-line.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [Nested server spans in separate exports counted twice](bug-nested-spans-apart.md)
+- [Nested spans counted twice across a step of their host's clock](bug-nested-spans-clock-step.md)
 - [A host with a slow clock and no instance id lost every span](bug-slow-clock-without-a-source.md)
 - [Requests whose callers hung up filled a node's heap](bug-abandoned-reads-fill-heap.md)
 - [Senders that gave up during an outage used up a node's connections](bug-abandoned-sends-use-up-slots.md)

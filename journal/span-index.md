@@ -16,7 +16,7 @@ A million a second would be 380 million fingerprints: 240 MB a group, where it h
 7. The last seconds' entries are cached, and a batch that needs others is put aside while they are read, with sources taking turns.
 8. Runs go into checkpoints and age by seals, so a new owner reads nothing more before it serves.
 9. Entries are not trimmed while a run names them, unless the disks are full; a span that needs a lost or trimmed entry is rejected as too old.
-10. Spans without a source, and those over 15 minutes ahead, stay on the heap as before.
+10. Spans without a source, and those over 15 minutes ahead, stay on the heap as before. The former have since got [an index of their own](trace-index.md).
 
 ## The roofline
 
@@ -76,7 +76,7 @@ With an export of 40 spans from each source every second, it took 101 million in
 - Memory now limits the sources: a run takes 87 bytes for six minutes. That is about 11,000 sources that export every second, by arithmetic. At first a run had 32 entries, which at a million spans a second would have held only 5,600.
 - A log with spans is kept for six minutes, or 21 if they are dated ahead, even under a shorter retention.
 - A batch that needs a read waits for one more beat, and a window waits up to 250 ms for such batches.
-- Marks with a source now last six minutes, where most lasted one. But two nested spans are missed if the host's clock was stepped between their starts *and* a later run of that source lies between their exports.
+- Marks with a source now last six minutes, where most lasted one. But two nested spans were missed if the host's clock was stepped between their starts *and* a later run of that source lay between their exports, which is [a bug of its own](bug-nested-spans-clock-step.md).
 
 ## What went wrong on the way
 

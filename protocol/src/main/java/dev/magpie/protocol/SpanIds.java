@@ -56,7 +56,9 @@ public final class SpanIds {
     /** Seeks all keys from this one up to that of the next mark, among the same spans as those. */
     SEEK_FROM,
     SEEK_TO,
-    /** Names the trace of a span without a source. It is logged if the span is to be found by it. */
+    /**
+     * Names the trace of a span without a source. It is logged if the span is to be found by it.
+     */
     TRACE;
 
     public boolean keeps() {

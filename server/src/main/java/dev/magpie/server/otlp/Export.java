@@ -173,7 +173,7 @@ public final class Export {
   /** By its trace, so that the nested spans of one request meet in one group. */
   private String sharedSourceOf(Span span, byte[] digest) {
     boolean byTrace = span.sourceByTrace && span.traceId.length > 0;
-    return sharedSourceOf(byTrace ? hasher.digestOf(hasher.content().sized(span.traceId)) : digest);
+    return byTrace ? TraceSources.of(hasher.digestOf(hasher.content().sized(span.traceId))) : sharedSourceOf(digest);
   }
 
   private static String sharedSourceOf(byte[] digest) {

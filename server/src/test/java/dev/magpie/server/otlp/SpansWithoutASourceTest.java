@@ -3,10 +3,10 @@ package dev.magpie.server.otlp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterSettings;
-import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.SpanLog;
@@ -26,8 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpansWithoutASourceTest {
   private static final long WINDOW_MS = 10_000;
 
-  /** The budget for sixteen sources' shares of 38 generations, which no lower rate shrinks. */
-  private static final long FIXED_BYTES = 120_000;
+  /** The budget for eleven sources' shares of 38 generations, which no lower rate shrinks. */
+  private static final long FIXED_BYTES = 100_000;
 
   private static final long BUDGET_BYTES = FIXED_BYTES + ((2L << 30) / 100 - FIXED_BYTES) / 10;
   private static final int PER_WINDOW = 1700;
@@ -93,6 +93,15 @@ class SpansWithoutASourceTest {
     assertThat(group.firstEntryOfSpans()).isEqualTo(Long.MAX_VALUE);
   }
 
+  @Test
+  void noGroupGetsMuchMoreThanASixteenthOfTheTraces() {
+    int[] traces = new int[16];
+    for (int trace = 0; trace < 160_000; trace++) {
+      traces[groupOf(trace)]++;
+    }
+    assertThat(Ints.max(traces)).isLessThan(10_400);
+  }
+
   private void makeBusy() {
     while (group.usage().fullness() < 0.55) {
       save(requests(1000, 0));
@@ -140,13 +149,16 @@ class SpansWithoutASourceTest {
     return spans.toString();
   }
 
-  /** One that goes to any of sixteen shared sources. */
   private long nextTrace() {
-    byte[] digest;
     do {
-      digest = hasher.digestOf(hasher.content().sized(Longs.toByteArray(++lastTrace)));
-    } while (digest[Fingerprint.BYTES] % 16 != 0);
+      lastTrace++;
+    } while (groupOf(lastTrace) != 0);
     return lastTrace;
+  }
+
+  private int groupOf(long trace) {
+    byte[] digest = hasher.digestOf(hasher.content().sized(Longs.toByteArray(trace)));
+    return SETTINGS.layout().groupOf(SETTINGS.layout().rowStartOf(TraceSources.of(digest)));
   }
 
   private String span(long trace, int kind, int id, int parent) {

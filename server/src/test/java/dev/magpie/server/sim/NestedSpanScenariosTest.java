@@ -6,21 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
+import dev.magpie.server.Spans;
 import dev.magpie.server.cluster.AttributeSchedule;
 import dev.magpie.server.otlp.Encoding;
 import dev.magpie.server.otlp.Export;
 import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.runtime.HeapShares;
 import dev.magpie.server.shard.Arbitrate;
 import dev.magpie.server.shard.session.NewSpans;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Collections;
-import dev.magpie.protocol.Event;
-import dev.magpie.server.Spans;
-import dev.magpie.server.runtime.HeapShares;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,8 +166,7 @@ class NestedSpanScenariosTest {
   private static Simulation started(long seed, Layout layout, long heapBytes) {
     Seeds.silenceNodes();
     ClusterSettings settings =
-        new ClusterSettings(
-            layout, "auto", "auto", 500, 8000, Scenario.HOUR_MS);
+        new ClusterSettings(layout, "auto", "auto", 500, 8000, Scenario.HOUR_MS);
     Simulation world =
         new Simulation(new Scheduler(seed, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
     world.hosts.forEach(host -> host.heap = new HeapShares(heapBytes));

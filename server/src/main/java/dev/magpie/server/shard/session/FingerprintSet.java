@@ -108,8 +108,7 @@ final class FingerprintSet {
     ByteSink kept = new ByteSink(halfPageBytes);
     for (byte[] page; (page = old.pollFirst()) != null; ) {
       for (int at = 0; at < page.length; at += recordBytes) {
-        if (page[at + keyBytes] != tag
-            && kept.raw(page, at, recordBytes).size() == halfPageBytes) {
+        if (page[at + keyBytes] != tag && kept.raw(page, at, recordBytes).size() == halfPageBytes) {
           load(kept.toBytes());
           kept.clear();
         }

@@ -254,7 +254,11 @@ public final class Fingerprints {
   private void addShare(Exporter exporter, Share more) {
     Map<Exporter, Share> shares =
         generations.computeIfAbsent(generation(), first -> new LinkedHashMap<>());
-    charges.charge(exporter, shares.containsKey(exporter) ? (long) bytesEach * more.spans : more.bytesFor(exporter, bytesEach));
+    charges.charge(
+        exporter,
+        shares.containsKey(exporter)
+            ? (long) bytesEach * more.spans
+            : more.bytesFor(exporter, bytesEach));
     shares.merge(exporter, more, Share::plus);
   }
 

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most stay in the log, and are found by their source and time. Spans without a source come from
  * many clocks, so that their time says little, and those that are dated far ahead would outlast the
- * log. Both kinds are kept on the heap. When that is half full, the former are found by their trace,
- * which takes less memory but more reads.
+ * log. Both kinds are kept on the heap. When that is half full, the former are found by their
+ * trace, which takes less memory but more reads.
  */
 final class SpanMemory {
   /** Each request leaves a brief mark, so this costs a sixth of the room for spans. */
@@ -143,7 +143,10 @@ final class SpanMemory {
   }
 
   private SpanJudgement.Reach reachOf(Batch batch, long lostBelowMs) {
-    long forgottenBelowMs = Math.max(saved.forgottenBelowMs(batch.id().source()), traces.forgottenBelowMs(batch.id().source()));
+    long forgottenBelowMs =
+        Math.max(
+            saved.forgottenBelowMs(batch.id().source()),
+            traces.forgottenBelowMs(batch.id().source()));
     boolean shared = Fingerprint.isSharedSource(batch.id().source());
     return (timeMs, fingerprint) ->
         timeMs < lostBelowMs
@@ -197,7 +200,8 @@ final class SpanMemory {
       }
       SpanIds.write(logged, batch.spans().timeMs(span), fingerprint);
       byte[] trace = batch.spans().traceOf(span);
-      // A request under a connection's span leaves lasting marks, and its trace may go on for hours.
+      // A request under a connection's span leaves lasting marks, and its trace may go on for
+      // hours.
       if (trace != null
           && batch.spans().timeMs(span) < byTraceBelowMs
           && marks.stream().noneMatch(mark -> mark.use() == Use.KEEP)
@@ -251,10 +255,13 @@ final class SpanMemory {
     }
     SpanIds rest = notFoundByTrace(spans);
     return (long) TraceIndex.BYTES_EACH * (spans.size() - rest.size())
-        + (long) FingerprintSet.BYTES_EACH * rest.records() + 4L * rest.winners().length;
+        + (long) FingerprintSet.BYTES_EACH * rest.records()
+        + 4L * rest.winners().length;
   }
 
-  /** Leaves out the spans that are logged with their trace, and their marks, which are all brief. */
+  /**
+   * Leaves out the spans that are logged with their trace, and their marks, which are all brief.
+   */
   private static SpanIds notFoundByTrace(SpanIds spans) {
     ByteSink rest = new ByteSink(SpanIds.BYTES_EACH);
     boolean byTrace = false;
@@ -267,7 +274,9 @@ final class SpanMemory {
         rest.raw(spans.bytes(), record * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
       }
     }
-    return rest.size() == spans.records() * SpanIds.BYTES_EACH ? spans : new SpanIds(rest.toBytes());
+    return rest.size() == spans.records() * SpanIds.BYTES_EACH
+        ? spans
+        : new SpanIds(rest.toBytes());
   }
 
   /** The first entry that a search may need, or the greatest long. */
@@ -291,7 +300,8 @@ final class SpanMemory {
         traces.add(id.source(), source, trace, spans.timeMs(i), entry, account);
       }
     }
-    addToHeap(id, traces.reaches(entry) ? notFoundByTrace(spans) : spans, source, account, presentMs);
+    addToHeap(
+        id, traces.reaches(entry) ? notFoundByTrace(spans) : spans, source, account, presentMs);
   }
 
   private void addToHeap(BatchId id, SpanIds spans, long source, Account account, long presentMs) {
