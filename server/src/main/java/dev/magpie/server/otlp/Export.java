@@ -173,7 +173,9 @@ public final class Export {
   /** By its trace, so that the nested spans of one request meet in one group. */
   private String sharedSourceOf(Span span, byte[] digest) {
     boolean byTrace = span.sourceByTrace && span.traceId.length > 0;
-    return byTrace ? TraceSources.of(hasher.digestOf(hasher.content().sized(span.traceId))) : sharedSourceOf(digest);
+    return byTrace
+        ? TraceSources.of(hasher.digestOf(hasher.content().sized(span.traceId)))
+        : sharedSourceOf(digest);
   }
 
   private static String sharedSourceOf(byte[] digest) {

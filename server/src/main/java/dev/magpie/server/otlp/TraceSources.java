@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Picks the shared source for a trace that has no source of its own. The default layout puts 11 of
  * the 256 names into one row and 25 into another, which would be full long before the rest. So
- * traces get only the first 11 of each row. A retry must get the same name, so this must not change.
+ * traces get only the first 11 of each row. A retry must get the same name, so this must not
+ * change.
  */
 final class TraceSources {
   private static final int ROWS = 16;
