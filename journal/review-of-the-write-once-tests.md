@@ -48,8 +48,15 @@ So after a restart it could answer 404, or leave restored windows out of a range
 **A long series of backups could not be restored.** `RestorePlanner` cut results by file, which took two runs for each, and a plan holds 10,000.
 Hourly backups, which the guide suggests, reach that after 208 days. `RestorePlannerTest` got 17,520 runs for a year.
 
+b4e6e016 fixed both, but for one case.
+
+**A node that ran through the restore can still deny it.** It was told at its start that none had begun, and asks again only for a reader.
+If its first such reader comes while the voters do not answer, it goes by the old answer, however long ago the restore was. The simulation showed that a minute after a restore.
+The node should watch the record, and stop trusting its old answer once the record exists.
+
 These were noted by reading, and not shown:
 
+- `restore --skip-damaged` fails if the newest file of the history is the damaged one. The plan makes those hours from their windows, but `PieceReader` still opens the file.
 - A backup finds its oldest summary by folding the whole range. If that has too many regions, no summary is copied, and the command fails.
 - An hour's summary may be backed up though it is too large for a request or an entry. Then only `--results-only` restores.
 - A deposed publisher that has not noticed may rewrite a restore's record. If it is also given another backup's plan just then, pieces of both could mix.
