@@ -32,7 +32,7 @@ A batch that stays missing for longer still marks the window, even if its events
 
 ## Cost
 
-Such a window's result can be 1.5 s later.
+Such a window's result can be 1.5 s later. At first every window after trouble could wait so. Then 15 of 2,000 seeds, with short windows, had results that were late for too long. Now one window waits for each owner.
 
 ## Test
 

@@ -97,6 +97,9 @@ final class ClosingRule {
   private long backlogMs;
   private long lastBacklogMs = NEVER;
 
+  // The one window that waits for a new sender's missing batch, which may never come.
+  private long overtakenWindow = NEVER;
+
   ClosingRule(ClusterSettings settings) {
     layout = settings.layout();
     setWaits(settings.graceMs(), settings.maxWaitMs(), settings.partialAfterMs());
@@ -201,6 +204,12 @@ final class ClosingRule {
    */
   Verdict judge(long window, Awaited awaited, boolean marksAreUsed, long nowMs) {
     behindMs = awaited.heldUp() && nowMs >= dueMs(window) ? nowMs : behindMs;
+    if (overtakenWindow == NEVER
+        && awaited.overtaken()
+        && !awaited.established()
+        && nowMs >= layout.endOf(window)) {
+      overtakenWindow = window;
+    }
     long closesMs = closesMs(window, awaited, marksAreUsed);
     if (nowMs < layout.endOf(window)) {
       return new Verdict(State.OPEN, closesMs);
@@ -217,7 +226,7 @@ final class ClosingRule {
       heldMs = Math.max(heldMs, unservedMs(window));
     }
     long latestMs = Math.max(dueMs(window), heldMs);
-    if (mayBeHeld && awaited.overtaken() && !awaited.established()) {
+    if (mayBeHeld && awaited.overtaken() && window == overtakenWindow) {
       // Only that batch can show whether the group's first senders began before the window's end.
       latestMs = Math.max(latestMs, Math.min(latestMs + OVERTAKEN_MS, limitMs(window, awaited)));
     }
