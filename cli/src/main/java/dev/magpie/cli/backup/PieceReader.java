@@ -20,11 +20,13 @@ final class PieceReader {
   private static final int FOLDED_AT_ONCE = 8;
 
   private final BackupFolder backup;
+  private final List<Part> usable;
   private final FoldSettings settings;
   private @Nullable Run openFile;
   private List<String> openLines = List.of();
 
-  PieceReader(BackupFolder backup, FoldSettings settings) {
+  PieceReader(BackupFolder backup, List<Part> usable, FoldSettings settings) {
+    this.usable = usable;
     this.backup = backup;
     this.settings = settings;
   }
@@ -55,7 +57,7 @@ final class PieceReader {
 
   private List<Line> linesWithin(Run piece, Kind kind) {
     List<Line> lines = new ArrayList<>();
-    for (Part part : backup.contents().parts()) {
+    for (Part part : usable) {
       Run file = part.run();
       if (file.kind() == kind && file.from() < piece.end() && piece.from() < file.end()) {
         List<Run> all = file.eachPiece();

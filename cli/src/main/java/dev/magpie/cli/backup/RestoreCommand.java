@@ -75,7 +75,7 @@ public final class RestoreCommand implements Callable<Integer> {
       List<Part> parts = usablePartsOf(backup);
       ClusterApi cluster = url.discover();
       PieceReader pieces =
-          new PieceReader(backup, Context.foldSettings(cluster.read(NodeApi::settings)));
+          new PieceReader(backup, parts, Context.foldSettings(cluster.read(NodeApi::settings)));
       long firstWindow =
           Json.read(cluster.read(node -> node.get(PATH)), Restore.class).firstWindow();
       Plan plan = planOf(backup, parts, firstWindow);

@@ -204,8 +204,7 @@ public final class Node implements AutoCloseable {
             seatKeeper::leads);
     WarmUp.giveWayTo(api::connections, core::events);
     TakeoverWarmUp.beginIfUseful(core, control, processors);
-    // So that it can answer for earlier windows even if the voters go away before the first reader.
-    core.past().lookFor(Long.MIN_VALUE);
+    core.past().watch();
     backend.begin(new NodeBackend.Joined(member, storage, clock, core, fellows));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  */
 public final class RestoredPast {
   private static final long LOOK_PAUSE_MS = 50;
+  private static final long WATCH_PAUSE_MS = 2000;
   private static final long LOOK_TIMEOUT_MS = 500;
   private static final long PATIENCE_MS = 2500;
 
@@ -68,6 +69,25 @@ public final class RestoredPast {
               }
               return firstWindow();
             });
+  }
+
+  /** Keeps up with the voters from now on, so that their last word is recent if they go away. */
+  public void watch() {
+    loop.repeat(
+        WATCH_PAUSE_MS,
+        () -> {
+          if (restored.isEmpty()) {
+            documents
+                .read(StoredRestore.NAME)
+                .thenAccept(
+                    document -> {
+                      // Only news is worth a vote.
+                      if (document.exists() || !noneHadBegun) {
+                        looks.ask();
+                      }
+                    });
+          }
+        });
   }
 
   private CompletableFuture<Boolean> look() {
