@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * to the cluster's own first is either restored or lost. Thread-safe.
  */
 public final class RestoredPast {
-  private static final long LOOK_PAUSE_MS = 50;
+  private static final long LOOK_PAUSE_MS = 20;
   private static final long WATCH_PAUSE_MS = 2000;
   private static final long LOOK_TIMEOUT_MS = 500;
   private static final long PATIENCE_MS = 2500;
@@ -73,27 +73,13 @@ public final class RestoredPast {
 
   /** Keeps up with the voters from now on, so that their last word is recent if they go away. */
   public void watch() {
-    loop.repeat(
-        WATCH_PAUSE_MS,
-        () -> {
-          if (restored.isEmpty()) {
-            documents
-                .read(StoredRestore.NAME)
-                .thenAccept(
-                    document -> {
-                      // Only news is worth a vote.
-                      if (document.exists() || !noneHadBegun) {
-                        looks.ask();
-                      }
-                    });
-          }
-        });
+    loop.repeat(WATCH_PAUSE_MS, () -> lookFor(Long.MIN_VALUE));
   }
 
   private CompletableFuture<Boolean> look() {
     CompletableFuture<Boolean> answered =
         documents
-            .readLatest(StoredRestore.NAME)
+            .read(StoredRestore.NAME)
             .thenApply(
                 document -> {
                   noneHadBegun = !document.exists();
@@ -106,7 +92,7 @@ public final class RestoredPast {
                   return true;
                 })
             .exceptionally(failure -> false);
-    loop.schedule(noneHadBegun ? LOOK_TIMEOUT_MS : PATIENCE_MS, () -> answered.complete(false));
+    loop.schedule(LOOK_TIMEOUT_MS, () -> answered.complete(false));
     return answered;
   }
 
