@@ -3,7 +3,7 @@
 ## The problem
 
 Version 0.2.0 took 3 to 5 cores for the reference load, and a quick takeover then had to wait for a processor. The goal was half of that, and twice the events for each core with large batches.
-**We reached 0.5 to 0.6 of the CPU, and 1.4 times the events.** This entry follows the profile from round to round. [The benchmarks](../docs/benchmarks/benchmarks.md) have the final tables.
+**We reached 0.5 to 0.6 of the CPU, and 1.4 times the events.** This entry follows the profile from round to round. [The benchmarks](version-0-3-on-real-machines.md) have the final tables.
 
 Each round ran the newest code and 0.2.0 in turn on the same five 4-core VMs, with a new seed and every answer checked. The rounds had one run each, and their records are in `peer/results/0.3-rounds.jsonl`.
 The same 0.2.0 took anything from 3.1 to 5.2 cores, depending on the hosts, so only the ratios can be compared between rounds.

@@ -34,7 +34,7 @@ a close. These runs were for finding causes, and their answers were not checked.
 | A standby makes the part | 1.8, 4.0; 3.0 with the publisher on the slow node |
 | … and takes a log that is not sealed | 2.0, 2.7, 1.9, 2.2 |
 
-[The final runs](../docs/benchmarks/performance.md) are checked. In the simulation, a node whose folds never end
+[The final runs](version-0-2-on-real-machines.md) are checked. In the simulation, a node whose folds never end
 now delays no result beyond 1.5 s, and no log moves.
 
 ## What went wrong

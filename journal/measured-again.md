@@ -1,7 +1,7 @@
 # Measuring again after the rules for overload
 
 The VM figures are older than [those rules](overload.md) and [the new layout](layout.md), and no recorded run showed that busy
-processors cause no takeover. [The table](../docs/benchmarks/performance.md#measured-again) has the results. This page has how they were made.
+processors cause no takeover. [The table](version-0-2-on-real-machines.md#measured-again) has the results. This page has how they were made.
 
 ## How to be 80% busy
 

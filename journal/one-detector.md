@@ -105,7 +105,7 @@ It keeps up to three tries open, and stops looking as soon as its own node answe
 
 ## On real machines
 
-[The benchmarks](../docs/benchmarks/benchmarks.md) have the runs. On five 4-core VMs with room to spare, nine pauses delayed a result by at most 1.2 s and eight power cuts by up to 3.2 s,
+[The benchmarks](version-0-3-on-real-machines.md) have the runs. On five 4-core VMs with room to spare, nine pauses delayed a result by at most 1.2 s and eight power cuts by up to 3.2 s,
 where 0.2 took 1.4 to 3.3 s. A rolling restart cost 0.5 s.
 
 **On full machines the new detector is worse than the old rules.** It took logs from live nodes in every cold start on 2-core VMs, where 0.2.0 took at most one, and 16 times after

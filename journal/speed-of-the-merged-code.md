@@ -56,3 +56,29 @@ The 4.5 s came in the window in which the paused node returned, and are not trac
 | Another node loses power | 0.82, 0.73, 0.89 | 0.67, 0.74, 0.63 |
 
 The goal of 0.7 s is missed, and the first takeover has not become quicker. Its paths are still not warmed up.
+
+## With each byte written once, a shorter port and a cheaper event path
+
+The same five nodes, in turn with 0.3.0. [The backlog at 15 million](backlog-with-idle-cores.md) was the disk and the limit on credit.
+
+| 3 M/s (b4e6e016), four windows after 40 s | Waited for the host, s | CPU-s for a million | Results, s | Receipts at p99, ms |
+|---|--:|--:|---|--:|
+| 0.3.0 | 756 | 1.197 | 0.93, 0.52, 0.26, 0.22 | 214 |
+| Now | 536 | 0.810 | 0.47, 0.25, 0.23, 0.19 | 184 |
+| 0.3.0 | 21 | 0.770 | 0.20, 0.22, 0.24, 0.29 | 75 |
+| Now | 198 | 0.656 | 0.25, 0.27, 0.29, 0.24 | 89 |
+| 0.3.0 | 357 | 0.953 | 0.39, 0.37, 0.21, 0.33 | 108 |
+| Now | 13 | 0.504 | 0.18, 0.17, 0.16, 0.17 | 75 |
+
+The two quiet runs give a ratio of 0.65, and the medians 0.69.
+
+| 15 M/s (cde0c247), two windows after 30 s, on a quiet host | CPU-s for a million | Results, s | Receipts at p99, ms |
+|---|--:|---|--:|
+| 0.3.0, which had a backlog: 38% redated, and 25 M events dropped | 0.547 | 3.94, 4.19 | 27,670 |
+| Now | 0.207 | 0.45, 0.60 | 299 |
+| 0.3.0 | 0.351 | 1.04, 1.08 | 415 |
+| Now | 0.188 | 0.21, 0.42 | 247 |
+| 0.3.0 | 0.356 | 1.16, 1.38 | 475 |
+| Now | 0.192 | 0.22, 0.24 | 96 |
+
+The ratio is 0.54, where the goal is 0.35.

@@ -21,7 +21,7 @@ without asking the voters, who may be electing a leader at that very moment.
 
 Five 4-core VMs at the reference load, restarted with each setting in turn, three times. Each run
 paused three nodes at the close, one of them the metadata leader; the three settings met the same faults.
-The code was that of `b1461b1`, as applied to `9bb8658`. The hosts were busy with other work, so these are slower than [the final runs](../docs/benchmarks/performance.md).
+The code was that of `b1461b1`, as applied to `9bb8658`. The hosts were busy with other work, so these are slower than [the final runs](version-0-2-on-real-machines.md).
 
 | | Freshness of the nine windows, s | Median | Threads that fold and replay, cores |
 |---|---|--:|--:|

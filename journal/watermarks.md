@@ -41,7 +41,7 @@ The simulation shows the difference better than a noisy machine does. It ran one
 
 With the other senders spread over a further 100 ms, the last two rows both gave about 160 ms and at most 0.015%. One pair of runs on the three shared cores
 went the other way: the worst window had 0.043% with the proportional wait and 0.003% without, and the medians were 358 and 479 ms.
-On slower VMs the proportional wait gave 0.31 s at the median of 68 windows, and at most 0.06% redated ([benchmarks](../docs/benchmarks/benchmarks.md#failures)).
+On slower VMs the proportional wait gave 0.31 s at the median of 68 windows, and at most 0.06% redated ([benchmarks](version-0-3-on-real-machines.md#failures)).
 
 The price is that a stalled server's last few hundred milliseconds count in the next window. A session with a missing batch is always awaited,
 since that batch may be of any size. A grace is still given in full to senders without watermarks.

@@ -5,7 +5,7 @@ The reference load is 3 million events a second from 6,000 connections. *Freshne
 An event is *redated* if it came too late for its own window and was counted in a later one.
 
 In 77 runs, 894 results were held against an exact count of the events that were sent, and none of their 371,136 claims was wrong. **Several goals for cost and speed were missed.**
-[The journal](../../journal/half-the-cpu.md) explains the misses, and [performance.md](performance.md) has the older figures of version 0.2.
+[The journal](half-the-cpu.md) explains the misses, and [performance.md](version-0-2-on-real-machines.md) has the older figures of version 0.2.
 
 ## Cost
 
@@ -23,21 +23,21 @@ Each row has three runs. Each run had its own five 4-core VMs and its own seed, 
 | Worst freshness with 1,000 regions, s | 2.39, 2.80, 2.31 | 0.62, 0.72, 0.74 | | 1.5 | met; 1.15 while warming up |
 | Five 2-core VMs from a cold start with TLS: worst freshness after 30 s, four runs | 2.8, 6.0, 4.2, 5.4 | 12.9, 8.3, 16.6, 7.4 | | 1.5 | **missed** |
 
-Flink ran as the cheapest variant [that we know](peer.md): a hand-written job, six shared producers, no fsync, and Magpie's batch interval of 500 ms. Its producers lingered for 60 ms.
+Flink ran as the cheapest variant [that we know](../docs/benchmarks/peer.md): a hand-written job, six shared producers, no fsync, and Magpie's batch interval of 500 ms. Its producers lingered for 60 ms.
 
 | On the same machines | Magpie | Flink on Kafka |
 |---|---|---|
 | Server cores | 2.6 to 3.2 | 4.0 to 4.2 |
 | CPU-seconds a million events, senders included | 1.6 | 1.9 |
 | Freshness, median, s | 0.2 to 0.3 | 0.6 |
-| The same if a machine fails at the close; Flink's is from [earlier runs](peer.md) | mostly 1, and up to 3.2 | 2.2 to 9.5 |
+| The same if a machine fails at the close; Flink's is from [earlier runs](../docs/benchmarks/peer.md) | mostly 1, and up to 3.2 | 2.2 to 9.5 |
 | Receipts, p99, ms | 85 to 115 | 78 to 106 |
 | Stored bytes an event and copy | 6 | 14 |
 
-The last fixes of 0.3.0 came after these runs, and [cost the servers about 13% more CPU](../../journal/cost-of-the-fixes.md#version-030). The runs had three copies of each log.
+The last fixes of 0.3.0 came after these runs, and [cost the servers about 13% more CPU](cost-of-the-fixes.md#version-030). The runs had three copies of each log.
 
 In the cold starts **neither version caught up within a minute**, so batches still lacked receipts when the runs ended, and some results had not come. Version 0.3 published no partial result, but it redated up to 49% of a window,
-and in every run it took logs from nodes that were alive. Three such machines failed likewise. On faster hosts, two earlier commits did meet this goal; [the journal](../../journal/half-the-cpu.md#cold-starts) has those runs.
+and in every run it took logs from nodes that were alive. Three such machines failed likewise. On faster hosts, two earlier commits did meet this goal; [the journal](half-the-cpu.md#cold-starts) has those runs.
 
 | Other figures | 0.2.0 | Now |
 |---|---|---|
@@ -100,12 +100,12 @@ Each row is one run. For the healthy rows the sending machines had two cores, an
   It also touches the first and third cold starts, the runs for memory, and the first minute of most runs with failures.
 - Runs for cost warm up for 40 to 60 s and measure 20 or 30 s. The JIT compilers then still took about a tenth of the CPU in both versions.
 - The network ran through tunnels on the VMs' own cores. Counting whole machines, the senders' too, Magpie took 1.06 to 1.19 times the CPU of Flink on Kafka, since it has 6,000 connections against six producers.
-- The check makes the events again from the seed. Where some were redated, it calls a bound wrong only if it is wrong whichever events those were. [The audit](../../audit/report.md) compares event by event.
+- The check makes the events again from the seed. Where some were redated, it calls a bound wrong only if it is wrong whichever events those were. [The audit](../audit/report.md) compares event by event.
 
 ## To repeat it
 
 You need five servers, three machines that send and one that reads, with clocks that agree. Build a checkout of 0.2.0 in `$OLD`, run `scripts/peer build` here, and copy both to the same paths on every machine.
-[The harness's page](../../peer/README.md#on-several-machines) says how each machine follows a plan, and what the variants mean.
+[The harness's page](../peer/README.md#on-several-machines) says how each machine follows a plan, and what the variants mean.
 
 ```sh
 plan="scripts/peer plan --servers $SERVERS --loaders $LOADERS --magpie new=$PWD --magpie old=$OLD --secrets $PWD/target/secrets --delay 120"
