@@ -82,3 +82,16 @@ The two quiet runs give a ratio of 0.65, and the medians 0.69.
 | Now | 0.192 | 0.22, 0.24 | 96 |
 
 The ratio is 0.54, where the goal is 0.35.
+
+In the next runs (f3e609e5), one node was paused at the end of the first of five windows, and another lost power at the end of the fourth. Every answer was right and complete.
+
+| Each result, s | 0.3.0 | Now |
+|---|---|---|
+| 3 M/s | **1.05**, 0.32, 0.24, 1.00, 0.28 | **1.11**, 0.29, 0.24, 0.74, 0.33 |
+| | **1.39**, 0.32, 0.24, 1.09, 0.23 | **0.91**, 0.27, 0.23, 0.62, 0.19 |
+| | **1.18**, 0.26, 0.20, 1.07, 0.23 | **0.88**, 0.23, 0.21, 0.61, 0.18 |
+| 12 M/s | **8.26**, 3.59, 2.62, 6.10, 1.05 | **1.78**, 0.44, 0.32, 1.29, 0.26 |
+| | timed out, on a host that was short of time | **3.25**, 0.49, 0.33, 1.35, 0.27 |
+| | **9.93**, 3.83, 3.82, 4.29, 1.42 | 1.24, 0.34, 0.40, **1.61**, 0.21 |
+
+Today's code redated at most 0.014% of a window. The goals of 0.7 and 1 s are missed. The 3.25 s came on a quiet host, and are not traced; a takeover now reads its window from the disk, which is one suspect.
