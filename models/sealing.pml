@@ -171,7 +171,7 @@ inline save(batch) {
   }
 }
 
-/* Tenure.afterAppends: whether an entry that is not durable yet has this content and window. */
+/* OwnerTerm.afterAppends: whether an entry that is not durable yet has this content and window. */
 inline findWaiting(what, openAtMost) {
   waits = false;
   for (at : durable + 1 .. length) {

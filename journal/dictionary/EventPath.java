@@ -1,11 +1,11 @@
-package dev.magpie.server.shard;
+package dev.magpie.server.pipeline.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.lab.traffic.*;
 import dev.magpie.protocol.*;
-import dev.magpie.server.retention.Stamp;
-import dev.magpie.server.shard.entry.*;
+import dev.magpie.server.pipeline.retention.Stamp;
+import dev.magpie.server.pipeline.shard.entry.*;
 import dev.magpie.summary.FoldSettings;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

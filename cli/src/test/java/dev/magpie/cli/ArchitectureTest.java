@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** The directions in which code may depend on other code. */
 class ArchitectureTest {
   // It reads an external BookKeeper, with the ZooKeeper of that.
-  private static final String MIGRATION = "dev.magpie.server.migrate..";
+  private static final String MIGRATION = "dev.magpie.server.node.migrate..";
   private static final JavaClasses MAGPIE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -83,13 +83,13 @@ class ArchitectureTest {
 
   @Test
   void bookKeeperStaysInsideTheStorage() {
-    onlyInside("org.apache.bookkeeper..", "dev.magpie.server.storage..", MIGRATION);
+    onlyInside("org.apache.bookkeeper..", "dev.magpie.server.engine.storage..", MIGRATION);
   }
 
   @Test
   void zooKeeperStaysInsideTheMetadata() {
-    onlyInside("org.apache.curator..", "dev.magpie.server.metadata..");
-    onlyInside("org.apache.zookeeper..", "dev.magpie.server.metadata..", MIGRATION);
+    onlyInside("org.apache.curator..", "dev.magpie.server.engine.metadata..");
+    onlyInside("org.apache.zookeeper..", "dev.magpie.server.engine.metadata..", MIGRATION);
   }
 
   @Test

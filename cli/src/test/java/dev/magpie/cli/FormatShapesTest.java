@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.TypeToken;
 import com.tngtech.archunit.core.domain.JavaClass;
 import dev.magpie.protocol.Version;
-import dev.magpie.server.net.MessageSamples;
-import dev.magpie.server.runtime.Peers;
-import dev.magpie.server.storage.fleet.Addressee;
-import dev.magpie.server.storage.fleet.BookieFrames;
-import dev.magpie.server.storage.fleet.Bookies;
-import dev.magpie.server.storage.fleet.Fleet;
-import dev.magpie.server.storage.manifest.History;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.engine.net.MessageSamples;
+import dev.magpie.server.engine.storage.fleet.BookieFrames;
+import dev.magpie.server.engine.storage.fleet.BookieIncarnation;
+import dev.magpie.server.engine.storage.fleet.Bookies;
+import dev.magpie.server.engine.storage.fleet.Fleet;
+import dev.magpie.server.engine.storage.manifest.History;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -41,7 +41,7 @@ class FormatShapesTest {
       Set.of(
           "Attendance$Notes",
           "Bookies$Extent",
-          "Charter",
+          "ClusterDefinition",
           "Guidance",
           "Handovers$Leaver",
           "History",
@@ -129,7 +129,7 @@ class FormatShapesTest {
   private static List<String> framesOfStorage() {
     ByteBuf request = Unpooled.buffer();
     ByteBuf reply = Unpooled.buffer();
-    Addressee to = new Addressee("cluster", "node");
+    BookieIncarnation to = new BookieIncarnation("cluster", "node");
     BookieFrames.Ticket ticket =
         new BookieFrames.Request(BookieFrames.Operation.RESTORE, to, 2, 3, 4, 5, 6)
             .writeTo(request, 7, 0);

@@ -19,6 +19,13 @@ class ServerLayoutTest {
   @Test
   void foldersFormNoCyclesWithTheirSubfoldersCountedIn() {
     slices().matching("dev.magpie.server.(*)..").should().beFreeOfCycles().check(SERVER);
+    for (String layer : "pipeline failover contracts engine".split(" ", -1)) {
+      slices()
+          .matching("dev.magpie.server." + layer + ".(*)..")
+          .should()
+          .beFreeOfCycles()
+          .check(SERVER);
+    }
   }
 
   /** Whatever it reached there, the simulation could not replace. */
@@ -26,12 +33,10 @@ class ServerLayoutTest {
   void protocolLogicKeepsOffTheRealWorld() {
     noClasses()
         .that()
-        .resideInAnyPackage(
-            folders(
-                "credit ingest shard fold baseline publish rollup query retention placement takeover time"))
+        .resideInAnyPackage(folders("pipeline failover contracts.time"))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(folders("api config metadata net node security storage"))
+        .resideInAnyPackage(folders("api config engine node security"))
         .check(SERVER);
   }
 

@@ -1,18 +1,16 @@
 /**
- * A Magpie node. docs/design/architecture.md draws it.
+ * A Magpie node. Each package uses only those below it, and docs/design/architecture.md has the
+ * map.
  *
- * <ul>
- *   <li>An event's way: {@code api}, {@code ingest}, {@code shard}, {@code fold}, {@code baseline},
- *       {@code publish}, and for ranges {@code rollup}.
- *   <li>A log's way to another node: {@code placement}, {@code takeover}, then {@code shard} or
- *       {@code publish} again.
- *   <li>All that those see of the world, through {@link Context}: {@code cluster}, {@code log},
- *       {@code runtime} and {@code time}.
- *   <li>The world itself, which the simulation replaces: {@code metadata}, {@code net}, and the
- *       disks and sockets under {@code storage}.
- *   <li>Beside the way: {@code config}, {@code security}, {@code metrics} and {@code otlp}.
- * </ul>
+ * <ol>
+ *   <li>{@code node} puts the others together, and is the place to begin.
+ *   <li>{@code api} serves clients.
+ *   <li>{@code pipeline} turns events into results.
+ *   <li>{@code failover} keeps an owner for each log.
+ *   <li>{@code contracts} is all that the last two see of the world, through {@link Context}.
+ * </ol>
  *
- * <p>{@code node} puts them together, and is the place to begin.
+ * <p>Beside them, {@code engine} implements the contracts, with {@code config} and {@code
+ * security}.
  */
 package dev.magpie.server;

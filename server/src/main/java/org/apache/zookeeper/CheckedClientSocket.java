@@ -1,9 +1,9 @@
 package org.apache.zookeeper;
 
-import dev.magpie.server.metadata.Internals;
-import dev.magpie.server.net.CheckedFrames;
-import dev.magpie.server.net.Nonces;
-import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.contracts.runtime.Threads;
+import dev.magpie.server.engine.metadata.Internals;
+import dev.magpie.server.engine.net.CheckedFrames;
+import dev.magpie.server.engine.net.Nonces;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;

@@ -3,9 +3,9 @@ package dev.magpie.server;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.SpanIds;
-import dev.magpie.server.shard.session.NewSpans;
-import dev.magpie.server.shard.session.Sessions;
-import dev.magpie.server.shard.session.SpanSearch;
+import dev.magpie.server.pipeline.shard.session.NewSpans;
+import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SpanSearch;
 import java.util.ArrayList;
 import java.util.List;
 

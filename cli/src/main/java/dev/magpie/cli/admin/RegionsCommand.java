@@ -7,7 +7,7 @@ import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.protocol.Json;
-import dev.magpie.server.cluster.RegionRegistry.Listing;
+import dev.magpie.server.contracts.cluster.RegionRegistry.Listing;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.HashMap;

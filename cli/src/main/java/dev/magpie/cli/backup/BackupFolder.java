@@ -8,7 +8,7 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
 import dev.magpie.protocol.StoredSummary.Shape;
-import dev.magpie.server.metadata.DurableFiles;
+import dev.magpie.server.engine.metadata.DurableFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

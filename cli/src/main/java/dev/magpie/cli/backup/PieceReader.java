@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import dev.magpie.cli.backup.BackupFolder.Part;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
-import dev.magpie.server.publish.SummaryWriter;
+import dev.magpie.server.pipeline.publish.SummaryWriter;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.RangeSummary;
 import java.io.IOException;

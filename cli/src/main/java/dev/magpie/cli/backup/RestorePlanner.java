@@ -3,7 +3,7 @@ package dev.magpie.cli.backup;
 import dev.magpie.cli.backup.BackupFolder.Part;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
-import dev.magpie.server.rollup.Hours;
+import dev.magpie.server.pipeline.rollup.Hours;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;

@@ -3,7 +3,7 @@ package dev.magpie.cli.logging;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.contracts.runtime.Threads;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.CountDownLatch;

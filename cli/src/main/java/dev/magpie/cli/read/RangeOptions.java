@@ -7,7 +7,7 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
-import dev.magpie.server.publish.SummaryWriter;
+import dev.magpie.server.pipeline.publish.SummaryWriter;
 import java.io.IOException;
 import java.time.YearMonth;
 import java.util.Objects;

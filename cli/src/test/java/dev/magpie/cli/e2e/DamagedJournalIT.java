@@ -10,7 +10,7 @@ import dev.magpie.client.http.NodeApi;
 import dev.magpie.client.http.ResultFeed;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
-import dev.magpie.server.storage.bookie.Disk;
+import dev.magpie.server.engine.storage.bookie.Disk;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -10,7 +10,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Receipt;
-import dev.magpie.server.cluster.Role;
+import dev.magpie.server.contracts.cluster.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -17,7 +17,7 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
-import dev.magpie.server.cluster.Role;
+import dev.magpie.server.contracts.cluster.Role;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -9,7 +9,7 @@ import dev.magpie.client.Outcome;
 import dev.magpie.client.http.Keyring;
 import dev.magpie.lab.traffic.Mix;
 import dev.magpie.lab.traffic.Traffic;
-import dev.magpie.server.cluster.Role;
+import dev.magpie.server.contracts.cluster.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

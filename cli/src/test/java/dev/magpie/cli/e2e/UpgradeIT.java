@@ -18,7 +18,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Version;
-import dev.magpie.server.metadata.Identity;
+import dev.magpie.server.engine.metadata.Identity;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

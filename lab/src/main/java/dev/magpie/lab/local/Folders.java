@@ -1,6 +1,6 @@
 package dev.magpie.lab.local;
 
-import dev.magpie.server.metadata.DurableFiles;
+import dev.magpie.server.engine.metadata.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

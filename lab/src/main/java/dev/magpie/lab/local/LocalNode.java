@@ -3,9 +3,9 @@ package dev.magpie.lab.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.client.http.NodeApi;
-import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
+import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.node.Node;
 import java.io.File;
 import java.io.IOException;

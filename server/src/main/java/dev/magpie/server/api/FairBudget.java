@@ -1,6 +1,6 @@
 package dev.magpie.server.api;
 
-import dev.magpie.server.runtime.FairShare;
+import dev.magpie.server.contracts.runtime.FairShare;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Optional;

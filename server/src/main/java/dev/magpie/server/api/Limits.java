@@ -1,7 +1,7 @@
 package dev.magpie.server.api;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.HeapShares;
 import java.lang.management.ManagementFactory;
 
 /**

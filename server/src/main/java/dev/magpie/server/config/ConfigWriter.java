@@ -3,9 +3,8 @@ package dev.magpie.server.config;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
-import dev.magpie.server.cluster.Copies;
-import dev.magpie.server.log.StorageEngine;
-import dev.magpie.server.otlp.SpanAttributes;
+import dev.magpie.server.contracts.cluster.Copies;
+import dev.magpie.server.contracts.log.StorageEngine;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.magpie.server.config;
 
-import dev.magpie.server.cluster.Seat;
+import dev.magpie.server.contracts.cluster.Seat;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.magpie.server.config;
 
 import com.google.common.net.InetAddresses;
-import dev.magpie.server.cluster.Copies;
-import dev.magpie.server.cluster.FixedSettings;
-import dev.magpie.server.cluster.Role;
+import dev.magpie.server.contracts.cluster.Copies;
+import dev.magpie.server.contracts.cluster.FixedSettings;
+import dev.magpie.server.contracts.cluster.Role;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

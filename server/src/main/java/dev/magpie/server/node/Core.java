@@ -2,35 +2,35 @@ package dev.magpie.server.node;
 
 import dev.magpie.protocol.BatchId;
 import dev.magpie.server.Context;
-import dev.magpie.server.cluster.Documents;
-import dev.magpie.server.cluster.FailoverSettings;
-import dev.magpie.server.cluster.RegionRegistry;
-import dev.magpie.server.credit.Capacity;
-import dev.magpie.server.credit.Claim;
-import dev.magpie.server.credit.Credits;
-import dev.magpie.server.fold.NodeFold;
-import dev.magpie.server.fold.SecondRound;
-import dev.magpie.server.ingest.Ingest;
-import dev.magpie.server.log.DurableMark;
-import dev.magpie.server.otlp.AttributeDecider;
-import dev.magpie.server.placement.Processors;
-import dev.magpie.server.placement.Weigher;
-import dev.magpie.server.publish.Publisher;
-import dev.magpie.server.publish.ResultFeed;
-import dev.magpie.server.query.Queries;
-import dev.magpie.server.query.ScanThreads;
-import dev.magpie.server.restore.RestoredPast;
-import dev.magpie.server.restore.Restores;
-import dev.magpie.server.rollup.Rollups;
-import dev.magpie.server.runtime.Futures;
-import dev.magpie.server.runtime.Loop;
-import dev.magpie.server.runtime.WatchedExecutor;
-import dev.magpie.server.shard.Groups;
-import dev.magpie.server.shard.Replays;
-import dev.magpie.server.takeover.FailoverController;
-import dev.magpie.server.takeover.Heartbeats;
-import dev.magpie.server.takeover.LogState;
-import dev.magpie.server.takeover.Tenure;
+import dev.magpie.server.api.otlp.AttributeDecider;
+import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.cluster.FailoverSettings;
+import dev.magpie.server.contracts.cluster.RegionRegistry;
+import dev.magpie.server.contracts.log.DurableMark;
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.WatchedExecutor;
+import dev.magpie.server.failover.placement.Processors;
+import dev.magpie.server.failover.placement.Weigher;
+import dev.magpie.server.failover.takeover.FailoverController;
+import dev.magpie.server.failover.takeover.Heartbeats;
+import dev.magpie.server.failover.takeover.LogState;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.pipeline.credit.Capacity;
+import dev.magpie.server.pipeline.credit.Claim;
+import dev.magpie.server.pipeline.credit.Credits;
+import dev.magpie.server.pipeline.fold.NodeFold;
+import dev.magpie.server.pipeline.fold.SecondRound;
+import dev.magpie.server.pipeline.ingest.Ingest;
+import dev.magpie.server.pipeline.publish.Publisher;
+import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.server.pipeline.query.Queries;
+import dev.magpie.server.pipeline.query.ScanThreads;
+import dev.magpie.server.pipeline.restore.RestoredPast;
+import dev.magpie.server.pipeline.restore.Restores;
+import dev.magpie.server.pipeline.rollup.Rollups;
+import dev.magpie.server.pipeline.shard.Groups;
+import dev.magpie.server.pipeline.shard.Replays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -57,7 +57,7 @@ public final class Core {
   private final RegionRegistry regions;
   private final List<Loop> groupLoops;
   private final List<String> logs;
-  private final List<Tenure> groupTenures = new ArrayList<>();
+  private final List<OwnerTerm> groupTerms = new ArrayList<>();
   private final BooleanSupplier leadsVoters;
   private final ResultFeed feed;
   private final Groups groups;
@@ -197,25 +197,25 @@ public final class Core {
     }
 
     @Override
-    public Tenure beginTenure(String log, long epoch) {
+    public OwnerTerm beginTerm(String log, long epoch) {
       if (log.equals(Context.RESULTS_LOG)) {
-        Tenure tenure = new Tenure(log, epoch, control, context.directory()::isReplaced);
-        Publisher.start(context, documents, tenure, feed, name -> regions.knowsAll(List.of(name)));
-        rollups.accompany(tenure);
-        restores.accompany(tenure, rollups::hasRestoredHistoryExpired);
-        return tenure;
+        OwnerTerm term = new OwnerTerm(log, epoch, control, context.directory()::isReplaced);
+        Publisher.start(context, documents, term, feed, name -> regions.knowsAll(List.of(name)));
+        rollups.accompany(term);
+        restores.accompany(term, rollups::hasRestoredHistoryExpired);
+        return term;
       }
-      groupTenures.removeIf(Tenure::hasEnded);
+      groupTerms.removeIf(OwnerTerm::hasEnded);
       Loop leastBusy =
           groupLoops.stream().min(Comparator.comparing(Core.this::groupsOn)).orElseThrow();
-      Tenure tenure = new Tenure(log, epoch, leastBusy, context.directory()::isReplaced);
+      OwnerTerm term = new OwnerTerm(log, epoch, leastBusy, context.directory()::isReplaced);
       if (epoch == 1 && processors.needsWarmUp() && !fenceIsWarm) {
         fenceIsWarm = true;
-        tenure.warmUpFence();
+        term.warmUpFence();
       }
-      groupTenures.add(tenure);
-      groups.start(logs.indexOf(log), tenure);
-      return tenure;
+      groupTerms.add(term);
+      groups.start(logs.indexOf(log), term);
+      return term;
     }
 
     @Override
@@ -290,7 +290,7 @@ public final class Core {
   }
 
   private long groupsOn(Loop loop) {
-    return groupTenures.stream().filter(tenure -> tenure.loop().equals(loop)).count();
+    return groupTerms.stream().filter(term -> term.loop().equals(loop)).count();
   }
 
   private final class CreditWindows implements Credits.Windows {

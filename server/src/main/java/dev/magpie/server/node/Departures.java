@@ -6,12 +6,12 @@ import dev.magpie.protocol.DrainStatus;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.Nodes;
-import dev.magpie.server.cluster.ClusterView;
-import dev.magpie.server.cluster.Directory;
-import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.config.NodeConfig;
-import dev.magpie.server.placement.Drains;
-import dev.magpie.server.storage.LedgerLogStore;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Directory;
+import dev.magpie.server.contracts.cluster.Guidance;
+import dev.magpie.server.engine.storage.LedgerLogStore;
+import dev.magpie.server.failover.placement.Drains;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -2,12 +2,12 @@ package dev.magpie.server.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.magpie.server.cluster.ClusterView;
-import dev.magpie.server.cluster.Crowd;
-import dev.magpie.server.cluster.Member;
-import dev.magpie.server.cluster.Role;
-import dev.magpie.server.runtime.Loop;
-import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Crowd;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Peers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -4,13 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.cluster.Directory;
-import dev.magpie.server.cluster.Documents;
-import dev.magpie.server.cluster.Guidance;
 import dev.magpie.server.config.Endpoint;
-import dev.magpie.server.metadata.voter.SeatKeeper;
-import dev.magpie.server.placement.Drains;
-import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.contracts.cluster.Directory;
+import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.cluster.Guidance;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.engine.metadata.voter.SeatKeeper;
+import dev.magpie.server.failover.placement.Drains;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

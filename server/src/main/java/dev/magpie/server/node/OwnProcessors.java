@@ -1,7 +1,7 @@
 package dev.magpie.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.magpie.server.placement.Processors;
+import dev.magpie.server.failover.placement.Processors;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -5,16 +5,16 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Release;
 import dev.magpie.server.Context;
-import dev.magpie.server.cluster.Canvass;
-import dev.magpie.server.cluster.ClusterView;
-import dev.magpie.server.cluster.Member;
-import dev.magpie.server.cluster.Role;
-import dev.magpie.server.cluster.SharedSettings;
-import dev.magpie.server.metadata.Metadata;
-import dev.magpie.server.metadata.voter.Seating;
-import dev.magpie.server.publish.Publisher;
-import dev.magpie.server.runtime.Peers;
-import dev.magpie.server.takeover.LogState;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.cluster.ScatterGather;
+import dev.magpie.server.contracts.cluster.SharedSettings;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.engine.metadata.Metadata;
+import dev.magpie.server.engine.metadata.voter.Seating;
+import dev.magpie.server.failover.takeover.LogState;
+import dev.magpie.server.pipeline.publish.Publisher;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +32,7 @@ final class StatusSurvey {
   @Peers.Named("node.report-query")
   record ReportQuery(List<String> others) implements Peers.Request<Reports> {}
 
-  record Reports(Map<String, Report> byNode) implements Canvass.Answers<Report> {}
+  record Reports(Map<String, Report> byNode) implements ScatterGather.Answers<Report> {}
 
   /** One node's account of itself. */
   record Report(
@@ -91,8 +91,8 @@ final class StatusSurvey {
                     .thenApply(Reports::new));
   }
 
-  private static Canvass<Report> canvass(Context context) {
-    return new Canvass<>(context.peers(), context.directory(), TIMEOUT_MS, ReportQuery::new);
+  private static ScatterGather<Report> canvass(Context context) {
+    return new ScatterGather<>(context.peers(), context.directory(), TIMEOUT_MS, ReportQuery::new);
   }
 
   private ClusterStatus status(

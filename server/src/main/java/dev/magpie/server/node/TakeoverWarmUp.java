@@ -1,12 +1,12 @@
 package dev.magpie.server.node;
 
 import dev.magpie.server.Context;
-import dev.magpie.server.log.DurableMark;
-import dev.magpie.server.placement.Processors;
-import dev.magpie.server.runtime.Loop;
-import dev.magpie.server.shard.WindowPart;
-import dev.magpie.server.takeover.FailoverController;
-import dev.magpie.server.takeover.LogState;
+import dev.magpie.server.contracts.log.DurableMark;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.failover.placement.Processors;
+import dev.magpie.server.failover.takeover.FailoverController;
+import dev.magpie.server.failover.takeover.LogState;
+import dev.magpie.server.pipeline.shard.WindowPart;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

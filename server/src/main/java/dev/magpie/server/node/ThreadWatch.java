@@ -2,8 +2,8 @@ package dev.magpie.server.node;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.magpie.server.runtime.ThreadLoop;
-import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.contracts.runtime.ThreadLoop;
+import dev.magpie.server.contracts.runtime.Threads;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;

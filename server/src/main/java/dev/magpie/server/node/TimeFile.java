@@ -2,7 +2,7 @@ package dev.magpie.server.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.contracts.runtime.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

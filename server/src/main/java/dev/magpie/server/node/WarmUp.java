@@ -3,14 +3,14 @@ package dev.magpie.server.node;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
-import dev.magpie.server.baseline.Baseline;
-import dev.magpie.server.cluster.Role;
 import dev.magpie.server.config.NodeConfig;
-import dev.magpie.server.publish.Results;
-import dev.magpie.server.publish.SummaryWriter;
-import dev.magpie.server.runtime.Threads;
-import dev.magpie.server.shard.Rehearsal;
-import dev.magpie.server.shard.WindowPart;
+import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.runtime.Threads;
+import dev.magpie.server.pipeline.baseline.Baseline;
+import dev.magpie.server.pipeline.publish.Results;
+import dev.magpie.server.pipeline.publish.SummaryWriter;
+import dev.magpie.server.pipeline.shard.GroupWarmUp;
+import dev.magpie.server.pipeline.shard.WindowPart;
 import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a {@link Rehearsal} while a node joins. Only rebalancing waits for it. */
+/** Runs a {@link GroupWarmUp} while a node joins. Only rebalancing waits for it. */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -89,7 +89,7 @@ final class WarmUp {
   private static void run() {
     long beganNanos = System.nanoTime();
     try {
-      publish(Rehearsal.LAYOUT, Rehearsal.run(() -> needless.getAsBoolean()));
+      publish(GroupWarmUp.LAYOUT, GroupWarmUp.run(() -> needless.getAsBoolean()));
       LOG.info("Warmed up in {} ms", (System.nanoTime() - beganNanos) / 1_000_000);
     } catch (CancellationException e) {
       LOG.info("Real traffic has come, so the warm-up ends early");

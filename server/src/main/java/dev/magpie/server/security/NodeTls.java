@@ -38,7 +38,7 @@ public final class NodeTls {
   private final SslContext server;
   private final SslContext client;
   private final SSLContext forSockets;
-  private final Lobby strangers = new Lobby(MAX_STRANGERS);
+  private final HandshakeLimiter strangers = new HandshakeLimiter(MAX_STRANGERS);
   private long nextWarningNanos = System.nanoTime();
 
   public NodeTls(SecurityFiles files) throws IOException {

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TextFiles;
-import dev.magpie.server.runtime.Threads;
+import dev.magpie.server.contracts.runtime.Threads;
 import dev.magpie.server.security.AuditLog.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
-import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.HeapShares;
 import org.junit.jupiter.api.Test;
 
 class HeapSharesTest {

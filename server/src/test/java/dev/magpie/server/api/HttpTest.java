@@ -14,7 +14,7 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
-import dev.magpie.server.runtime.NoAnswer;
+import dev.magpie.server.contracts.runtime.NoAnswer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

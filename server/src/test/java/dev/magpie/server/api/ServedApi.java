@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.FreePorts;
 import dev.magpie.server.api.port.ApiServer;
-import dev.magpie.server.net.EventLoops;
+import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.security.ApiSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,10 +2,10 @@ package dev.magpie.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.cluster.Availability;
-import dev.magpie.server.cluster.Copies;
-import dev.magpie.server.cluster.Member;
-import dev.magpie.server.cluster.Role;
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.Copies;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Role;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
-import dev.magpie.server.cluster.Role;
-import dev.magpie.server.log.StorageEngine;
+import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.log.StorageEngine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

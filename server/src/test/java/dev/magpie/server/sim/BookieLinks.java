@@ -1,12 +1,12 @@
 package dev.magpie.server.sim;
 
-import dev.magpie.server.storage.fleet.Bookies;
-import dev.magpie.server.storage.fleet.Bookies.Added;
-import dev.magpie.server.storage.fleet.Bookies.Answer;
-import dev.magpie.server.storage.fleet.Bookies.Knows;
-import dev.magpie.server.storage.fleet.Fleet.Report;
-import dev.magpie.server.storage.fleet.LedgerEntry;
-import dev.magpie.server.storage.manifest.LedgerIds;
+import dev.magpie.server.engine.storage.fleet.Bookies;
+import dev.magpie.server.engine.storage.fleet.Bookies.Added;
+import dev.magpie.server.engine.storage.fleet.Bookies.Answer;
+import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
+import dev.magpie.server.engine.storage.fleet.Fleet.Report;
+import dev.magpie.server.engine.storage.fleet.LedgerEntry;
+import dev.magpie.server.engine.storage.manifest.LedgerIds;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;

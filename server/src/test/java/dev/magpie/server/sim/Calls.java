@@ -1,8 +1,8 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.node.Core;
-import dev.magpie.server.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

@@ -13,7 +13,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
-import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.sim.PatchedClasses.Edit;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Retries that come after their sessions have expired. The model objects if one is saved twice. */
 @Tag("slow")
 class ExpiryScenariosTest {
-  private static final String SESSION = "src/main/java/dev/magpie/server/shard/session/";
+  private static final String SESSION = "src/main/java/dev/magpie/server/pipeline/shard/session/";
 
   @Test
   void noRetryIsSavedTwiceAtAnyAge() {

@@ -12,7 +12,7 @@ import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.Spans;
-import dev.magpie.server.cluster.Ownership;
+import dev.magpie.server.contracts.cluster.Ownership;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;

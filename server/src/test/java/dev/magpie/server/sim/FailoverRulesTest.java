@@ -29,10 +29,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Execution(ExecutionMode.CONCURRENT)
 class FailoverRulesTest {
   private static final String SERVER = "src/main/java/dev/magpie/server/";
-  private static final String DETECTOR = "takeover/FailureDetector";
-  private static final String STANDBY = "takeover/Standby";
-  private static final String CONTROLLER = "takeover/FailoverController";
-  private static final String OWNED = "takeover/OwnedLogs";
+  private static final String DETECTOR = "failover/takeover/FailureDetector";
+  private static final String STANDBY = "failover/takeover/Standby";
+  private static final String CONTROLLER = "failover/takeover/FailoverController";
+  private static final String OWNED = "failover/takeover/OwnedLogs";
 
   /** The scenario is named by the start of its class's name and of its own. */
   record Rule(String name, String scenario, String file, String text, String without) {
@@ -102,7 +102,7 @@ class FailoverRulesTest {
             "a recovery whose thread stands still is a stall",
             "Failover.anOwnerThatHangsInItsRecovery",
             OWNED,
-            "owned.tenure.isOpen() ? owned.tenure.uncheckedMs() : loop.nowMs() - owned.servedMs",
+            "owned.term.isOpen() ? owned.term.uncheckedMs() : loop.nowMs() - owned.servedMs",
             "owned.lastFailure == null ? 0 : loop.nowMs() - owned.servedMs"),
         new Rule(
             "one long step is no stall",
@@ -168,7 +168,7 @@ class FailoverRulesTest {
             "that time goes on while it opens the log again",
             "Stutter.aLateFailureOfItsWriter",
             OWNED,
-            "next.succeed(owned.tenure);",
+            "next.succeed(owned.term);",
             ""),
         new Rule(
             "only a calm standby holds that against it",
@@ -203,7 +203,7 @@ class FailoverRulesTest {
         new Rule(
             "the deadline counts from the window's end, whatever the grace",
             "Stutter.aLongerGrace",
-            "takeover/ResultDeadline",
+            "failover/takeover/ResultDeadline",
             "leavesRoom ?",
             "false ?"),
         new Rule(
@@ -240,32 +240,32 @@ class FailoverRulesTest {
             "a late loop is a stall",
             "Failover.anOwnerWhoseGroupsHang",
             OWNED,
-            "Math.max(tenure.loopDelayMs(),",
+            "Math.max(term.loopDelayMs(),",
             "Math.max(0,"),
         new Rule(
             "a hindrance is a stall",
             "Failover.aPublisherToWhichNoParts",
             OWNED,
-            "tenure.hinderedMs()",
+            "term.hinderedMs()",
             "0"),
         new Rule(
             "an entry that no member answers is a stall",
             "Overload.fullMachinesRelieveALoneStruggler",
-            "storage/LedgerLogStore",
+            "engine/storage/LedgerLogStore",
             "shared.writers().unansweredMs()",
             "0"),
         new Rule(
             "bookies that are out of reach are a stall",
             "Failover.anOwnerThatReachesNoOtherBookie",
-            "storage/LedgerLogStore",
+            "engine/storage/LedgerLogStore",
             "health.delayMs()",
             "0"),
         new Rule(
             "a wait for slow disks is no stall",
             "Failover.aQuorumThatNeedsASlowDisk",
             OWNED,
-            "tenure.hinderedMs()",
-            "tenure.appendDelayMs()"),
+            "term.hinderedMs()",
+            "term.appendDelayMs()"),
         new Rule(
             "silence counts only while most of the panel answers",
             "Failover.aSplitOfThePeerNetwork",
@@ -312,7 +312,7 @@ class FailoverRulesTest {
             "a publisher needs a session",
             "Failover.aPublisherThatHasLostItsSession",
             DETECTOR,
-            "log.equals(Context.RESULTS_LOG)",
+            "contracts.log.equals(Context.RESULTS_LOG)",
             "false"),
         new Rule(
             "overdue work for the compute threads is a stall",
@@ -341,7 +341,7 @@ class FailoverRulesTest {
         new Rule(
             "probation lasts while the links flap",
             "Failover.aNodeOnAFlappingLink",
-            "takeover/Probation",
+            "failover/takeover/Probation",
             "!linksAreSteadyFor.test(trialPauseMs())",
             "false"),
         new Rule(
@@ -395,7 +395,7 @@ class FailoverRulesTest {
         new Rule(
             "an unready node stands by last",
             "Failover.aColdNode",
-            "placement/StandbyLines",
+            "failover/placement/StandbyLines",
             "node.availability() == Availability.UNREADY",
             "false"),
         new Rule(
@@ -419,13 +419,13 @@ class FailoverRulesTest {
         new Rule(
             "the penalty for losing a log doubles",
             "Failover.aNodeThatKeepsFailing",
-            "takeover/Probation",
+            "failover/takeover/Probation",
             "relapse ?",
             "false ?"),
         new Rule(
             "probation ends with trials of speed",
             "Overload.aSlowNodeGetsNoLogBack",
-            "takeover/Probation",
+            "failover/takeover/Probation",
             "speed >= FAST_ENOUGH",
             "true"),
         new Rule(
@@ -437,7 +437,7 @@ class FailoverRulesTest {
         new Rule(
             "the voters' leader owns no logs",
             "Failover.theFailureOfTheVotersLeader",
-            "placement/Placement",
+            "failover/placement/Placement",
             "awayFromLeader(candidates)",
             "candidates"));
   }

@@ -8,9 +8,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
-import dev.magpie.server.cluster.Member;
-import dev.magpie.server.placement.Placement;
-import dev.magpie.server.takeover.FailoverController.Cause;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.failover.placement.Placement;
+import dev.magpie.server.failover.takeover.FailoverController.Cause;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

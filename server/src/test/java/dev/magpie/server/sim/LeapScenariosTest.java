@@ -1,5 +1,7 @@
 package dev.magpie.server.sim;
 
+import static dev.magpie.server.contracts.time.ClusterClock.AGREEMENT_MS;
+import static dev.magpie.server.contracts.time.ClusterClock.MAX_LEAP_WINDOWS;
 import static dev.magpie.server.sim.RetentionScenariosTest.SERVED;
 import static dev.magpie.server.sim.RetentionScenariosTest.restartAll;
 import static dev.magpie.server.sim.RetentionScenariosTest.statusesOf;
@@ -9,8 +11,6 @@ import static dev.magpie.server.sim.Scenario.PROMPT_MS;
 import static dev.magpie.server.sim.Scenario.assertCompleteFor;
 import static dev.magpie.server.sim.Scenario.resultsWithin;
 import static dev.magpie.server.sim.Scenario.settled;
-import static dev.magpie.server.time.ClusterClock.AGREEMENT_MS;
-import static dev.magpie.server.time.ClusterClock.MAX_LEAP_WINDOWS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

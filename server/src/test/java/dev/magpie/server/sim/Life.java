@@ -1,9 +1,9 @@
 package dev.magpie.server.sim;
 
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.node.Core;
-import dev.magpie.server.runtime.Loop;
-import dev.magpie.server.runtime.Peers;
-import dev.magpie.server.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;

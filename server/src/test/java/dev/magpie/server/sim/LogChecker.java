@@ -2,10 +2,10 @@ package dev.magpie.server.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.magpie.server.storage.fleet.LedgerEntry;
-import dev.magpie.server.storage.manifest.Manifest;
-import dev.magpie.server.storage.manifest.Manifests;
-import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.engine.storage.fleet.LedgerEntry;
+import dev.magpie.server.engine.storage.manifest.Manifest;
+import dev.magpie.server.engine.storage.manifest.Manifests;
+import dev.magpie.server.engine.storage.manifest.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -3,12 +3,12 @@ package dev.magpie.server.sim;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.server.Context;
-import dev.magpie.server.cluster.Availability;
-import dev.magpie.server.cluster.ClusterView;
-import dev.magpie.server.cluster.Directory;
-import dev.magpie.server.cluster.Guidance;
-import dev.magpie.server.cluster.Member;
-import dev.magpie.server.cluster.Ownership;
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Directory;
+import dev.magpie.server.contracts.cluster.Guidance;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Ownership;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -16,7 +16,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
-import dev.magpie.server.log.LogStore;
+import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.summary.RangeSummary;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;

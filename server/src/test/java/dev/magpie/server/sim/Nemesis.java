@@ -1,7 +1,7 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.server.Context;
-import dev.magpie.server.placement.Drains;
+import dev.magpie.server.failover.placement.Drains;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package dev.magpie.server.sim;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.http.Request;
-import dev.magpie.server.log.LogException;
-import dev.magpie.server.runtime.Loop;
-import dev.magpie.server.runtime.NoAnswer;
-import dev.magpie.server.runtime.Peers;
+import dev.magpie.server.contracts.log.LogException;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.NoAnswer;
+import dev.magpie.server.contracts.runtime.Peers;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A publisher begins its tenure with windows that have ended already. */
+/** A publisher begins its term with windows that have ended already. */
 class NewPublisherScenariosTest {
   private static final long PARTIAL_AFTER_MS = 8000;
 

@@ -4,7 +4,7 @@ import static dev.magpie.protocol.Durations.FOREVER_MS;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
-import dev.magpie.server.cluster.Readiness;
+import dev.magpie.server.contracts.cluster.Readiness;
 import java.util.List;
 
 /** The cluster of one run. Its first nodes are the voters; its last may own no shards. */

@@ -34,7 +34,7 @@ class PlantedBugsTest {
   private static final long SEEDS = 2000;
   private static final String SERVER = "src/main/java/dev/magpie/server/";
   private static final String SUMMARY = "../summary/src/main/java/dev/magpie/summary/";
-  private static final String STORAGE = SERVER + "storage/";
+  private static final String STORAGE = SERVER + "engine/storage/";
 
   record Bug(String name, List<Promise> breaks, Edit... edits) {
     @Override
@@ -49,67 +49,71 @@ class PlantedBugsTest {
             "answering before the entry is durable",
             List.of(TRUE_RECEIPT),
             new Edit(
-                SERVER + "shard/GroupOwner.java",
+                SERVER + "pipeline/shard/GroupOwner.java",
                 "answers.add(() -> letter.answer().complete(dating));",
                 "letter.answer().complete(dating);")),
         new Bug(
             "merging a shard twice",
             List.of(COUNTED_ONCE),
-            new Edit(SERVER + "fold/Gathering.java", "!covered.overlaps(shards)", "true"),
+            new Edit(
+                SERVER + "pipeline/fold/WindowCollector.java", "!covered.overlaps(shards)", "true"),
             new Edit(SUMMARY + "ShardSet.java", "if (overlaps(other))", "if (false)")),
         new Bug(
             "skipping a shard's events",
             List.of(COUNTED_ONCE),
             new Edit(
-                SERVER + "shard/WindowRecorder.java",
+                SERVER + "pipeline/shard/WindowRecorder.java",
                 "if (mayCount(head, open)) {",
                 "if (firstShard > 0 && mayCount(head, open)) {")),
         new Bug(
             "skipping a group whose part must be made again",
             List.of(COUNTED_ONCE),
-            new Edit(SERVER + "shard/SealedParts.java", "gap.contains(window)", "true")),
+            new Edit(SERVER + "pipeline/shard/SealedParts.java", "gap.contains(window)", "true")),
         new Bug(
             "a high-water mark for retries",
             List.of(TRUE_RECEIPT),
             new Edit(
-                SERVER + "shard/session/Session.java",
+                SERVER + "pipeline/shard/session/Session.java",
                 "sequenceAt(place) == sequence ? place",
                 "sequenceAt(place) >= sequence ? place")),
         new Bug(
             "a receipt for other events under a used number",
             List.of(TRUE_RECEIPT),
             new Edit(
-                SERVER + "shard/session/Sessions.java",
+                SERVER + "pipeline/shard/session/Sessions.java",
                 "session.digestAt(place) != label.digest()",
                 "false")),
         new Bug(
             "taking a number only in the groups that get events",
             List.of(SAVED_ONCE, TRUE_RECEIPT),
             new Edit(
-                SERVER + "ingest/Piece.java",
+                SERVER + "pipeline/ingest/Piece.java",
                 "else if (numbered || slot == 0)",
                 "else if (false)")),
         new Bug(
             "forgetting the batches since the checkpoint",
             List.of(SAVED_ONCE),
             new Edit(
-                SERVER + "shard/GroupState.java", "sessions.add(batch, entry.open(), next);", "")),
+                SERVER + "pipeline/shard/GroupState.java",
+                "sessions.add(batch, entry.open(), next);",
+                "")),
         new Bug(
             "sealing early although a sender is late",
             List.of(SEALED_ON_TIME),
-            new Edit(SERVER + "shard/ClosingRule.java", "if (!awaited.late())", "if (true)")),
+            new Edit(
+                SERVER + "pipeline/shard/ClosingRule.java", "if (!awaited.late())", "if (true)")),
         new Bug(
             "a latency bound that is too narrow",
             List.of(BOUNDS_HOLD),
             new Edit(
-                SERVER + "publish/Results.java",
+                SERVER + "pipeline/publish/Results.java",
                 "found.lower(), found.upper()",
                 "found.lower(), found.value()")),
         new Bug(
             "a count bound that is too narrow",
             List.of(BOUNDS_HOLD),
             new Edit(
-                SERVER + "publish/Results.java",
+                SERVER + "pipeline/publish/Results.java",
                 "answer.unlistedUpper()",
                 "Math.max(0, answer.unlistedUpper() - 1)")),
         new Bug(
@@ -123,25 +127,25 @@ class PlantedBugsTest {
             "publishing the last window again after a takeover",
             List.of(PUBLISHED_ONCE),
             new Edit(
-                SERVER + "publish/Publisher.java",
-                "nextToGather = context.firstWindow() + tenure.nextIndex();",
-                "nextToGather = context.firstWindow() + Math.max(0, tenure.nextIndex() - 1);"),
+                SERVER + "pipeline/publish/Publisher.java",
+                "nextToGather = context.firstWindow() + term.nextIndex();",
+                "nextToGather = context.firstWindow() + Math.max(0, term.nextIndex() - 1);"),
             new Edit(
-                SERVER + "publish/Publisher.java",
-                "window != context.firstWindow() + tenure.nextIndex()",
+                SERVER + "pipeline/publish/Publisher.java",
+                "window != context.firstWindow() + term.nextIndex()",
                 "false")),
         new Bug(
             "showing a result before it is durable",
             List.of(PUBLISHED_ONCE),
             new Edit(
-                SERVER + "publish/Publisher.java",
+                SERVER + "pipeline/publish/Publisher.java",
                 "() -> feed.learnFromLog(window, json, head.expired()));",
                 "() -> {}); feed.learnFromLog(window, json, head.expired());")),
         new Bug(
             "naming a summary before it is durable",
             List.of(Promise.SUMMARY_STORED),
             new Edit(
-                SERVER + "publish/SummaryWriter.java",
+                SERVER + "pipeline/publish/SummaryWriter.java",
                 "} else if (log.isReady()) {",
                 "} else if (log.isReady()) { ref.complete(SummaryRef.inLog(log.end()));")),
         new Bug(
@@ -152,43 +156,43 @@ class PlantedBugsTest {
             "trimming what is not published",
             List.of(RETAINED),
             new Edit(
-                SERVER + "shard/GroupOwner.java",
+                SERVER + "pipeline/shard/GroupOwner.java",
                 "Math.min(published.getAsLong() + 1, parts.sealedBelow())",
                 "parts.sealedBelow()")),
         new Bug(
             "ageing events by the date",
             List.of(RETAINED),
             new Edit(
-                SERVER + "shard/GroupOwner.java",
+                SERVER + "pipeline/shard/GroupOwner.java",
                 "state.advanceStamp(served.ms(),",
                 "state.advanceStamp(context.timeMs(),")),
         new Bug(
             "ageing results by the date",
             List.of(RETAINED),
             new Edit(
-                SERVER + "publish/Publisher.java",
+                SERVER + "pipeline/publish/Publisher.java",
                 "= expiry.head(ration.spell());",
-                "= new ResultEntry.Head(new dev.magpie.server.retention.Stamp(context.timeMs(),"
+                "= new ResultEntry.Head(new dev.magpie.server.pipeline.retention.Stamp(context.timeMs(),"
                     + " feed.latest() + 1), expiry.head(ration.spell()).expired());")),
         new Bug(
             "believing one voter's clock",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
             new Edit(
-                SERVER + "time/ClusterClock.java",
+                SERVER + "contracts/time/ClusterClock.java",
                 "slew(poll);",
-                "time.leapBy(Math.max(0, time.aheadMs(poll.replies().get(0).clock())));")),
+                "contracts.time.leapBy(Math.max(0, time.aheadMs(poll.replies().get(0).clock())));")),
         new Bug(
             "leaping as soon as all clocks agree",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
             new Edit(
-                SERVER + "time/Leaps.java",
+                SERVER + "contracts/time/Leaps.java",
                 "Math.min(agreement.forMs(), poll.agreedForMs()) > AGREEMENT_MS",
                 "true")),
         new Bug(
             "a voter that starts from its own clock",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
             new Edit(
-                SERVER + "time/ClusterClock.java",
+                SERVER + "contracts/time/ClusterClock.java",
                 "private void start(Poll poll) {",
                 "private void start(Poll poll) { time.begin(wall.millis(), false);")));
   }

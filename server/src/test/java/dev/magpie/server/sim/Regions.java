@@ -1,7 +1,7 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.cluster.RegionRegistry;
+import dev.magpie.server.contracts.cluster.RegionRegistry;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

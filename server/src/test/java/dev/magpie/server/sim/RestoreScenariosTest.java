@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Restore;
+import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.node.Core;
-import dev.magpie.server.runtime.Retry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

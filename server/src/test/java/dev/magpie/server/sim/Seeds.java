@@ -81,7 +81,8 @@ public final class Seeds {
   static void silenceNodes() {
     // SLF4J starts under this lock, and hands out stand-ins to other threads meanwhile.
     synchronized (LoggerFactory.class) {
-      for (String part : new String[] {"placement", "takeover", "publish", "storage", "time"}) {
+      for (String part :
+          new String[] {"failover", "pipeline.publish", "engine.storage", "contracts.time"}) {
         ((Logger) LoggerFactory.getLogger("dev.magpie.server." + part)).setLevel(Level.OFF);
       }
     }

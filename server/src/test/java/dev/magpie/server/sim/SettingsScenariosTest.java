@@ -11,7 +11,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
-import dev.magpie.server.cluster.SharedSettings;
+import dev.magpie.server.contracts.cluster.SharedSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,15 +1,15 @@
 package dev.magpie.server.sim;
 
-import dev.magpie.server.storage.LedgerLogStore;
-import dev.magpie.server.storage.bookie.BookieGuard;
-import dev.magpie.server.storage.bookie.Repair;
-import dev.magpie.server.storage.fleet.Bookies;
-import dev.magpie.server.storage.fleet.Bookies.Added;
-import dev.magpie.server.storage.fleet.Bookies.Answer;
-import dev.magpie.server.storage.fleet.Bookies.Knows;
-import dev.magpie.server.storage.fleet.Fleet.Report;
-import dev.magpie.server.storage.fleet.LedgerEntry;
-import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.engine.storage.LedgerLogStore;
+import dev.magpie.server.engine.storage.bookie.BookieGuard;
+import dev.magpie.server.engine.storage.bookie.Repair;
+import dev.magpie.server.engine.storage.fleet.Bookies;
+import dev.magpie.server.engine.storage.fleet.Bookies.Added;
+import dev.magpie.server.engine.storage.fleet.Bookies.Answer;
+import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
+import dev.magpie.server.engine.storage.fleet.Fleet.Report;
+import dev.magpie.server.engine.storage.fleet.LedgerEntry;
+import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

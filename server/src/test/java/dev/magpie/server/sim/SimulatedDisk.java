@@ -1,7 +1,7 @@
 package dev.magpie.server.sim;
 
-import dev.magpie.server.storage.bookie.LocalStore;
-import dev.magpie.server.storage.fleet.LedgerEntry;
+import dev.magpie.server.engine.storage.bookie.LocalStore;
+import dev.magpie.server.engine.storage.fleet.LedgerEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

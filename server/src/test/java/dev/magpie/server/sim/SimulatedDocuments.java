@@ -1,7 +1,7 @@
 package dev.magpie.server.sim;
 
-import dev.magpie.server.cluster.Documents;
-import dev.magpie.server.cluster.Documents.Document;
+import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.cluster.Documents.Document;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

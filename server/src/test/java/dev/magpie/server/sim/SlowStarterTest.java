@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.cluster.Availability;
-import dev.magpie.server.cluster.Member;
-import dev.magpie.server.runtime.Loop;
-import dev.magpie.server.runtime.Peers;
-import dev.magpie.server.time.ClusterClock;
-import dev.magpie.server.time.ClusterClock.Voter;
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.contracts.time.ClusterClock;
+import dev.magpie.server.contracts.time.ClusterClock.Voter;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;

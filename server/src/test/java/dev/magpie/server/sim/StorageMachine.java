@@ -1,7 +1,7 @@
 package dev.magpie.server.sim;
 
-import dev.magpie.server.storage.LedgerLogStore;
-import dev.magpie.server.storage.fleet.OwnFleet;
+import dev.magpie.server.engine.storage.LedgerLogStore;
+import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.magpie.server.sim;
 
 import dev.magpie.server.Context;
-import dev.magpie.server.cluster.Role;
-import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.engine.storage.manifest.Segment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

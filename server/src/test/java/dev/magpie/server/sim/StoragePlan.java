@@ -1,6 +1,6 @@
 package dev.magpie.server.sim;
 
-import dev.magpie.server.storage.LogSettings;
+import dev.magpie.server.engine.storage.LogSettings;
 import java.util.List;
 
 /**

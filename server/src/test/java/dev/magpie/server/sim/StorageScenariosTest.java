@@ -12,9 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
-import dev.magpie.server.log.LogWriter;
-import dev.magpie.server.storage.manifest.LedgerIds;
-import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.contracts.log.LogWriter;
+import dev.magpie.server.engine.storage.manifest.LedgerIds;
+import dev.magpie.server.engine.storage.manifest.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -184,7 +184,7 @@ class StorageScenariosTest {
     world.demandRecovery();
   }
 
-  /** As by the late takeover of an earlier tenure on the same node. */
+  /** As by the late takeover of an earlier term on the same node. */
   @RepeatedTest(SEEDS)
   void anIdleLogWhoseWriterWasOustedStillRollsOverAfterARestart() {
     Simulation world = new Simulation(new Scheduler(seed, line -> {}), Plan.of(3, HOUR_MS, 8000));

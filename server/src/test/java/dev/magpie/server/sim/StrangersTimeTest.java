@@ -2,13 +2,13 @@ package dev.magpie.server.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.cluster.Availability;
-import dev.magpie.server.cluster.Member;
-import dev.magpie.server.cluster.Role;
-import dev.magpie.server.runtime.Loop;
-import dev.magpie.server.runtime.Peers;
-import dev.magpie.server.storage.MemoryDocuments;
-import dev.magpie.server.time.ClusterClock;
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.contracts.time.ClusterClock;
+import dev.magpie.server.engine.storage.MemoryDocuments;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;

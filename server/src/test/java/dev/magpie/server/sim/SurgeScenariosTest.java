@@ -9,7 +9,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
-import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.HeapShares;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
-import dev.magpie.server.publish.ResultFeed;
-import dev.magpie.server.storage.manifest.Segment;
+import dev.magpie.server.engine.storage.manifest.Segment;
+import dev.magpie.server.pipeline.publish.ResultFeed;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;

@@ -1,11 +1,11 @@
 package dev.magpie.server.sim;
 
-import dev.magpie.server.log.DurableMark;
-import dev.magpie.server.log.LogException;
-import dev.magpie.server.log.LogStore;
-import dev.magpie.server.log.LogWriter;
-import dev.magpie.server.log.LostEntries;
-import dev.magpie.server.storage.manifest.Manifest;
+import dev.magpie.server.contracts.log.DurableMark;
+import dev.magpie.server.contracts.log.LogException;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.contracts.log.LogWriter;
+import dev.magpie.server.contracts.log.LostEntries;
+import dev.magpie.server.engine.storage.manifest.Manifest;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;

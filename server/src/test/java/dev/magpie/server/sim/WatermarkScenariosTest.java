@@ -9,7 +9,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult.Sources;
 import dev.magpie.server.Context;
-import dev.magpie.server.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.sim.Model.Published;
 import java.util.Collections;
 import java.util.List;

@@ -2,17 +2,18 @@ package dev.magpie.lab.torture.nemesis;
 
 /** An exact moment in a node's work: the entry to a method, perhaps from a certain class. */
 enum Moment {
-  UNACKNOWLEDGED("between durable and acknowledged", "shard.Inbox", "answered", ""),
-  BEFORE_SEAL("just before a seal", "shard.GroupState", "sealBelow", ""),
-  AFTER_SEAL("once a seal is durable", "shard.SealedParts", "sealBelow", ""),
-  NODE_FOLD("in a node's fold", "shard.WindowPart", "fold", "fold.NodeFold"),
-  ROOT_FOLD("in the root's fold", "shard.WindowPart", "root", "publish.Publisher"),
+  UNACKNOWLEDGED("between durable and acknowledged", "pipeline.shard.Inbox", "answered", ""),
+  BEFORE_SEAL("just before a seal", "pipeline.shard.GroupState", "sealBelow", ""),
+  AFTER_SEAL("once a seal is durable", "pipeline.shard.SealedParts", "sealBelow", ""),
+  NODE_FOLD("in a node's fold", "pipeline.shard.WindowPart", "fold", "pipeline.fold.NodeFold"),
+  ROOT_FOLD(
+      "in the root's fold", "pipeline.shard.WindowPart", "root", "pipeline.publish.Publisher"),
   UNSHOWN(
       "between storing a result and showing it",
-      "publish.ResultFeed",
+      "pipeline.publish.ResultFeed",
       "learn",
-      "publish.Publisher"),
-  TAKEOVER("in a takeover", "storage.fleet.Recovery", "endAt", "");
+      "pipeline.publish.Publisher"),
+  TAKEOVER("in a takeover", "engine.storage.fleet.Recovery", "endAt", "");
 
   private static final String SERVER = "dev.magpie.server.";
 

@@ -9,7 +9,7 @@ import dev.magpie.server.api.FairBudget.Caller;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.Grant;
-import dev.magpie.server.security.Lobby;
+import dev.magpie.server.security.HandshakeLimiter;
 import dev.magpie.server.security.Scope;
 import dev.magpie.server.security.Tokens;
 import io.netty.buffer.ByteBuf;
@@ -40,7 +40,7 @@ final class Gate implements HeldBytes.Holder {
   static final class Port {
     private final InetSocketAddress address;
     private final @Nullable ApiSecurity security;
-    private final Lobby strangers;
+    private final HandshakeLimiter strangers;
     // No scope gets every connection, so that readers cannot shut out senders, nor either an admin.
     // Nor does one token get all of a scope's.
     private final Map<Scope, FairBudget> shares = new EnumMap<>(Scope.class);
@@ -55,7 +55,7 @@ final class Gate implements HeldBytes.Holder {
       this.address = address;
       this.security = security;
       int quarter = limits.connections() / 4;
-      strangers = new Lobby(quarter);
+      strangers = new HandshakeLimiter(quarter);
       mostAbandonedSends = Math.max(1, limits.connections() / 2);
       for (Scope scope : Scope.values()) {
         shares.put(scope, new FairBudget(limits.connections() - quarter, 31));

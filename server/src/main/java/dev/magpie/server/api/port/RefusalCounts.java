@@ -3,7 +3,7 @@ package dev.magpie.server.api.port;
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.metrics.Page;
+import dev.magpie.server.api.metrics.Page;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.Map;

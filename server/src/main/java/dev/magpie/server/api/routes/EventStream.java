@@ -8,7 +8,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Backend.Published;
 import dev.magpie.server.api.http.StreamedBody;
-import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;

@@ -5,7 +5,7 @@ import com.google.common.net.PercentEscaper;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
-import dev.magpie.server.otlp.Encoding;
+import dev.magpie.server.api.otlp.Encoding;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.nio.ByteBuffer;

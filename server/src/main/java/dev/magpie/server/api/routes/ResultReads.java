@@ -14,7 +14,7 @@ import dev.magpie.server.api.Backend.Published;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.StreamedBody;
-import dev.magpie.server.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Loop;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;

@@ -1,6 +1,6 @@
 package org.apache.zookeeper.server.quorum;
 
-import dev.magpie.server.net.CheckedSocket;
+import dev.magpie.server.engine.net.CheckedSocket;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.net.Socket;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.metrics.Page;
+import dev.magpie.server.api.metrics.Page;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 

@@ -1,0 +1,70 @@
+package dev.magpie.server.api.otlp;
+
+import dev.magpie.server.api.metrics.Page;
+import java.net.SocketAddress;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Counts and logs what becomes of the spans that this node gets. An export succeeds whatever is
+ * left out of it, and few exporters show the answer, so this is where a loss is seen. Thread-safe.
+ */
+public final class SpanCounts {
+  private static final Logger LOG = LoggerFactory.getLogger(SpanCounts.class);
+  private static final long LOG_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final class Tally {
+    long spans;
+    long nextLogNanos = System.nanoTime();
+  }
+
+  private final Map<Omission, Tally> omitted = new EnumMap<>(Omission.class);
+  private long accepted;
+
+  /** Takes an export that is answered with success. Any other comes again, or is a refusal. */
+  public synchronized void add(ExportReport report, SocketAddress caller) {
+    accepted += report.accepted();
+    report.omitted().forEach((reason, some) -> add(reason, some, caller));
+  }
+
+  private void add(Omission reason, ExportReport.Omitted some, SocketAddress caller) {
+    Tally tally = tallyOf(reason);
+    tally.spans += some.spans();
+    long now = System.nanoTime();
+    if (now - tally.nextLogNanos >= 0) {
+      tally.nextLogNanos = now + LOG_PAUSE_NANOS;
+      LOG.atLevel(reason == Omission.NOT_SERVER ? Level.INFO : Level.WARN)
+          .log(
+              "{} {} spans from {} ({}, {} so far; logged once a minute): {}",
+              reason.isRejection() ? "Rejected" : "Ignored",
+              some.spans(),
+              caller,
+              reason.label(),
+              tally.spans,
+              some.detail());
+    }
+  }
+
+  private Tally tallyOf(Omission reason) {
+    return omitted.computeIfAbsent(reason, first -> new Tally());
+  }
+
+  /** Zeros too, since Prometheus sees no rise in a series that begins with it. */
+  public synchronized void writeTo(Page page) {
+    page.counter("accepted_spans", "Spans that are saved, those of retries too.", accepted);
+    for (Omission reason : Omission.values()) {
+      page.counter(
+          reason.isRejection() ? "rejected_spans" : "ignored_spans",
+          reason.isRejection()
+              ? "Server spans that are lost."
+              : "Spans that were not taken for requests.",
+          tallyOf(reason).spans,
+          "reason",
+          reason.label());
+    }
+  }
+}

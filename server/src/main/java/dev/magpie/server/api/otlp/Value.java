@@ -1,0 +1,34 @@
+package dev.magpie.server.api.otlp;
+
+/**
+ * An attribute's value.
+ *
+ * @param text empty unless it is a string or a number
+ * @param type as a message would name it
+ */
+record Value(String text, String type) {
+  static final Value EMPTY = new Value("", "empty");
+
+  private static final String STRING = "a string";
+  private static final String INTEGER = "an integer";
+
+  static Value of(String text) {
+    return new Value(text, STRING);
+  }
+
+  static Value of(long number) {
+    return new Value(Long.toString(number), INTEGER);
+  }
+
+  static Value ofDouble(double number) {
+    return new Value(Double.toString(number), "a double");
+  }
+
+  static Value ofOtherType(String type) {
+    return new Value("", type);
+  }
+
+  boolean canBeName() {
+    return type.equals(STRING) || type.equals(INTEGER);
+  }
+}

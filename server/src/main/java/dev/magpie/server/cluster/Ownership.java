@@ -1,4 +1,0 @@
-package dev.magpie.server.cluster;
-
-/** Who should be writing a log. The epoch starts at 1 and rises with each claim. */
-public record Ownership(String owner, long epoch) {}

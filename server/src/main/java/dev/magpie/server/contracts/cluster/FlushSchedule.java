@@ -1,0 +1,31 @@
+package dev.magpie.server.contracts.cluster;
+
+/**
+ * The rhythm in which busy groups append, by the cluster's clock. All keep the same, so that their
+ * entries share fsyncs and wake-ups. Nothing relies on it for being right.
+ */
+public final class FlushSchedule {
+  /** An entry costs about the same at any size. This is half of what a receipt may take. */
+  public static final long PERIOD_MS = 50;
+
+  /** Time for a message to reach an owner on a busy machine. */
+  private static final long LEAD_MS = 10;
+
+  /** Time for a node's groups to make their entries of a beat. It divides the period. */
+  private static final long ENTRIES_MS = 10;
+
+  private FlushSchedule() {}
+
+  /**
+   * How long an entry may wait for those of other groups. All nodes then send theirs at the same
+   * moment, so each disk syncs once.
+   */
+  public static long entryWaitMs(long timeMs) {
+    return ENTRIES_MS - Math.floorMod(timeMs, ENTRIES_MS);
+  }
+
+  /** How long until a message must leave that is to reach a group's owner for its next beat. */
+  public static long untilLastCallMs(long timeMs) {
+    return PERIOD_MS - Math.floorMod(timeMs + LEAD_MS, PERIOD_MS);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.magpie.server.engine.metadata;
+
+import static dev.magpie.server.engine.metadata.Metadata.persist;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.magpie.protocol.Json;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.cluster.Documents.Document;
+import dev.magpie.server.contracts.cluster.Member;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What {@code magpie migrate} does to the voters' metadata. Each of its two parts ends with a write
+ * of the charter, before which no node can join. All calls wait for a quorum.
+ */
+public final class MetadataMigration implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataMigration.class);
+  private static final String BOOKKEEPER = "bookkeeper_root";
+  private static final int BYTES_AT_ONCE = 200_000;
+
+  private final NodeConfig config;
+  private final Store store;
+
+  public MetadataMigration(NodeConfig config, Supplier<List<Endpoint>> voters) {
+    this.config = config;
+    this.store = new Store(new StoreSession(config, voters));
+  }
+
+  public boolean hasCluster() throws JoinRefused, InterruptedException {
+    return charter().exists();
+  }
+
+  /** Whether the cluster's logs are still those in an external BookKeeper. */
+  public boolean namesBookKeeper() throws JoinRefused, InterruptedException {
+    return Json.read(charter().bytes(), ObjectNode.class).path("storage").hasNonNull(BOOKKEEPER);
+  }
+
+  /** Call once all logs are in the cluster's own storage. */
+  public void forgetBookKeeper() throws JoinRefused, InterruptedException {
+    while (namesBookKeeper()) {
+      Document old = charter();
+      ObjectNode fields = Json.read(old.bytes(), ObjectNode.class);
+      fields.withObjectProperty("storage").remove(BOOKKEEPER);
+      persist(() -> store.write(Metadata.CHARTER, Json.toBytes(fields), old.version()).get());
+    }
+  }
+
+  /**
+   * Copies a stopped cluster from an external ZooKeeper, unless the voters have it already.
+   *
+   * @param zookeeper as {@code host:port,host:port/root}
+   */
+  public void copyFrom(String zookeeper) throws JoinRefused, IOException, InterruptedException {
+    try (ExternalZooKeeper source = new ExternalZooKeeper(zookeeper)) {
+      String clusterId = source.clusterId();
+      Optional<String> ours = Identity.of(config.dataDir()).map(Identity::clusterId);
+      requireCluster(clusterId, ours, config.dataDir() + " belongs to");
+      if (!hasCluster()) {
+        byte[] charter = source.fence();
+        Map<String, Document> entries = source.entries();
+        persist(() -> store.makeFolder(StoredDocuments.FOLDER).get());
+        for (Map.Entry<String, Document> entry : entries.entrySet()) {
+          persist(() -> copy(entry.getKey(), entry.getValue()));
+        }
+        source.awaitNoNodes();
+        persist(() -> copy(Metadata.CHARTER, new Document(charter, 0)));
+        LOG.info("Copied {} entries of cluster {} to the voters", entries.size() + 1, clusterId);
+      }
+      String held = ExternalZooKeeper.clusterIdIn(charter().bytes());
+      requireCluster(clusterId, Optional.of(held), "the voters hold");
+    }
+  }
+
+  /** Where the members listen for peers, whether they run or not. */
+  public List<String> memberAddresses() throws JoinRefused, InterruptedException {
+    String folder = StoredDirectory.MEMBERS;
+    return persist(() -> store.readAll(folder, store.children(folder).get()).get())
+        .values()
+        .stream()
+        .map(entry -> Json.read(entry.bytes(), Member.class).peerAddress())
+        .toList();
+  }
+
+  private static void requireCluster(String source, Optional<String> found, String holder)
+      throws JoinRefused {
+    if (found.isPresent() && !found.get().equals(source)) {
+      throw new JoinRefused(
+          "%s cluster %s, but that ZooKeeper holds cluster %s"
+              .formatted(holder, found.get(), source));
+    }
+  }
+
+  /**
+   * Epochs, starts and a manifest's pages go by the versions of entries, and only a write raises
+   * one. A storage node's history is written each second, and nothing goes by its version.
+   */
+  private boolean copy(String path, Document entry)
+      throws ExecutionException, InterruptedException {
+    int version = path.startsWith(StoredDocuments.FOLDER + "/storage") ? 0 : entry.version();
+    store.write(path, entry.bytes(), Documents.ABSENT).get();
+    for (int now = store.readLatest(path).get().version(); now < version; ) {
+      int times = Math.min(version - now, 1 + BYTES_AT_ONCE / (entry.bytes().length + 200));
+      store.rewrite(path, entry.bytes(), now, times).get();
+      now = store.readLatest(path).get().version();
+    }
+    return true;
+  }
+
+  private Document charter() throws JoinRefused, InterruptedException {
+    return persist(() -> store.readLatest(Metadata.CHARTER).get());
+  }
+
+  @Override
+  public void close() {
+    store.session().close();
+  }
+}

@@ -1,0 +1,500 @@
+package dev.magpie.server.engine.metadata.voter;
+
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.Ports;
+import dev.magpie.server.contracts.runtime.ResumeGuard;
+import dev.magpie.server.engine.metadata.DurableFiles;
+import dev.magpie.server.engine.metadata.WriteAccess;
+import dev.magpie.server.engine.metadata.voter.Standing.Position;
+import dev.magpie.server.engine.metadata.voter.Standing.Term;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.zookeeper.KeeperException.NoAuthException;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ServerCnxn;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.CheckedFollower;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Follower;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.StateSummary;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * ZooKeeper's server, with the {@link Guard} in its way and quicker to give up on a silent leader.
+ * It only ever waits or goes back to electing, which ZooKeeper must survive anyway.
+ */
+final class GuardedPeer extends QuorumPeer {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedPeer.class);
+
+  // The leader pings twice a tick. Neither a ping nor its answer waits for a disk.
+  private static final int TICK_MS = 200;
+  private static final int LEADER_SILENCE_MS = 500;
+  private static final int FOLLOWERS_SILENCE_MS = 1500;
+  private static final int STALLS_IN_A_SILENCE = 4;
+  private static final long PROOF_NANOS = (FOLLOWERS_SILENCE_MS + 500) * 1_000_000L;
+  private static final int SLOW_DISK_MS = 10_000;
+  private static final int DIAL_LEADER_MS = 1000;
+  private static final int SETTLE_MS = 5000;
+  private static final long STAND_ASIDE_MS = 1000;
+  // The others must first notice that their leader has gone.
+  private static final long LEAVE_TO_OTHERS_MS = 2000;
+
+  private final OtherVoters otherVoters;
+  private final LeaderFitness fitness;
+  private final Guard guard;
+  private volatile @Nullable VoterRun run;
+  private volatile @Nullable Term term;
+  private volatile @Nullable Elections elections;
+  private volatile long promisedEpoch;
+  private volatile long electingSinceNanos = System.nanoTime();
+  // What our leader said when we began to follow it.
+  private @Nullable Standing followed;
+  private boolean standAside;
+  private @Nullable Term watchedTerm;
+  private long watchedSinceNanos;
+  private Guard.Moment watchedMoment;
+  private Map<Long, Endpoint> addressed;
+
+  GuardedPeer(NodeConfig config, OtherVoters otherVoters, LeaderFitness fitness)
+      throws IOException {
+    this.otherVoters = otherVoters;
+    this.fitness = fitness;
+    this.addressed = otherVoters.bySeat();
+    this.guard = new Guard(otherVoters, SETTLE_MS);
+    watchedMoment = guard.now();
+    boolean everywhere = bound(config, 0).getAddress().isAnyLocalAddress();
+    Map<Long, QuorumServer> servers = new HashMap<>();
+    otherVoters
+        .bySeat()
+        .forEach(
+            (number, voter) -> servers.put(number, serverAt(number, voter.host(), voter.ports())));
+    servers.put(
+        otherVoters.number(),
+        serverAt(
+            otherVoters.number(),
+            everywhere ? config.self().host() : config.listen(),
+            config.ports()));
+    setMyid(otherVoters.number());
+    setQuorumVerifier(new QuorumMaj(servers), false);
+    setQuorumListenOnAllIPs(everywhere);
+    setElectionType(3);
+    setTickTime(TICK_MS);
+    setInitLimit(SETTLE_MS / TICK_MS);
+    setSyncLimit(FOLLOWERS_SILENCE_MS / TICK_MS);
+    setConnectToLearnerMasterLimit(DIAL_LEADER_MS / TICK_MS);
+    setMinSessionTimeout(4000);
+    setMaxSessionTimeout(60_000);
+    setDaemon(true);
+  }
+
+  /** Reads the database and the epochs, or throws if they are damaged. */
+  void load(Database database) throws IOException {
+    setTxnFactory(database.files());
+    setZKDatabase(database);
+    initConfigInZKDatabase();
+    try {
+      // The one public way to make the server load and check them without starting.
+      getLastLoggedZxid();
+    } catch (RuntimeException refused) {
+      if (!database.isInitialized() || !hasDataOfALaterEpoch()) {
+        throw refused;
+      }
+    }
+    if (hasDataOfALaterEpoch()) {
+      database.enterEpochOfData();
+    }
+    promisedEpoch = getAcceptedEpoch();
+    // The chain is written first, and has a checksum, which ZooKeeper's files of epochs lack.
+    long epoch = database.history().lastEpoch();
+    if (epoch > getCurrentEpoch() && epoch <= promisedEpoch) {
+      writeEpoch(() -> super.setCurrentEpoch(epoch));
+    }
+    if (hasDataOfALaterEpoch()) {
+      throw new IOException("its data is of a later epoch than it has entered");
+    }
+  }
+
+  private boolean hasDataOfALaterEpoch() throws IOException {
+    return database().epochOfData() > getCurrentEpoch();
+  }
+
+  /** Whether the epoch with which this voter would stand for election is that of its data. */
+  boolean epochFitsHistory() throws IOException {
+    return getCurrentEpoch() == database().history().lastEpoch();
+  }
+
+  Database database() {
+    return (Database) getZkDb();
+  }
+
+  /** Call once enough others have been heard, and tell them before {@link #open}. */
+  void beginRun() throws IOException {
+    run = otherVoters.roster().begin(getMyId());
+  }
+
+  /**
+   * Points ZooKeeper at seats that have moved. Its own reconfiguration would change what a quorum
+   * is, and a restart would leave this voter unproven just when another is.
+   */
+  void followSeats() {
+    Map<Long, Endpoint> now = otherVoters.bySeat();
+    now.forEach(
+        (number, voter) -> {
+          if (!voter.equals(addressed.get(number))) {
+            QuorumServer moved = serverAt(number, voter.host(), voter.ports());
+            QuorumServer known = Objects.requireNonNull(getView().get(number));
+            known.hostname = moved.hostname;
+            known.addr = moved.addr;
+            known.electionAddr = moved.electionAddr;
+          }
+        });
+    addressed = now;
+  }
+
+  boolean isReplaced() {
+    VoterRun own = run;
+    return own != null && otherVoters.roster().isReplaced(own);
+  }
+
+  /** If this voter leads, it sends that one nothing more until it has connected again. */
+  void hangUpOn(long voter) {
+    Leader leading = leader;
+    if (leading != null) {
+      for (LearnerHandler follower : leading.getLearners()) {
+        if (Long.valueOf(voter).equals(follower.getLearnerHandlerInfo().get("sid"))) {
+          follower.shutdown();
+        }
+      }
+    }
+  }
+
+  void open(NodeConfig config) throws IOException {
+    if (config.security() != null) {
+      VoterTls.turnOn(this);
+    }
+    ServerCnxnFactory clients = VoterPorts.forSessions();
+    setCnxnFactory(clients);
+    // No limit for one address: a machine may hold any number of nodes.
+    clients.configure(bound(config, config.ports().metadata()), 0, 1024, false);
+    start();
+  }
+
+  Guard guard() {
+    return guard;
+  }
+
+  boolean serving() {
+    return getZabState() == ZabState.BROADCAST && getPeerState() != ServerState.LOOKING;
+  }
+
+  /**
+   * Call now and then, on one thread. A voter that has gone back in time soon finds its connections
+   * dead. So one that serves on in its term has had a false alarm, and is still proven.
+   */
+  void renewProof() {
+    Term now = serving() ? term : null;
+    if (now == null || !now.equals(watchedTerm)) {
+      watchedTerm = now;
+    } else if (System.nanoTime() - watchedSinceNanos > PROOF_NANOS) {
+      guard.proveAsOf(watchedMoment);
+    } else {
+      return;
+    }
+    watchedSinceNanos = System.nanoTime();
+    watchedMoment = guard.now();
+  }
+
+  /** Call now and then. */
+  void adjustPatience() {
+    Follower following = follower;
+    try {
+      if (following != null && serving() && following.getSocket() != null) {
+        following.getSocket().setSoTimeout(leaderSilenceMs(fitness.usualStallMs()));
+      }
+    } catch (SocketException closed) {
+      LOG.debug("The connection to the leader has just closed", closed);
+    }
+  }
+
+  /** Call now and then, on one thread. */
+  void redialIfStuck() {
+    Elections now = elections;
+    if (now != null) {
+      now.redialIfStuck(getPeerState() == ServerState.LOOKING, System.nanoTime() / 1_000_000);
+    }
+  }
+
+  /** On busy processors a live leader falls silent too, and an election would add to the load. */
+  static int leaderSilenceMs(long usualStallMs) {
+    return (int)
+        Math.min(
+            FOLLOWERS_SILENCE_MS, Math.max(LEADER_SILENCE_MS, STALLS_IN_A_SILENCE * usualStallMs));
+  }
+
+  /** Ends this voter's term, if it leads. */
+  void resign() {
+    ZooKeeperServer server = getActiveServer();
+    if (server instanceof LeaderZooKeeperServer && server.isRunning() && serving()) {
+      LOG.info("This voter stops leading the metadata, because its links are poor");
+      server.shutdown();
+    }
+  }
+
+  Standing standing(List<Fingerprints.Print> prints, List<String> waitingFor) {
+    return new Standing(
+        getMyId(),
+        otherVoters.seating().seats(),
+        otherVoters.seating().recordedHandover(),
+        otherVoters.clusterId(),
+        run,
+        otherVoters.roster().runs(),
+        true,
+        database().history(),
+        guard.proven(),
+        promisedEpoch,
+        term,
+        otherVoters.witness().testify(),
+        otherVoters.attendance().notes(),
+        prints,
+        waitingFor);
+  }
+
+  /** ZooKeeper calls this when, and only when, it promises an epoch that it never has before. */
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    long leaderId = getCurrentVote().getId();
+    VoterRun promisedTo = leaderId == getMyId() ? run : otherVoters.roster().latest(leaderId);
+    Term promise = promisedTo == null ? null : new Term(promisedTo, epoch, position());
+    if (promisedTo != null) {
+      Attendance.Promise note = new Attendance.Promise(epoch, promisedTo.lot());
+      long served = database().history().lastServedEpoch();
+      database().files().write(() -> otherVoters.attendance().promise(note, served));
+    }
+    writeEpoch(() -> super.setAcceptedEpoch(epoch));
+    // In this order, or we would seem for a moment to have promised the epoch to someone else.
+    term = promise;
+    promisedEpoch = epoch;
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    // ZooKeeper also calls this as it loads, to finish a write that a crash interrupted.
+    if (run != null) {
+      Standing leading =
+          getPeerState() == ServerState.LEADING
+              ? standing(List.of(), List.of())
+              : Objects.requireNonNull(followed);
+      database().enter(getView().size(), chainOf(leading));
+    }
+    writeEpoch(() -> super.setCurrentEpoch(epoch));
+  }
+
+  private static List<History.Epoch> chainOf(Standing leading) {
+    return leading.history().chainThrough(Objects.requireNonNull(leading.term()));
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    try {
+      if (state == ZabState.DISCOVERY) {
+        database().stopServing();
+      } else if (state == ZabState.SYNCHRONIZATION && getPeerState() == ServerState.FOLLOWING) {
+        follow(
+            guard.awaitCompany(
+                Objects.requireNonNull(run), getCurrentVote().getId(), promisedEpoch));
+      } else if (state == ZabState.BROADCAST) {
+        caughtUp();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException stop) {
+      throw new IllegalStateException("shutting down", stop);
+    }
+    super.setZabState(state);
+  }
+
+  private void follow(Standing leading) throws IOException {
+    // Once we have served, the others take our word for a handover.
+    if (!database().history().hasServed() && otherVoters.seating().yieldTo(leading.seats())) {
+      throw new IOException("the leader's database lacks a handover that this voter believed in");
+    }
+    followed = leading;
+    database().catchUpWith(getView().size(), chainOf(leading));
+  }
+
+  private void caughtUp() throws IOException {
+    database().serveIn(promisedEpoch);
+    guard.prove();
+    if (getPeerState() == ServerState.FOLLOWING) {
+      VoterRun leaderRun = Objects.requireNonNull(Objects.requireNonNull(followed).run());
+      Term promised = term;
+      if (promised == null
+          || !promised.leader().equals(leaderRun)
+          || promised.epoch() != promisedEpoch) {
+        term = new Term(leaderRun, promisedEpoch, position());
+      }
+      follower.getSocket().setSoTimeout(leaderSilenceMs(fitness.usualStallMs()));
+    } else {
+      LOG.info("This voter leads the metadata, in epoch {}", promisedEpoch);
+    }
+  }
+
+  /** Without a pause, the same two could elect the same leader before the one ahead is heard. */
+  @Override
+  protected Election makeLEStrategy() {
+    long pauseMs = fitness.isOutclassed() ? LEAVE_TO_OTHERS_MS : standAside ? STAND_ASIDE_MS : 0;
+    if (pauseMs > 0) {
+      standAside = false;
+      try {
+        Thread.sleep(pauseMs);
+      } catch (InterruptedException stop) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    electingSinceNanos = System.nanoTime();
+    return super.makeLEStrategy();
+  }
+
+  /**
+   * Votes are small, and pass over links that carry nothing else. A voter at the end of such a link
+   * would win with its long history, or draw its followers back, and then fail to lead. So an
+   * election first tries to do without it.
+   */
+  private boolean ignores(long voter) {
+    return fitness.canDoWithout(voter)
+        && getPeerState() == ServerState.LOOKING
+        && System.nanoTime() - electingSinceNanos < LEAVE_TO_OTHERS_MS * 1_000_000;
+  }
+
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    Elections created =
+        isSslQuorum()
+            ? VoterTls.elections(this, this::ignores)
+            : new Elections(this, this::ignores);
+    elections = created;
+    return created;
+  }
+
+  @Override
+  protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
+    return new CheckedFollower(this, files, getZkDb());
+  }
+
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
+    return new GuardedLeader(
+        new LeaderZooKeeperServer(files, this, getZkDb()) {
+          @Override
+          public void checkACL(
+              ServerCnxn from,
+              List<ACL> acl,
+              int permission,
+              List<Id> caller,
+              String path,
+              List<ACL> toSet)
+              throws NoAuthException {
+            WriteAccess.check(permission, caller, path);
+            super.checkACL(from, acl, permission, caller, path, toSet);
+          }
+        });
+  }
+
+  /** ZooKeeper renames an epoch's file into place, and does not wait for the folder. */
+  private void writeEpoch(FailStopFiles.Write write) throws IOException {
+    FailStopFiles files = (FailStopFiles) getTxnFactory();
+    files.write(write);
+    files.write(() -> DurableFiles.sync(files.folder()));
+  }
+
+  private Position position() throws IOException {
+    return new Position(getCurrentEpoch(), getLastLoggedZxid());
+  }
+
+  private static QuorumServer serverAt(long number, String host, Ports ports) {
+    return new QuorumServer(
+        number,
+        new InetSocketAddress(host, ports.quorum()),
+        new InetSocketAddress(host, ports.election()));
+  }
+
+  private static InetSocketAddress bound(NodeConfig config, int port) throws IOException {
+    return new InetSocketAddress(InetAddress.getByName(config.listen()), port);
+  }
+
+  private final class GuardedLeader extends Leader {
+    private final LeaderZooKeeperServer server;
+
+    GuardedLeader(LeaderZooKeeperServer server) throws IOException {
+      super(GuardedPeer.this, server);
+      this.server = server;
+      VoterPorts.checkFollowers(this, isSslQuorum());
+    }
+
+    /**
+     * ZooKeeper looks only at the first quorum to arrive. A later voter that has accepted a higher
+     * epoch could never follow, and would be missed at the next fault, so we end the term for it.
+     */
+    @Override
+    public long getEpochToPropose(long voter, long accepted)
+        throws IOException, InterruptedException {
+      long epoch = super.getEpochToPropose(voter, otherVoters.highestEpoch(accepted));
+      if (accepted > epoch && serving()) {
+        server.shutdown();
+      }
+      return epoch;
+    }
+
+    /** Discovery cannot end without the leader's own acknowledgement, so we hold that back. */
+    @Override
+    public void waitForEpochAck(long voter, StateSummary summary)
+        throws IOException, InterruptedException {
+      if (voter == getMyId()) {
+        Term own = term;
+        if (own == null || !own.leader().equals(run) || own.epoch() != promisedEpoch) {
+          throw new IOException("the new epoch is not on disk");
+        }
+        try {
+          guard.awaitBackers(own);
+        } catch (Guard.Opposed opposed) {
+          standAside = true;
+          throw opposed;
+        }
+      }
+      super.waitForEpochAck(voter, summary);
+    }
+
+    /** A proposal reaches the followers before the leader's own disk. */
+    @Override
+    public Proposal propose(Request request) throws XidRolloverException {
+      ResumeGuard.haltIfResumed();
+      return super.propose(request);
+    }
+
+    /** How late a follower's fsync may be. Tied to the pings, slow disks would end every term. */
+    @Override
+    public int syncTimeout() {
+      return SLOW_DISK_MS;
+    }
+  }
+}

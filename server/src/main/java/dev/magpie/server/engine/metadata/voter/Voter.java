@@ -1,0 +1,581 @@
+package dev.magpie.server.engine.metadata.voter;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.contracts.cluster.Seat;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.contracts.runtime.Threads;
+import dev.magpie.server.contracts.runtime.TickSchedule;
+import dev.magpie.server.engine.metadata.Identity;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs this node's ZooKeeper server, and starts it again whenever it fails. */
+public final class Voter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+  private static final long ROUND_MS = 500;
+  private static final long POLL_MS = 250;
+  private static final long PURGE_ROUNDS = 120;
+  private static final long MAX_BACK_OFF_MS = 4000;
+  private static final long STOP_MS = 5000;
+  // Long enough for the membership to stop one of two processes with the same id.
+  private static final long REPLACED_MS = 10_000;
+
+  static {
+    ZooKeeperGlobals.install();
+  }
+
+  /** One life of the server goes through these in order, and may stop in any of them. */
+  private enum Phase {
+    /** No server has the files open, so only now may they be replaced. */
+    STOPPED(null),
+    /** It reads and checks its files. */
+    LOADING(STOPPED),
+    /** It answers for its database, and waits until it hears enough other voters. */
+    AWAITING_VOTERS(LOADING),
+    /** It has begun a run, of which they must hear before they promise it anything. */
+    ANNOUNCING_RUN(AWAITING_VOTERS),
+    /** ZooKeeper elects, leads or follows. */
+    RUNNING(ANNOUNCING_RUN);
+
+    private final @Nullable Phase previous;
+
+    Phase(@Nullable Phase previous) {
+      this.previous = previous;
+    }
+  }
+
+  private final NodeConfig config;
+  private final Seating.Place place;
+  private final Path dir;
+  private final ExecutorService disk =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("voter-roster", true));
+  private final OtherVoters otherVoters;
+  private final LeaderFitness fitness;
+  private final Overrule overrule;
+  private final WaitReason reason;
+  private final Thread thread = Threads.daemon("voter", this::keep);
+  // Apart from that thread, which may wait for the disk.
+  private final ScheduledExecutorService poller = Threads.scheduler("voter-witness");
+  private volatile @Nullable GuardedPeer peer;
+  private volatile Supplier<History> history;
+  private volatile boolean closed;
+  private Phase phase = Phase.STOPPED;
+  private long backOffMs = ROUND_MS;
+  private boolean damagedBefore;
+  private Map<String, Standing> lastHeard = Map.of();
+
+  private Voter(
+      NodeConfig config, Peers peers, Seating seating, Seating.Place place, LongSupplier elapsedMs)
+      throws IOException {
+    this.config = config;
+    this.place = place;
+    dir = folderOf(config, place.handover());
+    History stored = History.read(Database.historyFileIn(dir));
+    history = () -> stored;
+    Roster roster = new Roster(config.dataDir(), disk, this::hangUpOn);
+    otherVoters =
+        new OtherVoters(
+            seating, place.number(), peers, this::history, roster, new Attendance(dir), elapsedMs);
+    overrule = new Overrule(config.id(), place, otherVoters, peers);
+    reason = new WaitReason(otherVoters, () -> closed);
+    fitness =
+        new LeaderFitness(
+            otherVoters, peers, this::isProven, this::followsAnotherThan, this::resign);
+    seating.checkAgainst(this::recordedSeats, this::history);
+    noteMembership();
+  }
+
+  /** A database from an earlier seat is not an earlier state of this one's. */
+  static Path folderOf(NodeConfig config, long handover) {
+    return config.dataDir().resolve(handover == 0 ? "voter" : "voter-" + handover);
+  }
+
+  /** Takes the seat that the configuration or the disk gives this node. Returns at once. */
+  public static Voter start(NodeConfig config, Peers peers, LongSupplier elapsedMs)
+      throws IOException {
+    Seating seating = new Seating(config);
+    return start(config, peers, seating, Objects.requireNonNull(seating.place()), elapsedMs);
+  }
+
+  static Voter start(
+      NodeConfig config, Peers peers, Seating seating, Seating.Place place, LongSupplier elapsedMs)
+      throws IOException {
+    Voter voter = new Voter(config, peers, seating, place, elapsedMs);
+    peers.serve(Standing.Ask.class, voter::answer);
+    peers.serve(
+        Standing.Vouch.class, vouch -> CompletableFuture.completedFuture(voter.accept(vouch)));
+    voter.thread.start();
+    voter.fitness.start();
+    TickSchedule.atEach(voter.poller, POLL_MS, dueMs -> voter.poll());
+    return voter;
+  }
+
+  /** For an operator: why this voter does not serve. Empty when it does. */
+  public List<String> waitingFor() {
+    GuardedPeer now = peer;
+    return now != null && now.serving()
+        ? List.of()
+        : List.of("voter " + config.id() + " " + reason.text());
+  }
+
+  public boolean leads() {
+    GuardedPeer now = peer;
+    return now != null && now.serving() && now.getPeerState() == ServerState.LEADING;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    fitness.close();
+    poller.shutdownNow();
+    thread.interrupt();
+    try {
+      thread.join(2 * STOP_MS);
+      disk.shutdown();
+      disk.awaitTermination(STOP_MS, MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  Seating.Place place() {
+    return place;
+  }
+
+  /** Whether the seat is still this node's. */
+  boolean isSeated() {
+    return place.equals(otherVoters.seating().place());
+  }
+
+  /** Whether voters that have caught up hold a history that conflicts with ours. Blocks. */
+  boolean isContradicted() throws InterruptedException {
+    if (!history().hasServed()) {
+      return false;
+    }
+    Predicate<Map<String, Standing>> anyProven =
+        voters -> voters.values().stream().anyMatch(Standing::proven);
+    otherVoters.hear(
+        OtherVoters.ASK_MS,
+        heard -> isProven() || anyProven.test(heard) || anyProven.test(otherVoters.conflicting()));
+    return !isProven() && anyProven.test(otherVoters.conflicting());
+  }
+
+  History history() {
+    return history.get();
+  }
+
+  /**
+   * Whether that answer is of another history, or of a copy that has only just started. A voter may
+   * move its own seat only if it answered at the address where we know it.
+   */
+  boolean disowns(String address, Standing its) {
+    Endpoint holder = otherVoters.bySeat().get(its.number());
+    boolean known = holder != null && holder.peerAddress().equals(address);
+    return history().conflictsWith(its.history())
+        || otherVoters.isOfACopy(its.told(), known ? its.number() : 0);
+  }
+
+  Attendance.Notes attendance() {
+    return otherVoters.attendance().notes();
+  }
+
+  /** A founder, or a voter that began with an empty disk, learns these only as it runs. */
+  private void noteMembership() throws IOException {
+    if (otherVoters.clusterId() == null) {
+      Identity.of(config.dataDir()).map(Identity::clusterId).ifPresent(otherVoters::belongTo);
+    }
+    if (history().hasServed()) {
+      otherVoters.seating().fixCount(history().seats());
+    }
+  }
+
+  private List<Seat> recordedSeats() {
+    GuardedPeer now = peer;
+    return now == null ? List.of() : now.database().recordedSeats();
+  }
+
+  private boolean isProven() {
+    GuardedPeer now = peer;
+    return now != null && now.guard().proven();
+  }
+
+  private void poll() {
+    GuardedPeer now = peer;
+    if (now != null && now.serving()) {
+      otherVoters.pollNext();
+    } else if (now != null) {
+      otherVoters.poll();
+    }
+  }
+
+  private boolean followsAnotherThan(long voter) {
+    GuardedPeer now = peer;
+    return now != null && now.serving() && !leads() && now.getCurrentVote().getId() != voter;
+  }
+
+  private void hangUpOn(long voter) {
+    GuardedPeer now = peer;
+    if (now != null) {
+      now.hangUpOn(voter);
+    }
+  }
+
+  private void resign() {
+    GuardedPeer now = peer;
+    try {
+      if (now != null) {
+        now.resign();
+      }
+    } catch (RuntimeException stoppedMeanwhile) {
+      LOG.debug("The server stopped as it resigned", stoppedMeanwhile);
+    }
+  }
+
+  private CompletableFuture<Standing> answer(Standing.Ask ask) {
+    return isFromOutside(ask)
+        ? CompletableFuture.failedFuture(
+            new Refusal(
+                Refusal.FORBIDDEN,
+                null,
+                config.id() + " knows neither this node nor any voter in its configuration"))
+        : otherVoters
+            .learn(ask)
+            .thenApply(
+                sameSeats -> {
+                  if (sameSeats) {
+                    recordUnseenMove(ask);
+                  }
+                  return standing(ask);
+                });
+  }
+
+  /**
+   * If the other voters were told our new address by their configurations, none has seen us move. A
+   * node that only has another name for our host reaches us as it lists us, without introduction.
+   * One that searches for us sends no roster, whether it has a seat or not.
+   */
+  private void recordUnseenMove(Standing.Ask ask) {
+    if (ask.roster().isEmpty() && ask.introduction() != null && waitingFor().isEmpty()) {
+      otherVoters.seating().claimAddress(ask.seats());
+    }
+  }
+
+  /**
+   * The nodes of a copy of the cluster have our address on their disks. But they are at new
+   * addresses, and list only each other. So may a real heir seem to us, if we missed its handover.
+   */
+  private boolean isFromOutside(Standing.Ask ask) {
+    Standing.Introduction asker = ask.introduction();
+    Seating seating = otherVoters.seating();
+    GuardedPeer now = peer;
+    return asker != null
+        && !seating.sharesAVoterWith(asker)
+        && ask.recordedHandover() <= Seating.lastHandover(seating.seats())
+        && (now == null || !now.database().hasMember(asker.node(), asker.address()));
+  }
+
+  private Standing.Vouched accept(Standing.Vouch vouch) {
+    boolean accepted = overrule.accept(vouch, isProven());
+    // Only now, or a server that starts at this moment could miss the vouch.
+    GuardedPeer now = peer;
+    if (accepted && now != null) {
+      now.guard().vouch();
+    }
+    return new Standing.Vouched(accepted);
+  }
+
+  private Standing standing(Standing.Ask ask) {
+    GuardedPeer now = peer;
+    return now == null
+        ? new Standing(
+            place.number(),
+            otherVoters.seating().seats(),
+            0,
+            otherVoters.clusterId(),
+            null,
+            otherVoters.roster().runs(),
+            false,
+            history(),
+            false,
+            0,
+            null,
+            otherVoters.witness().testify(),
+            otherVoters.attendance().notes(),
+            List.of(),
+            waitingFor())
+        : now.standing(otherVoters.versions().printsFor(ask), waitingFor());
+  }
+
+  private void keep() {
+    try {
+      while (!closed) {
+        try {
+          try {
+            runOnce();
+          } catch (Damaged damaged) {
+            replaceFiles(damaged);
+          }
+        } catch (IOException | RuntimeException e) {
+          reason.failed(e);
+          Thread.sleep(backOffMs);
+          backOffMs = Math.min(2 * backOffMs, MAX_BACK_OFF_MS);
+        }
+      }
+    } catch (InterruptedException stop) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** One life of the server, from reading its files to its first failure. */
+  private void runOnce() throws IOException, InterruptedException {
+    BlockingQueue<IOException> failures = new LinkedBlockingQueue<>();
+    ZooKeeperGlobals.reportExitsTo(failures);
+    // A single voter's disk may be from before it got others, and it would not ask them.
+    int seats = place.seats() == 1 ? config.voters().size() : place.seats();
+    if (history().hasServed() && history().seats() != seats) {
+      reason.listsOtherSeats(history().seats(), seats);
+      Thread.sleep(ROUND_MS);
+      return;
+    }
+    try {
+      runServer(failures);
+    } finally {
+      enter(Phase.STOPPED);
+    }
+  }
+
+  private void enter(Phase next) {
+    checkState(
+        next == Phase.STOPPED || next.previous == phase,
+        "a voter cannot go from %s to %s",
+        phase,
+        next);
+    checkState(
+        (peer == null) == (next == Phase.STOPPED || next == Phase.LOADING),
+        "a voter answers for a database only while it has that open");
+    phase = next;
+  }
+
+  private void runServer(BlockingQueue<IOException> failures)
+      throws IOException, InterruptedException {
+    enter(Phase.LOADING);
+    Database.checkRoom(dir);
+    GuardedPeer fresh = new GuardedPeer(config, otherVoters, fitness);
+    Database database = new Database(dir, failures::add);
+    history = database::history;
+    load(fresh, database);
+    try {
+      database.syncFolders();
+      otherVoters.versions().standFor(database.fingerprints());
+      peer = fresh;
+      enter(Phase.AWAITING_VOTERS);
+      if (overrule.vouchesForDisk()) {
+        fresh.guard().vouch();
+      }
+      // An election before then could not be accepted, and would only use up epochs.
+      awaitEnough(fresh);
+      if (!otherVoters.none() && lastHeard.values().stream().noneMatch(Standing::proven)) {
+        awaitWordOnHeirs(fresh);
+      }
+      if (!isSeated()) {
+        throw new IOException("its seat has passed to another node");
+      }
+      lastHeard.values().forEach(other -> otherVoters.seating().claimAddress(other.seats()));
+      enter(Phase.ANNOUNCING_RUN);
+      fresh.beginRun();
+      awaitEnough(fresh);
+      checkVersion(fresh);
+      fresh.followSeats();
+      enter(Phase.RUNNING);
+      fresh.open(config);
+      throw watch(fresh, database, failures);
+    } finally {
+      peer = null;
+      Thread.interrupted();
+      fresh.shutdown();
+      History last = history();
+      history = () -> last;
+      // Two servers must never share the files.
+      do {
+        fresh.join(STOP_MS);
+      } while (fresh.isAlive() && !closed);
+    }
+  }
+
+  private void load(GuardedPeer fresh, Database database) throws IOException {
+    try {
+      fresh.load(database);
+    } catch (IOException | RuntimeException e) {
+      database.close();
+      String why = String.valueOf(e.getCause() == null ? e : e.getCause());
+      // A disk that refuses a write says nothing against what it holds.
+      throw database.files().hasFailed() ? new IOException(why, e) : new Damaged(why, e);
+    }
+    boolean holes = database.hasHoles();
+    // With other voters, such a database could win an election against a whole one.
+    if ((holes || !fresh.epochFitsHistory())
+        && !(overrule.vouchesForDisk() && otherVoters.none())) {
+      database.close();
+      throw new Damaged(holes ? "its log has holes" : "its epoch is not that of its data", null);
+    }
+    // A single voter must start, so that its node is told whose data it has.
+    if (database.hasForeignFiles(otherVoters.none() ? null : otherVoters.clusterId())) {
+      database.close();
+      throw new Damaged(
+          "it has files of another cluster or of a restore drill; restore into an empty folder",
+          null);
+    }
+    List<String> unlisted = database.unlistedFiles();
+    if (!unlisted.isEmpty()) {
+      database.close();
+      throw new Damaged(
+          "it did not write " + String.join(", ", unlisted) + "; restore into an empty folder",
+          null);
+    }
+  }
+
+  private IOException watch(
+      GuardedPeer running, Database database, BlockingQueue<IOException> failures)
+      throws IOException, InterruptedException {
+    for (long round = 1; ; round++) {
+      checkVersion(running);
+      running.followSeats();
+      running.renewProof();
+      running.adjustPatience();
+      running.redialIfStuck();
+      overrule.passOnToHeirs(running);
+      // A single voter's memory would then be the last copy.
+      if (running.serving() && !otherVoters.none()) {
+        database.files().checkStillThere();
+      }
+      database.replaceDeletedFiles();
+      database.saveCommitted();
+      otherVoters.attendance().save();
+      noteMembership();
+      if (running.serving()) {
+        reason.electing();
+        overrule.hasServed();
+        backOffMs = ROUND_MS;
+        damagedBefore = false;
+      } else {
+        hearsEnough(running);
+      }
+      if (running.isReplaced()) {
+        backOffMs = REPLACED_MS;
+        return new IOException("another process has started as this voter");
+      }
+      if (!running.serving()) {
+        // The process that we have replaced may have moved the seat back before it heard of us.
+        otherVoters.seating().claimAddress(otherVoters.seating().seats());
+      }
+      IOException failure = failures.poll(ROUND_MS, MILLISECONDS);
+      if (failure != null || !running.isAlive()) {
+        return failure == null ? new IOException("the server's thread has ended") : failure;
+      }
+      // The first time is early, or a voter that never runs for a minute would never purge.
+      if (round % PURGE_ROUNDS == 4 && running.serving()) {
+        database.purge();
+      } else if (running.serving()) {
+        database.saveRoom();
+      }
+    }
+  }
+
+  /** Ends this life of the server, and with it its proof, if another voter has other writes. */
+  private void checkVersion(GuardedPeer running) throws IOException {
+    if (otherVoters.versions().isOutvoted()) {
+      throw new Damaged("the other voters have other writes at the end of its log", null);
+    }
+    if (otherVoters.versions().hasGoneBack() && running.guard().hasProof()) {
+      throw new IOException("its machine has gone back in time");
+    }
+  }
+
+  private void awaitEnough(GuardedPeer starting) throws IOException, InterruptedException {
+    while (!hearsEnough(starting)) {
+      noteMembership();
+      // Those that it waits for may have found their heirs, and left.
+      otherVoters.askForHeirs(starting.database().memberAddresses(), (heir, handover) -> {});
+    }
+  }
+
+  private void awaitWordOnHeirs(GuardedPeer starting) throws InterruptedException {
+    while (true) {
+      Set<String> doubted = otherVoters.checkForHeirs(starting.database().memberAddresses());
+      if (doubted.isEmpty() || starting.guard().proven()) {
+        return;
+      }
+      reason.doubtsHandover(doubted);
+      Thread.sleep(ROUND_MS);
+    }
+  }
+
+  /** Whether enough voters are up for this one to take part. If not, notes which it waits for. */
+  private boolean hearsEnough(GuardedPeer running) throws InterruptedException {
+    boolean proven = running.guard().proven();
+    int needed = otherVoters.quorum() - (proven ? 1 : 0);
+    Map<String, Standing> heard =
+        otherVoters.hear(ROUND_MS, now -> otherVoters.count(now) >= needed);
+    lastHeard = heard;
+    if (otherVoters.count(heard) >= needed) {
+      reason.hearsEnough();
+      return true;
+    }
+    reason.hearsTooFew(heard, needed, proven, running.guard().hasLapsed());
+    return false;
+  }
+
+  /**
+   * Starts from nothing, but only while enough others have their data. The same fault on every
+   * voter must not make each throw away its own, whether at once or one after another.
+   */
+  private void replaceFiles(Damaged damaged) throws IOException, InterruptedException {
+    checkState(phase == Phase.STOPPED, "the files are in use");
+    if (!damagedBefore) {
+      // A passing fault, such as a lack of file handles, looks the same the first time.
+      damagedBefore = true;
+      Thread.sleep(ROUND_MS);
+      return;
+    }
+    int needed = overrule.vouchesForDisk() ? 1 : otherVoters.quorum();
+    // Before the cluster is founded, nobody has any data.
+    boolean founded = history().hasServed() || Identity.of(config.dataDir()).isPresent();
+    Predicate<Standing> hasCopy = other -> other.hasHistory() || !founded;
+    Map<String, Standing> heard =
+        new HashMap<>(
+            otherVoters.hear(
+                ROUND_MS, now -> now.values().stream().filter(hasCopy).count() >= needed));
+    heard.values().removeIf(hasCopy.negate());
+    if (heard.size() >= needed) {
+      Path aside = Database.setAside(dir);
+      history = () -> History.EMPTY;
+      LOG.warn("Moved this voter's damaged files to {} ({})", aside, damaged.getMessage());
+    } else {
+      reason.cannotReplace(dir, damaged, heard);
+    }
+  }
+}

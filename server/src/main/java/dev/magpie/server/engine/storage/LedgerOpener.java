@@ -1,0 +1,89 @@
+package dev.magpie.server.engine.storage;
+
+import dev.magpie.server.contracts.log.LogException;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.engine.storage.fleet.Fleet;
+import dev.magpie.server.engine.storage.fleet.Health;
+import dev.magpie.server.engine.storage.manifest.Segment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Starts ledgers on the best members. */
+final class LedgerOpener {
+  private static final long OPEN_MS = 3000;
+  private static final long TICK_MS = 50;
+
+  private final Fleet fleet;
+  private final Health health;
+  private final LogSettings settings;
+
+  private final Loop loop;
+
+  LedgerOpener(Fleet fleet, Health health, LogSettings settings, Loop loop) {
+    this.fleet = fleet;
+    this.health = health;
+    this.settings = settings;
+
+    this.loop = loop;
+  }
+
+  /** Gives a ledger whose marker is durable. If no manifest comes to list it, it is garbage. */
+  CompletableFuture<LedgerWriter> open(String log, boolean rollOver) {
+    int copies = settings.copies();
+    List<String> members = new ArrayList<>(health.choose(copies, settings.heir().apply(log)));
+    if (Segment.hasSpare(copies)) {
+      // The first has no vote between two versions of an entry.
+      members.sort(Comparator.comparing(node -> !fleet.isOnThisMachine(node)));
+    }
+    String obstacle = health.obstacle(members, copies);
+    if (obstacle != null) {
+      return LogException.failed(obstacle);
+    }
+    return fleet
+        .create(log, members, rollOver)
+        .thenComposeAsync(
+            id -> await(new LedgerWriter(log, id, members, fleet, health, loop)), loop);
+  }
+
+  /** Whether a new ledger would be better off than this one. */
+  boolean canImprove(LedgerWriter ledger) {
+    int copies = settings.copies();
+    boolean resize = ledger.members().size() != copies;
+    if (!resize && ledger.fitMembers() == copies) {
+      return health.canSpread(ledger.members());
+    }
+    List<Health.State> best = health.choose(copies).stream().map(health::of).toList();
+    long fit = best.stream().filter(Health.State::isFit).count();
+    return ledger.hasRestartedMember()
+        || ledger.liveMembers() < ledger.quorum()
+        || fit > ledger.fitMembers()
+        || (resize && fit >= Segment.quorumOf(copies));
+  }
+
+  private CompletableFuture<LedgerWriter> await(LedgerWriter ledger) {
+    long deadlineMs = loop.nowMs() + OPEN_MS;
+    loop.schedule(TICK_MS, () -> tick(ledger, deadlineMs));
+    return ledger.opened().thenApply(unused -> ledger);
+  }
+
+  private void tick(LedgerWriter ledger, long deadlineMs) {
+    if (ledger.opened().isDone()) {
+      return;
+    }
+    ledger.tick();
+    // The marker may show that members are slow. Waiting for them would hold up a better choice.
+    if (loop.nowMs() > deadlineMs
+        || (ledger.fitMembers() < ledger.quorum() && canImprove(ledger))) {
+      ledger
+          .opened()
+          .completeExceptionally(
+              new LogException(
+                  "waiting for storage node %s to accept writes"
+                      .formatted(String.join(" or ", ledger.laggards()))));
+    } else {
+      loop.schedule(TICK_MS, () -> tick(ledger, deadlineMs));
+    }
+  }
+}

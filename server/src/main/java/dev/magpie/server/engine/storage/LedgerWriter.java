@@ -1,0 +1,517 @@
+package dev.magpie.server.engine.storage;
+
+import static com.google.common.base.Verify.verify;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.engine.storage.fleet.Bookies;
+import dev.magpie.server.engine.storage.fleet.Bookies.Added;
+import dev.magpie.server.engine.storage.fleet.Fleet;
+import dev.magpie.server.engine.storage.fleet.Health;
+import dev.magpie.server.engine.storage.fleet.LedgerEntry;
+import dev.magpie.server.engine.storage.manifest.Segment;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one ledger's entries to its members, and counts how many are durable. Each member is fed at
+ * its own pace, so a slow one holds up nothing; one that falls too far behind is left to repair.
+ * Confined to the store's loop.
+ *
+ * <p>If the writer's machine is resumed from a snapshot, the writer uses ids again, and a member on
+ * that machine has forgotten them too. Four members outvote it. Among three, it is sent an entry
+ * only once another member has synced it, since only a member elsewhere can refuse the new bytes.
+ */
+final class LedgerWriter {
+  private static final int IN_FLIGHT_BYTES = 4 << 20;
+  private static final int IN_FLIGHT_ENTRIES = 1024;
+  // How much that is durable already is kept for a member that has not got it yet.
+  private static final int LAG_BYTES = 8 << 20;
+  private static final int LAG_ENTRIES = 10_000;
+  // Counted in ticks, so that a pause of this process is not blamed on the bookies.
+  private static final int SLOW_TICKS = 4;
+  private static final long TRIAL_PAUSE_MS = 1000;
+  // A little longer than standbys bear a stall that most owners share.
+  private static final long SLOW_SPELL_MS = 15_000;
+
+  /** One member's copy. It has synced all entries below {@code synced}. */
+  private static final class Copy {
+    final String node;
+    final Health.State health;
+    // It is one of three, and on the writer's machine, and another member is not.
+    final boolean comesSecond;
+    final Set<Long> syncedOutOfOrder = new HashSet<>();
+    long synced;
+    long next;
+    // It has been sent no entry from this one on. A trial may send it the marker at any time.
+    long sentBelow = 1;
+    int entriesInFlight;
+    long bytesInFlight;
+    boolean failed;
+    boolean dropped;
+    // The marker has stood in for the entries below these: it was sent to it, and was synced.
+    long standInSent;
+    long standInSynced;
+    // Another member had kept pace with the entries below this, so many ticks ago.
+    long target;
+    int ticksBehind;
+    // For how long it has had entries in flight without a break.
+    int ticksAwaited;
+    boolean onTrial;
+    // Its last trial failed, and it is not known to have synced anything since.
+    boolean failedTrial;
+
+    Copy(String node, Health.State health, boolean comesSecond) {
+      this.node = node;
+      this.health = health;
+      this.comesSecond = comesSecond;
+    }
+
+    /** How far it would have got, had no entry been held back from it. */
+    long pace() {
+      return Math.max(synced, standInSynced);
+    }
+
+    boolean isLive() {
+      return !dropped && health.isUp();
+    }
+  }
+
+  private final long ledger;
+  private final Bookies bookies;
+  private final Health health;
+  private final Loop loop;
+  private final List<Copy> copies;
+  private final List<String> members;
+  private final int quorum;
+  private final long createdMs;
+  private final TreeMap<Long, LedgerEntry> kept = new TreeMap<>();
+  // When each entry was added that no member has answered for yet.
+  private final TreeMap<Long, Long> unansweredSinceMs = new TreeMap<>();
+  private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  // Each completes once so many entries are durable.
+  private final TreeMap<Long, CompletableFuture<Void>> flushes = new TreeMap<>();
+  private final LedgerEntry marker;
+  private long triedMs = Long.MIN_VALUE / 2;
+  private Runnable onChange = () -> {};
+  private long added;
+  private long addedAtLastTick;
+  // A member on another machine has synced the entries below this. The marker needs none.
+  private long syncedElsewhere = 1;
+  private LedgerEntry last;
+  private int durableChecksum;
+  private long durable;
+  private int rollOvers;
+  private boolean fenced;
+  private boolean alwaysSpent;
+
+  /** Begins with the marker. */
+  LedgerWriter(
+      String log, long ledger, List<String> members, Fleet fleet, Health health, Loop loop) {
+    this.ledger = ledger;
+    this.bookies = fleet.bookies();
+    this.health = health;
+    this.loop = loop;
+    this.createdMs = loop.nowMs();
+    List<String> here = members.stream().filter(fleet::isOnThisMachine).toList();
+    boolean holdBack = here.size() < members.size() && !Segment.hasSpare(members.size());
+    this.copies =
+        members.stream()
+            .map(node -> new Copy(node, health.of(node), holdBack && here.contains(node)))
+            .toList();
+    verify(Set.copyOf(members).size() == members.size(), "one node would count as two copies");
+    this.members = List.copyOf(members);
+    this.quorum = Segment.quorumOf(members.size());
+    this.alwaysSpent = isSpent();
+    byte[] name = log.getBytes(UTF_8);
+    this.marker = LedgerEntry.of(ledger, 0, -1, name.length, name);
+    this.last = marker;
+    add(marker);
+  }
+
+  long ledger() {
+    return ledger;
+  }
+
+  List<String> members() {
+    return members;
+  }
+
+  int quorum() {
+    return quorum;
+  }
+
+  /** What a segment that ends with the durable entries is closed with. */
+  @Nullable Integer digest() {
+    return Segment.hasSpare(copies.size()) ? durableChecksum : null;
+  }
+
+  /** Whether enough members are up to be told that the log goes on elsewhere. */
+  boolean canBeLeft() {
+    return count(copy -> !copy.health.isUp()) <= 1;
+  }
+
+  /** Completes when the marker is durable. */
+  CompletableFuture<Void> opened() {
+    return opened;
+  }
+
+  /** Completes when all that has been added so far is durable. */
+  CompletableFuture<Void> flushed() {
+    return durable == added
+        ? CompletableFuture.completedFuture(null)
+        : flushes.computeIfAbsent(added, count -> new CompletableFuture<>());
+  }
+
+  /**
+   * Tells the members that are up that the segment may be closed, so that they refuse this writer
+   * if it forgets that. Completes when they have answered, or once three of four have taken note.
+   */
+  CompletableFuture<Void> announceRollOver() {
+    rollOvers++;
+    List<CompletableFuture<Added>> answers =
+        copies.stream()
+            .filter(copy -> copy.health.isUp())
+            .map(copy -> send(copy, LedgerEntry.announcement(ledger)))
+            .toList();
+    if (!Segment.hasSpare(copies.size())) {
+      return Futures.all(answers);
+    }
+    CompletableFuture<Void> noted = new CompletableFuture<>();
+    AtomicInteger lacking = new AtomicInteger(quorum);
+    for (CompletableFuture<Added> answer : answers) {
+      answer.thenAccept(
+          added -> {
+            if (added == Added.SYNCED && lacking.decrementAndGet() == 0) {
+              noted.complete(null);
+            }
+          });
+    }
+    return noted;
+  }
+
+  private CompletableFuture<Added> send(Copy copy, LedgerEntry entry) {
+    return bookies.append(copy.node, entry, rollOvers);
+  }
+
+  /** Runs when more is durable, or a fence is met. */
+  void onChange(Runnable listener) {
+    onChange = listener;
+  }
+
+  /** How many entries are durable, counting the marker. */
+  long durable() {
+    return durable;
+  }
+
+  /** How many entries it has been given, counting the marker. */
+  long added() {
+    return added;
+  }
+
+  boolean isFenced() {
+    return fenced;
+  }
+
+  /**
+   * Only a closed segment can be trimmed, but each new one takes room. So on disks that are spent,
+   * a ledger is closed at once, and its successor only if it has had a spell of room.
+   */
+  boolean isDue(long maxBytes, Duration maxAge) {
+    boolean isOld = isSpent() ? !alwaysSpent : loop.nowMs() - createdMs >= ageLimitMs(maxAge);
+    return added > 1 && (last.ledgerBytes() >= maxBytes || isOld);
+  }
+
+  /** A roll-over makes pending entries wait again, so it gives a spell of delays time to pass. */
+  private long ageLimitMs(Duration maxAge) {
+    boolean allAreSlow = unansweredMs() >= SLOW_TICKS * Writers.TICK_MS;
+    return maxAge.toMillis() + (allAreSlow ? SLOW_SPELL_MS : 0);
+  }
+
+  /** A member that has restarted cannot vouch for this ledger in a recovery. */
+  boolean hasRestartedMember() {
+    return copies.stream().anyMatch(copy -> copy.health.refuses(ledger));
+  }
+
+  /** How long even the quickest member has taken so far over the oldest entry. */
+  long unansweredMs() {
+    return unansweredSinceMs.isEmpty()
+        ? 0
+        : loop.nowMs() - unansweredSinceMs.firstEntry().getValue();
+  }
+
+  int liveMembers() {
+    return count(Copy::isLive);
+  }
+
+  boolean reachesQuorum() {
+    return count(copy -> copy.isLive() && !copy.health.isStuck()) >= quorum;
+  }
+
+  /** Sends the marker again to members that have synced nothing lately. It changes no copy. */
+  void tryDisks() {
+    if (loop.nowMs() - triedMs < TRIAL_PAUSE_MS) {
+      return;
+    }
+    triedMs = loop.nowMs();
+    for (Copy copy : copies) {
+      if (copy.health.hasSyncedWithin(TRIAL_PAUSE_MS / 2)) {
+        copy.failedTrial = false;
+      } else if (isFed(copy) && !copy.onTrial) {
+        copy.onTrial = true;
+        send(copy, marker).thenAccept(answer -> loop.execute(() -> tried(copy, answer)));
+      }
+    }
+  }
+
+  private void tried(Copy copy, Added answer) {
+    copy.onTrial = false;
+    copy.failedTrial = answer != Added.SYNCED;
+    if (answer == Added.SYNCED) {
+      copy.health.noteSynced();
+    }
+  }
+
+  boolean awaitsTrial() {
+    return count(copy -> copy.isLive() && !copy.onTrial && !copy.failedTrial) < quorum;
+  }
+
+  int fitMembers() {
+    return count(copy -> !copy.dropped && copy.health.isFit());
+  }
+
+  /** The members that new entries are sent to. */
+  int reachedMembers() {
+    return count(this::isFed);
+  }
+
+  boolean hasRoom() {
+    return count(copy -> copy.isLive() && copy.health.isFull()) == 0 || hasRoomyQuorum();
+  }
+
+  boolean isSpent() {
+    return count(copy -> copy.isLive() && copy.health.isSpent()) > 0 && !hasUnspentQuorum();
+  }
+
+  /** The largest entry for which a quorum has room. */
+  long fittingBytes() {
+    long[] sizes = new long[copies.size()];
+    Arrays.setAll(sizes, i -> copies.get(i).isLive() ? copies.get(i).health.fittingBytes() : 0);
+    Arrays.sort(sizes);
+    return sizes[sizes.length - quorum];
+  }
+
+  /**
+   * Whether a member has more entries than this writer remembers sending it.
+   *
+   * @param synced by member, how many it is known to have synced
+   */
+  boolean hasForgotten(Map<String, Long> synced) {
+    return count(copy -> synced.getOrDefault(copy.node, 0L) > copy.sentBelow) > 0;
+  }
+
+  /** The members that have not got all that was added. */
+  List<String> laggards() {
+    return copies.stream().filter(copy -> copy.synced < added).map(copy -> copy.node).toList();
+  }
+
+  void add(byte[] payload) {
+    last = last.next(durable - 1, payload);
+    add(last);
+  }
+
+  private void add(LedgerEntry entry) {
+    kept.put(added, entry);
+    unansweredSinceMs.put(added++, loop.nowMs());
+    copies.forEach(this::feed);
+  }
+
+  /** Sends again what has failed, and notes who is slow. */
+  void tick() {
+    alwaysSpent &= isSpent();
+    if (added > addedAtLastTick || count(copy -> copy.ticksAwaited > 0) > 0) {
+      health.noteTraffic();
+    }
+    for (Copy copy : copies) {
+      checkPace(copy);
+      copy.ticksAwaited = copy.entriesInFlight == 0 && !copy.onTrial ? 0 : copy.ticksAwaited + 1;
+      // One that is down is known to be so, and need not prove anything when it is back.
+      copy.health.noteAwaited(copy.isLive() ? copy.ticksAwaited * Writers.TICK_MS : 0);
+      health.use(copy.node);
+      copy.dropped |= copy.health.refuses(ledger);
+      if (copy.failed && copy.entriesInFlight == 0) {
+        copy.failed = false;
+        copy.next = copy.synced;
+      }
+      feed(copy);
+      sendStandIn(copy);
+    }
+    addedAtLastTick = added;
+  }
+
+  /**
+   * Two slow members show only beside a fast one. So while they hold entries back from the third,
+   * that one syncs the marker again in their place, which changes no copy.
+   */
+  private void sendStandIn(Copy copy) {
+    if (!copy.comesSecond
+        || Math.max(syncedElsewhere, copy.standInSent) >= addedAtLastTick
+        || !isFed(copy)) {
+      return;
+    }
+    long upTo = added;
+    copy.standInSent = upTo;
+    send(copy, marker).thenAccept(answer -> loop.execute(() -> stoodIn(copy, upTo, answer)));
+  }
+
+  private void stoodIn(Copy copy, long upTo, Added answer) {
+    if (answer == Added.SYNCED) {
+      copy.health.noteSynced();
+      copy.standInSynced = Math.max(copy.standInSynced, upTo);
+      unansweredSinceMs.headMap(upTo).clear();
+    }
+  }
+
+  /**
+   * A member is slow only beside a faster one, so a delay that all share is blamed on none. One
+   * that answers no probe either has another fault than its disk.
+   */
+  private void checkPace(Copy copy) {
+    if (copy.pace() >= copy.target || copy.failed || !isFed(copy)) {
+      for (Copy other : copies) {
+        copy.target = Math.max(copy.target, other.pace());
+      }
+      copy.ticksBehind = 0;
+    } else if (++copy.ticksBehind >= SLOW_TICKS && copy.health.hasJustAnswered()) {
+      copy.health.markSlow();
+    }
+    if (copy.onTrial
+        && copy.ticksAwaited >= SLOW_TICKS
+        && copy.health.hasJustAnswered()
+        && count(other -> isFed(other) && !other.onTrial) > 0) {
+      copy.health.markSlow();
+    }
+  }
+
+  private boolean hasRoomyQuorum() {
+    return count(copy -> copy.isLive() && !copy.health.isFull()) >= quorum;
+  }
+
+  private boolean hasUnspentQuorum() {
+    return count(copy -> copy.isLive() && !copy.health.isSpent()) >= quorum;
+  }
+
+  /** A member keeps its reserve, or the last of it, while the others can do without it. */
+  private boolean isFed(Copy copy) {
+    return copy.isLive()
+        && !(copy.health.isFull() && hasRoomyQuorum())
+        && !(copy.health.isSpent() && hasUnspentQuorum());
+  }
+
+  private void feed(Copy copy) {
+    while (copy.next < (copy.comesSecond ? syncedElsewhere : added)
+        && copy.bytesInFlight < IN_FLIGHT_BYTES
+        && copy.entriesInFlight < IN_FLIGHT_ENTRIES
+        && !copy.failed
+        && !fenced
+        && isFed(copy)) {
+      long id = copy.next++;
+      // Only what failed is sent again. A full disk would store the rest anew at each try.
+      if (id < copy.synced || copy.syncedOutOfOrder.contains(id)) {
+        continue;
+      }
+      LedgerEntry entry = requireNonNull(kept.get(id));
+      int size = entry.size();
+      copy.sentBelow = Math.max(copy.sentBelow, id + 1);
+      copy.entriesInFlight++;
+      copy.bytesInFlight += size;
+      int counted = rollOvers;
+      send(copy, entry)
+          .thenAccept(answer -> loop.execute(() -> answered(copy, id, size, counted, answer)));
+    }
+  }
+
+  private void answered(Copy copy, long id, int size, int countedRollOvers, Added answer) {
+    if (answer != Added.FAILED) {
+      unansweredSinceMs.headMap(id, true).clear();
+    }
+    copy.entriesInFlight--;
+    copy.bytesInFlight -= size;
+    verify(copy.entriesInFlight >= 0 && copy.bytesInFlight >= 0, "an append was answered twice");
+    switch (answer) {
+      case SYNCED -> {
+        copy.health.noteSynced();
+        copy.syncedOutOfOrder.add(id);
+        while (copy.syncedOutOfOrder.remove(copy.synced)) {
+          copy.synced++;
+        }
+      }
+      case FENCED -> {
+        // An announcement may have overtaken the entry. A true fence stops the next try too.
+        copy.failed |= countedRollOvers < rollOvers;
+        fenced |= countedRollOvers == rollOvers;
+      }
+      case REFUSED -> copy.dropped = true;
+      case FAILED -> copy.failed = true;
+    }
+    verify(copy.synced <= copy.sentBelow, "a member has synced what it was never sent");
+    long before = durable;
+    while (count(c -> c.synced > durable) >= quorum) {
+      durableChecksum = requireNonNull(kept.get(durable++)).checksum();
+    }
+    if (!copy.comesSecond) {
+      syncedElsewhere = Math.max(syncedElsewhere, copy.synced);
+    }
+    forget();
+    copies.forEach(this::feed);
+    if (durable > before || fenced) {
+      onChange.run();
+    }
+    if (durable > 0) {
+      opened.complete(null);
+    }
+    while (!flushes.isEmpty() && flushes.firstKey() <= durable) {
+      flushes.pollFirstEntry().getValue().complete(null);
+    }
+  }
+
+  private void forget() {
+    long needed = durable;
+    for (Copy copy : copies) {
+      if (!copy.dropped && copy.synced < durable && isTooFarBehind(copy)) {
+        if (isFed(copy)) {
+          copy.health.markSlow();
+        }
+        copy.dropped = true;
+      }
+      needed = copy.dropped ? needed : Math.min(needed, copy.synced);
+    }
+    kept.headMap(needed).clear();
+  }
+
+  private boolean isTooFarBehind(Copy copy) {
+    long from = requireNonNull(kept.get(copy.synced)).ledgerBytes();
+    long to = requireNonNull(kept.get(durable - 1)).ledgerBytes();
+    return to - from > (isFed(copy) ? LAG_BYTES : LAG_BYTES / 4)
+        || durable - copy.synced > LAG_ENTRIES;
+  }
+
+  private int count(Predicate<Copy> test) {
+    int count = 0;
+    for (Copy copy : copies) {
+      count += test.test(copy) ? 1 : 0;
+    }
+    return count;
+  }
+}

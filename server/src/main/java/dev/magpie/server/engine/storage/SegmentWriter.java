@@ -1,0 +1,496 @@
+package dev.magpie.server.engine.storage;
+
+import com.google.common.base.Verify;
+import dev.magpie.server.contracts.log.DurableMark;
+import dev.magpie.server.contracts.log.LogException;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.contracts.log.LogWriter;
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.engine.storage.fleet.Fleet;
+import dev.magpie.server.engine.storage.fleet.Health;
+import dev.magpie.server.engine.storage.manifest.Manifest;
+import dev.magpie.server.engine.storage.manifest.Manifests;
+import dev.magpie.server.engine.storage.manifest.Segment;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A log's writer, which moves from segment to segment.
+ *
+ * <p>To roll over, it opens a ledger, and records it in the manifest as beginning at the first
+ * entry that is not yet durable. Until it knows that this has happened, it cannot tell which of the
+ * two ledgers a successor would read. So it writes to both, and an entry counts when it is durable
+ * in both. Nothing waits for the metadata store.
+ *
+ * <p>It announces the roll-over to the old members before it records it. So they refuse it if its
+ * machine is resumed from a snapshot that knows only the old ledger.
+ *
+ * <p>No entry counts in a new segment alone until its members and those of the one before have
+ * synced the manifest's tail, so that the segment is found even if the metadata goes back in time.
+ *
+ * <p>All state is confined to the store's loop.
+ */
+final class SegmentWriter implements LogWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
+  // Counted in ticks, so that a pause of this process is not blamed on the bookies.
+  private static final int STUCK_TICKS = 200;
+  private static final int TICKS_BETWEEN_ROLLS = 4;
+  // A member that is silent for longer must not keep the log from moving away from it.
+  private static final long ANNOUNCEMENT_MS = 200;
+  // Four members are never left unannounced. After this, the roll-over is dropped and tried anew.
+  private static final long FULL_ANNOUNCEMENT_MS = 3000;
+
+  /** What all writers of a store share. */
+  record Shared(
+      LogSettings settings,
+      Manifests manifests,
+      LedgerOpener opener,
+      Fleet fleet,
+      Health health,
+      Loop loop,
+      Writers writers,
+      AppendQueue appends) {}
+
+  private record Append(byte[] entry, CompletableFuture<Void> durable) {}
+
+  private record Open(Segment segment, LedgerWriter ledger) {
+    long durableEnd() {
+      return segment.indexOf(ledger.durable());
+    }
+  }
+
+  /**
+   * A new ledger, and what the metadata says of the open one.
+   *
+   * @param synced by member, how many entries it has recorded as synced
+   * @param superseded the manifest has a later segment
+   */
+  private record RollOver(LedgerWriter ledger, Map<String, Long> synced, boolean superseded) {}
+
+  private final Shared shared;
+  private final String log;
+  private final long takenLedger;
+  private final long start;
+  private final Duration maxAge;
+
+  // The entries from index `reported` on.
+  private final Deque<Append> pending = new ArrayDeque<>();
+  private long reported;
+  private Open current;
+  // Its successor, while the manifest may or may not list that.
+  private @Nullable Open next;
+  private CompletableFuture<Void> tailDelivered;
+  private List<String> untold = List.of();
+  private boolean rolling;
+  private volatile long unansweredMs;
+  private int ticksSinceRoll;
+  private int ticksWithoutProgress;
+  private volatile @Nullable LogException failure;
+  private volatile boolean hasRoom;
+  private volatile boolean spent;
+  private volatile long fittingBytes;
+  private volatile int copies;
+  private volatile boolean reachesQuorum = true;
+  private volatile boolean trialWanted;
+  private volatile boolean awaitsTrial;
+  private volatile DurableMark mark;
+
+  SegmentWriter(
+      Shared shared,
+      String log,
+      Manifest taken,
+      Manifest continued,
+      Segment segment,
+      LedgerWriter ledger) {
+    this.shared = shared;
+    this.log = log;
+    this.takenLedger = taken.openLedger();
+    this.start = segment.first();
+    this.reported = start;
+    this.maxAge = shared.settings().segmentAge().apply(log);
+    this.current = new Open(segment, ledger);
+    this.mark = new DurableMark(segment.ledger(), start, segment.ledger());
+    this.hasRoom = ledger.hasRoom();
+    this.spent = ledger.isSpent();
+    this.fittingBytes = ledger.fittingBytes();
+    this.copies = ledger.reachedMembers();
+    this.tailDelivered = deliverTail(continued);
+    ledger.onChange(this::report);
+    shared.writers().add(this);
+  }
+
+  @Override
+  public long start() {
+    return start;
+  }
+
+  @Override
+  public CompletableFuture<Void> append(byte[] entry) {
+    return append(entry, 0);
+  }
+
+  @Override
+  public CompletableFuture<Void> append(byte[] entry, long mayWaitMs) {
+    LogException failed = failure;
+    if (failed != null) {
+      return CompletableFuture.failedFuture(failed);
+    }
+    Append append = new Append(entry, new CompletableFuture<>());
+    shared.appends().add(() -> add(append), mayWaitMs);
+    return append.durable();
+  }
+
+  @Override
+  public CompletableFuture<Long> confirmEnd() {
+    CompletableFuture<Long> end = new CompletableFuture<>();
+    shared.loop().execute(() -> confirmEnd(end));
+    return end;
+  }
+
+  /** During a roll-over, forgotten entries may lie in either ledger. */
+  private void confirmEnd(CompletableFuture<Long> end) {
+    long newest = newestLedger();
+    List<CompletableFuture<Boolean>> checks =
+        (next == null ? Stream.of(current) : Stream.of(current, next))
+            .map(open -> new EndCheck(shared, log, open.ledger(), newest).run())
+            .toList();
+    shared
+        .loop()
+        .after(
+            Futures.valuesOf(checks),
+            agreed -> {
+              if (agreed.contains(false) && newestLedger() != newest) {
+                // The members may only have heard of its own next segment.
+                confirmEnd(end);
+                return;
+              }
+              if (agreed.contains(false)) {
+                fail("was taken over, or has been put back to an earlier state");
+              }
+              completeAfterPending(end);
+            },
+            end::completeExceptionally);
+  }
+
+  private long newestLedger() {
+    return (next == null ? current : next).segment().ledger();
+  }
+
+  /** An entry that is pending here may have been acknowledged before a resume. */
+  private void completeAfterPending(CompletableFuture<Long> end) {
+    long index = reported + pending.size();
+    if (failure != null) {
+      end.completeExceptionally(failure);
+    } else if (pending.isEmpty()) {
+      end.complete(index);
+    } else {
+      shared
+          .loop()
+          .after(
+              pending.getLast().durable(), done -> end.complete(index), end::completeExceptionally);
+    }
+  }
+
+  @Override
+  public DurableMark mark() {
+    return mark;
+  }
+
+  @Override
+  public boolean follows(DurableMark earlier) {
+    return earlier.segment() == takenLedger;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return hasRoom;
+  }
+
+  @Override
+  public boolean isSpent() {
+    return spent;
+  }
+
+  @Override
+  public long fittingBytes() {
+    return fittingBytes;
+  }
+
+  @Override
+  public boolean hasFailed() {
+    return failure != null;
+  }
+
+  @Override
+  public int copies() {
+    return copies;
+  }
+
+  @Override
+  public boolean reachesQuorum() {
+    return reachesQuorum;
+  }
+
+  @Override
+  public boolean tryDisks() {
+    trialWanted = true;
+    return !awaitsTrial || hasFailed();
+  }
+
+  @Override
+  public void close() {
+    shared.loop().execute(() -> fail("was closed"));
+  }
+
+  /** Thread-safe. */
+  long unansweredMs() {
+    return unansweredMs;
+  }
+
+  private void add(Append append) {
+    if (append.entry().length > LogStore.MAX_ENTRY_BYTES) {
+      fail("cannot take an entry of " + append.entry().length + " bytes");
+    }
+    if (failure != null) {
+      append.durable().completeExceptionally(failure);
+      return;
+    }
+    pending.add(append);
+    try {
+      current.ledger().add(append.entry());
+      if (next != null) {
+        next.ledger().add(append.entry());
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      fail("could not send an entry: " + e);
+    }
+  }
+
+  private void report() {
+    if (failure != null) {
+      return;
+    }
+    long end = Math.min(current.durableEnd(), next == null ? Long.MAX_VALUE : next.durableEnd());
+    if (!tailDelivered.isDone()) {
+      end = reported;
+    }
+    Verify.verify(end <= reported + pending.size(), "more is durable than was appended");
+    shared.manifests().settle(log, end);
+    for (; reported < end; reported++) {
+      pending.remove().durable().complete(null);
+      ticksWithoutProgress = 0;
+    }
+    mark = new DurableMark(mark.writer(), reported, current.segment().ledger());
+    if (current.ledger().isFenced() || (next != null && next.ledger().isFenced())) {
+      fail("was taken over");
+    }
+  }
+
+  void tick() {
+    LedgerWriter ledger = current.ledger();
+    ledger.tick();
+    awaitsTrial = ledger.awaitsTrial();
+    if (trialWanted) {
+      trialWanted = false;
+      ledger.tryDisks();
+    }
+    unansweredMs = ledger.unansweredMs();
+    if (next != null) {
+      next.ledger().tick();
+    }
+    hasRoom = ledger.hasRoom();
+    spent = ledger.isSpent();
+    fittingBytes = ledger.fittingBytes();
+    copies = ledger.reachedMembers();
+    reachesQuorum = ledger.reachesQuorum();
+    if (!pending.isEmpty() && ++ticksWithoutProgress > STUCK_TICKS) {
+      fail("is waiting for storage node " + String.join(" or ", new TreeSet<>(awaited())));
+    } else if (!rolling
+        && ++ticksSinceRoll >= TICKS_BETWEEN_ROLLS
+        && tailDelivered.isDone()
+        && (ledger.canBeLeft() || !shared.fleet().takesAnnouncements())
+        && (ledger.isDue(shared.settings().segmentBytes(), maxAge)
+            || shared.opener().canImprove(ledger))) {
+      rolling = true;
+      ticksSinceRoll = 0;
+      BiPredicate<Manifest, List<String>> admission = shared.fleet().admission();
+      Segment open = current.segment();
+      shared
+          .loop()
+          .after(
+              shared.opener().open(log, true).thenCompose(fresh -> prepare(open, fresh)),
+              rollOver -> opened(rollOver, admission),
+              problem -> {
+                LOG.debug("Log {} cannot roll over yet", log, problem);
+                rolling = false;
+              });
+    }
+  }
+
+  private List<String> awaited() {
+    List<String> laggards = current.ledger().laggards();
+    if (tailDelivered.isDone() || untold.isEmpty()) {
+      return laggards.isEmpty() ? current.segment().members() : laggards;
+    }
+    return shared
+        .health()
+        .likelyAwaited(Stream.concat(untold.stream(), laggards.stream()).toList());
+  }
+
+  /**
+   * A writer that has forgotten a roll-over would announce this one under the same number, and get
+   * past the members. So it looks at the manifest first. That read follows the write that took the
+   * new ledger's id, and so shows all that this node has written before.
+   */
+  private CompletableFuture<RollOver> prepare(Segment open, LedgerWriter fresh) {
+    CompletableFuture<Boolean> superseded =
+        shared.fleet().takesAnnouncements()
+            ? shared
+                .manifests()
+                .read(log)
+                .thenApply(now -> now.manifest().openLedger() > open.ledger())
+            : CompletableFuture.completedFuture(false);
+    return shared
+        .fleet()
+        .recordedProgress(open)
+        .thenCombine(superseded, (synced, late) -> new RollOver(fresh, synced, late));
+  }
+
+  private void opened(RollOver rollOver, BiPredicate<Manifest, List<String>> admission) {
+    report();
+    if (current.ledger().hasForgotten(rollOver.synced())) {
+      // To close the segment here would cut off entries that were acknowledged before.
+      fail("has been put back to an earlier state");
+    } else if (rollOver.superseded()) {
+      fail("was taken over");
+    }
+    if (failure != null) {
+      return;
+    }
+    LedgerWriter ledger = rollOver.ledger();
+    Verify.verify(reported == current.durableEnd(), "the digest is that of another entry");
+    Segment segment = new Segment(ledger.ledger(), reported, ledger.members());
+    Open successor = new Open(segment.after(current.ledger().digest()), ledger);
+    next = successor;
+    ledger.onChange(this::report);
+    pending.forEach(append -> ledger.add(append.entry()));
+    Segment old = current.segment();
+    Predicate<Manifest> admits =
+        manifest ->
+            ledger.ledger() >= manifest.ledgersFrom() && admission.test(manifest, ledger.members());
+    Runnable record = () -> record(old, successor, admits);
+    if (shared.fleet().takesAnnouncements()) {
+      shared
+          .loop()
+          .after(
+              announce(ledger),
+              announced -> (announced ? record : (Runnable) this::endRollOver).run(),
+              never -> {});
+    } else {
+      record.run();
+    }
+  }
+
+  /**
+   * It also waits until the new ledger has the pending entries: the old members may have taken
+   * those already, and a resumed writer could still acknowledge them. Tells whether the roll-over
+   * may be recorded.
+   */
+  private CompletableFuture<Boolean> announce(LedgerWriter successor) {
+    CompletableFuture<Void> safe =
+        CompletableFuture.allOf(current.ledger().announceRollOver(), successor.flushed());
+    boolean strict = current.segment().hasSpare();
+    return Futures.doneOrAfter(safe, shared.loop(), strict ? FULL_ANNOUNCEMENT_MS : ANNOUNCEMENT_MS)
+        .thenApply(due -> safe.isDone() || !strict);
+  }
+
+  /**
+   * Only the writer of the open segment can continue it, so a deposed one never gets back in.
+   *
+   * @param admits once false, it stays so; an earlier try that is still on its way then fails too
+   */
+  private void record(Segment old, Open successor, Predicate<Manifest> admits) {
+    if (failure != null) {
+      return;
+    }
+    CompletableFuture<Manifest> updated =
+        shared
+            .manifests()
+            .update(
+                log,
+                manifest ->
+                    manifest.openLedger() == old.ledger() && admits.test(manifest)
+                        ? manifest.continuedBy(successor.segment(), manifest.epoch())
+                        : manifest);
+    Loop loop = shared.loop();
+    loop.after(
+        updated,
+        manifest -> recorded(manifest, successor),
+        problem -> loop.schedule(Writers.TICK_MS, () -> record(old, successor, admits)));
+  }
+
+  private void recorded(Manifest manifest, Open successor) {
+    if (manifest.openLedger() == successor.segment().ledger()) {
+      tailDelivered = deliverTail(manifest);
+      current = successor;
+    } else if (manifest.openLedger() != current.segment().ledger()) {
+      fail("was taken over");
+      return;
+    }
+    // Otherwise a node has restarted or begun to drain since, and no manifest will list the ledger.
+    endRollOver();
+  }
+
+  private void endRollOver() {
+    next = null;
+    rolling = false;
+    report();
+  }
+
+  private CompletableFuture<Void> deliverTail(Manifest manifest) {
+    untold = manifest.untold();
+    CompletableFuture<Void> delivered = shared.fleet().deliverTail(log, manifest);
+    if (shared.fleet().takesAnnouncements()) {
+      shared.loop().after(delivered, done -> delivered(manifest), cancelled -> {});
+    }
+    return delivered;
+  }
+
+  /** If the manifest never hears of it, the next takeover only tells the same nodes again. */
+  private void delivered(Manifest manifest) {
+    report();
+    if (!manifest.untold().isEmpty()) {
+      shared
+          .manifests()
+          .update(
+              log,
+              now -> now.openLedger() == manifest.openLedger() ? now.yetToTell(List.of()) : now)
+          .exceptionally(failure -> null);
+    }
+  }
+
+  private void fail(String what) {
+    if (failure != null) {
+      return;
+    }
+    LogException problem = new LogException("the writer of log " + log + " " + what);
+    failure = problem;
+    tailDelivered.cancel(false);
+    shared.writers().remove(this);
+    while (!pending.isEmpty()) {
+      pending.remove().durable().completeExceptionally(problem);
+    }
+  }
+}

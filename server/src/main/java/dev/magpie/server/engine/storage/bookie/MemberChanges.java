@@ -1,0 +1,91 @@
+package dev.magpie.server.engine.storage.bookie;
+
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.engine.storage.LedgerLogStore;
+import dev.magpie.server.engine.storage.fleet.Fleet.Site;
+import dev.magpie.server.engine.storage.fleet.OwnFleet;
+import dev.magpie.server.engine.storage.manifest.Manifest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The part of {@link Repair} that changes the members of closed segments. Belongs to the loop. */
+final class MemberChanges {
+  private final LedgerLogStore store;
+  private final OwnFleet fleet;
+  private final OwnCopies copies;
+  private final RepairThreads threads;
+
+  MemberChanges(LedgerLogStore store, OwnFleet fleet, OwnCopies copies, RepairThreads threads) {
+    this.store = store;
+    this.fleet = fleet;
+    this.copies = copies;
+    this.threads = threads;
+  }
+
+  /** Once the cluster keeps three copies, a fourth member leaves without an heir. */
+  CompletableFuture<Void> shrink(List<ClosedSegment> mine, Replicas replicas) {
+    Map<ClosedSegment, List<String>> newMembers = new LinkedHashMap<>();
+    for (ClosedSegment segment : mine) {
+      replicas
+          .toBeLeft(segment.segment())
+          .filter(staying -> staying.contains(fleet.self()) && copies.isWhole(segment))
+          .ifPresent(staying -> newMembers.put(segment, staying));
+    }
+    return record(newMembers);
+  }
+
+  private CompletableFuture<Void> record(Map<ClosedSegment, List<String>> newMembers) {
+    return Futures.all(
+        newMembers.keySet().stream()
+            .map(ClosedSegment::log)
+            .distinct()
+            .map(log -> store.manifests().update(log, manifest -> enter(manifest, log, newMembers)))
+            .toList());
+  }
+
+  /**
+   * Joins the segments that need another member: copy first, manifest second. Says how many such
+   * segments are left.
+   */
+  CompletableFuture<Integer> adopt(List<ClosedSegment> closed, Replicas replicas) {
+    Map<ClosedSegment, List<String>> newMembers = new LinkedHashMap<>();
+    for (ClosedSegment orphan : closed) {
+      if (orphan.segment().members().contains(fleet.self())) {
+        continue;
+      }
+      Optional<List<String>> staying = replicas.toBeJoined(orphan.segment());
+      if (staying
+          .flatMap(nodes -> store.health().heirOf(orphan.ledger(), nodes))
+          .filter(Site::local)
+          .isPresent()) {
+        List<String> members = new ArrayList<>(staying.orElseThrow());
+        members.add(fleet.self());
+        newMembers.put(orphan, members);
+      } else {
+        copies.stopVouchingFor(orphan);
+      }
+    }
+    return threads.then(
+        copies.complete(newMembers.keySet()),
+        completed -> {
+          List<ClosedSegment> left = copies.notWhole(newMembers.keySet());
+          left.forEach(newMembers::remove);
+          return record(newMembers).thenApply(all -> left.size());
+        });
+  }
+
+  private Manifest enter(
+      Manifest manifest, String log, Map<ClosedSegment, List<String>> newMembers) {
+    Manifest changed = manifest;
+    for (Map.Entry<ClosedSegment, List<String>> orphan : newMembers.entrySet()) {
+      if (orphan.getKey().log().equals(log)) {
+        changed = changed.withMembers(orphan.getKey().segment(), orphan.getValue());
+      }
+    }
+    return fleet.admission().test(manifest, List.of(fleet.self())) ? changed : manifest;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.magpie.server.engine.storage.bookie;
+
+import dev.magpie.server.engine.storage.fleet.Fleet.Site;
+import dev.magpie.server.engine.storage.fleet.Health;
+import dev.magpie.server.engine.storage.fleet.OwnFleet;
+import dev.magpie.server.engine.storage.manifest.Segment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Judges where segments' copies lie, by the cluster as it is now. Members were on different
+ * machines when they were chosen, but a node may return on another machine or with other roles.
+ */
+final class Replicas {
+  private final OwnFleet fleet;
+  private final Health health;
+  private final int copies;
+  private final Predicate<String> isGone;
+  private final Map<String, String> machines = new HashMap<>();
+
+  /**
+   * @param copies how many a new segment gets
+   * @param isGone whether a node has been away for so long that its copies should be rebuilt
+   */
+  Replicas(OwnFleet fleet, Health health, int copies, Predicate<String> isGone) {
+    this.fleet = fleet;
+    this.health = health;
+    this.copies = copies;
+    this.isGone = isGone;
+    for (Site site : fleet.sites()) {
+      machines.put(site.node(), site.machine());
+    }
+  }
+
+  /** Whether fewer machines than it should have serve the segment. */
+  boolean isShort(Segment segment) {
+    return segment.members().stream()
+            .filter(node -> health.of(node).isUp() && !fleet.hasLeftStorage(node))
+            .map(this::machineOf)
+            .distinct()
+            .count()
+        < wantedOf(segment);
+  }
+
+  /**
+   * A segment keeps three members in a cluster of four copies, and needs only three of its four in
+   * one of three.
+   */
+  private int wantedOf(Segment segment) {
+    return Math.min(copies, Math.max(3, segment.members().size()));
+  }
+
+  /** The members that are enough, if the segment has one too many and that one is leaving. */
+  Optional<List<String>> toBeLeft(Segment segment) {
+    return segment.members().size() > copies ? withoutLeaver(segment.members()) : Optional.empty();
+  }
+
+  /** The members that a further node should join, or nothing if the segment needs none. */
+  Optional<List<String>> toBeJoined(Segment segment) {
+    List<String> members = segment.members();
+    if (members.size() < wantedOf(segment)) {
+      return Optional.of(members);
+    }
+    return members.size() > copies ? Optional.empty() : withoutLeaver(members);
+  }
+
+  private Optional<List<String>> withoutLeaver(List<String> members) {
+    return first(members, node -> isGone.test(node) || fleet.hasLeftStorage(node))
+        .or(() -> first(members, node -> health.of(node).isDraining()))
+        .or(() -> first(members, node -> followsOnItsMachine(node, members)))
+        .map(leaver -> members.stream().filter(node -> !node.equals(leaver)).toList());
+  }
+
+  /** Of members that share a machine, the one with the lowest id stays, so that all nodes agree. */
+  private boolean followsOnItsMachine(String node, List<String> members) {
+    return members.stream()
+        .anyMatch(other -> other.compareTo(node) < 0 && machineOf(other).equals(machineOf(node)));
+  }
+
+  /** A node that has not been heard of here yet is taken to have a machine of its own. */
+  private String machineOf(String node) {
+    return machines.getOrDefault(node, node);
+  }
+
+  private static Optional<String> first(List<String> members, Predicate<String> test) {
+    return members.stream().filter(test).findFirst();
+  }
+}

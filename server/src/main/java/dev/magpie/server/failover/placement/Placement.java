@@ -1,0 +1,95 @@
+package dev.magpie.server.failover.placement;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Role;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Where each log should live and who watches over it. Every node works this out for itself from its
+ * view, so no master is needed; nodes whose views differ at worst move a log once too often.
+ */
+public final class Placement {
+  /** The voters' leader is kept free of logs if that idles at most one machine in this many. */
+  private static final int MACHINES_TO_SPARE_ONE = 5;
+
+  private final ClusterView view;
+  private final List<Member> candidates;
+  private final Map<String, Member> targets = new HashMap<>();
+  private final Map<String, List<Member>> standbys = new HashMap<>();
+
+  public Placement(ClusterView view, List<String> logs) {
+    this.view = view;
+    this.candidates = candidates(view);
+    if (!candidates.isEmpty()) {
+      targets.putAll(Balance.targets(view, awayFromLeader(candidates), logs));
+      standbys.putAll(StandbyLines.of(view, candidates, logs));
+    }
+  }
+
+  /**
+   * The nodes that can be given work, in order of their ids; draining ones only if no other is up.
+   */
+  public static List<Member> candidates(ClusterView view) {
+    List<Member> up =
+        view.members().values().stream()
+            .filter(
+                node ->
+                    node.has(Role.SHARD) && !node.leaving() && view.present().contains(node.id()))
+            .toList();
+    List<Member> staying = up.stream().filter(view::stays).toList();
+    return staying.isEmpty() ? up : staying;
+  }
+
+  /**
+   * A takeover needs the voters, so one that had to wait for their election would take twice as
+   * long. The leader's machine still stands by, and gets logs while another machine is down.
+   */
+  private static List<Member> awayFromLeader(List<Member> nodes) {
+    List<String> leading =
+        nodes.stream()
+            .filter(node -> node.availability() == Availability.LEADING)
+            .map(Member::machine)
+            .toList();
+    List<Member> others = nodes.stream().filter(node -> !leading.contains(node.machine())).toList();
+    long machines = others.stream().map(Member::machine).distinct().count();
+    return machines + 1 >= MACHINES_TO_SPARE_ONE ? others : nodes;
+  }
+
+  /** The id of the node that is first in line for the log. */
+  public static Optional<String> heirOf(String log, ClusterView view, List<String> logs) {
+    return new Placement(view, logs).heirOf(log).map(Member::id);
+  }
+
+  /** As this node sees it now. */
+  public static Placement of(Context context) {
+    return new Placement(context.directory().view(), Context.logsOf(context.layout()));
+  }
+
+  public Optional<Member> heirOf(String log) {
+    return standbysOf(log).stream().findFirst();
+  }
+
+  public List<Member> candidates() {
+    return candidates;
+  }
+
+  public ClusterView view() {
+    return view;
+  }
+
+  /** Where the log would be in an even spread that is the fewest moves away, if anywhere. */
+  public Optional<Member> targetOf(String log) {
+    return Optional.ofNullable(targets.get(log));
+  }
+
+  /** In the order in which they would take over. */
+  public List<Member> standbysOf(String log) {
+    return standbys.getOrDefault(log, List.of());
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * A node's side of ZooKeeper: it implements the interfaces of {@code cluster}.
- * docs/design/metadata.md has the layout.
- *
- * <p>Begin with {@link Metadata#join}. {@link Store} makes every request, and {@link ViewWatcher}
- * keeps the view fresh.
- */
-package dev.magpie.server.metadata;

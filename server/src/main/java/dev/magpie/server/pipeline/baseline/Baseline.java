@@ -1,0 +1,201 @@
+package dev.magpie.server.pipeline.baseline;
+
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Change;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.protocol.WindowResult.Region;
+import dev.magpie.protocol.WindowResult.Suspect;
+import dev.magpie.server.pipeline.baseline.SlowLimits.Step;
+import dev.magpie.summary.Contribution;
+import dev.magpie.summary.suspect.SuspectSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * What the traffic is usually like, and how it differs now. It is a function of the windows that it
+ * was given, in order, and its bytes hold all of its state. Not thread-safe.
+ *
+ * <p>A figure learns nothing from a window in which it has changed, so an incident does not become
+ * the baseline. A window that is partial or cut short begins and ends no change.
+ */
+public final class Baseline {
+  /** As many as can be registered at once. Those that have been silent the longest make room. */
+  private static final int MAX_REGIONS = 4096;
+
+  private static final int VERSION = 1;
+
+  private final Layout layout;
+  private final Map<String, Long> fixedMs;
+  private final NavigableMap<String, RegionBaseline> regions = new TreeMap<>();
+  private final MerchantBaseline merchants = new MerchantBaseline();
+  private final SourceBaseline sources = new SourceBaseline();
+  private SlowLimits limits = SlowLimits.NONE;
+  private List<Change> changes = List.of();
+
+  /** One that has seen no window. {@code fixedMs} is as {@link ClusterSettings#slowMs}. */
+  public Baseline(Layout layout, Map<String, Long> fixedMs) {
+    this.layout = layout;
+    this.fixedMs = fixedMs;
+  }
+
+  /** For the windows after the last one that it was given. */
+  public SlowLimits limits() {
+    return limits;
+  }
+
+  /** Gives the next window's result its limits, suspects and changes, and learns from it. */
+  public WindowResult assess(WindowResult result, Contribution root, SuspectSummary summary) {
+    List<Suspect> suspects = Suspects.of(result, root, summary, limits, layout);
+    if (result.complete() && !result.cutShort()) {
+      observe(result, root);
+    } else {
+      // Some of a new region's events are enough for its first limit.
+      for (Region region : result.regions()) {
+        if (!regions.containsKey(region.region())) {
+          baselineOf(region).learnLatency(region, result.window());
+        }
+      }
+    }
+    forgetSurplusRegions();
+    planLimits(result);
+    return result.with(
+        result.regions().stream().map(region -> withLimit(region, summary)).toList(),
+        suspects,
+        changes);
+  }
+
+  /** The same for a result that has no shards. */
+  public WindowResult assessWithoutShards(WindowResult result) {
+    return result.with(List.of(), List.of(), changes);
+  }
+
+  /** An operator who retires a silent region has said that it is meant to be silent. */
+  public void forgetSilentRegionsUnless(Predicate<String> isRegistered) {
+    List<Change> retired =
+        changes.stream()
+            .filter(
+                change ->
+                    change.kind().equals(Change.REGION_SILENT) && !isRegistered.test(change.name()))
+            .toList();
+    retired.forEach(change -> regions.remove(change.name()));
+    changes =
+        changes.stream()
+            .filter(
+                change ->
+                    !change.kind().equals(Change.REGION_SILENT)
+                        || regions.containsKey(change.name()))
+            .toList();
+  }
+
+  private void observe(WindowResult result, Contribution root) {
+    ChangeList found = new ChangeList(result.window(), layout.windowMs(), changes);
+    result.regions().forEach(region -> baselineOf(region).observe(region, root, found));
+    for (String name : List.copyOf(regions.keySet())) {
+      RegionBaseline region = Objects.requireNonNull(regions.get(name));
+      long silentMs = (result.window() - region.lastSeen()) * layout.windowMs();
+      if (silentMs > ChangeList.ACCEPTED_AFTER_MS) {
+        regions.remove(name);
+      } else if (silentMs > 0) {
+        region.observeSilence(name, result.events() > 0, found);
+      }
+    }
+    long reporting = Objects.requireNonNull(result.sources()).reporting();
+    sources.observe((double) reporting, (double) result.events(), found);
+    if (result.events() > 0) {
+      merchants.observe(result, root, layout, found);
+    }
+    changes = found.toList();
+  }
+
+  private RegionBaseline baselineOf(Region region) {
+    return regions.computeIfAbsent(region.region(), name -> new RegionBaseline());
+  }
+
+  private void forgetSurplusRegions() {
+    regions.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.comparingLong(RegionBaseline::lastSeen)))
+        .limit(Math.max(0, regions.size() - MAX_REGIONS))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(regions::remove);
+  }
+
+  private void planLimits(WindowResult result) {
+    long from = result.window() + SlowLimits.LEAD_WINDOWS;
+    Map<String, Step> further = new HashMap<>();
+    regions.forEach(
+        (name, region) -> {
+          Step last = limits.stepOf(name, from);
+          Long ms = fixedMs.getOrDefault(name, fixedMs.get(ClusterSettings.OTHER_REGIONS));
+          if (ms == null) {
+            further.compute(name, (same, none) -> region.nextLimit(last, from));
+          } else if (last == null || last.slowUs() != TimeUnit.MILLISECONDS.toMicros(ms)) {
+            further.put(
+                name, new Step(from, TimeUnit.MILLISECONDS.toMicros(ms), Integer.MAX_VALUE));
+          }
+        });
+    limits = limits.with(further, regions.keySet());
+  }
+
+  private static Region withLimit(Region region, SuspectSummary summary) {
+    long slowUs = summary.limitsOf(region.region()).lowest();
+    return new Region(
+        region.region(),
+        region.events(),
+        region.failedEvents(),
+        slowUs == SuspectSummary.NO_LIMIT ? null : slowUs,
+        region.percentiles());
+  }
+
+  public byte[] toBytes() {
+    ByteSink out = new ByteSink(1024).unsigned(VERSION).sized(limits.toBytes());
+    out.unsigned(regions.size());
+    regions.forEach((name, region) -> region.writeTo(out.text(name)));
+    merchants.writeTo(out);
+    sources.writeTo(out);
+    out.unsigned(changes.size());
+    for (Change change : changes) {
+      out.text(change.kind()).text(change.name()).signed(change.since());
+      out.signed(Double.doubleToLongBits(change.usual()));
+      out.signed(Double.doubleToLongBits(change.now()));
+    }
+    return out.toBytes();
+  }
+
+  public static Baseline fromBytes(byte[] bytes, Layout layout, Map<String, Long> fixedMs) {
+    ByteSource in = new ByteSource(bytes);
+    if (in.unsigned() != VERSION) {
+      throw new IllegalStateException("the baseline was written by another version of Magpie");
+    }
+    Baseline baseline = new Baseline(layout, fixedMs);
+    baseline.limits = SlowLimits.fromBytes(in.sized());
+    for (int left = in.count(); left > 0; left--) {
+      baseline.regions.put(in.text(), RegionBaseline.readFrom(in));
+    }
+    baseline.merchants.readFrom(in);
+    baseline.sources.readFrom(in);
+    List<Change> changes = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      changes.add(
+          new Change(
+              in.text(),
+              in.text(),
+              in.signed(),
+              Double.longBitsToDouble(in.signed()),
+              Double.longBitsToDouble(in.signed())));
+    }
+    baseline.changes = List.copyOf(changes);
+    return baseline;
+  }
+}

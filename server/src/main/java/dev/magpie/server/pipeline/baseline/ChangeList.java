@@ -1,0 +1,71 @@
+package dev.magpie.server.pipeline.baseline;
+
+import dev.magpie.protocol.Change;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** Collects the changes of one window, and carries on those of the window before. */
+final class ChangeList {
+  /** What has differed for this long is the new normal. */
+  static final long ACCEPTED_AFTER_MS = 6 * 3_600_000;
+
+  /** Nothing is compared with a baseline of fewer windows. */
+  static final int MIN_WINDOWS = 3;
+
+  enum Verdict {
+    USUAL,
+    /** The baseline must not learn from this window. */
+    CHANGED,
+    /** The baseline must begin anew. */
+    ACCEPTED
+  }
+
+  private final long window;
+  private final long windowMs;
+  private final Map<String, Long> sinceByKey = new HashMap<>();
+  private final List<Change> found = new ArrayList<>();
+
+  ChangeList(long window, long windowMs, List<Change> before) {
+    this.window = window;
+    this.windowMs = windowMs;
+    before.forEach(change -> sinceByKey.put(change.kind() + change.name(), change.since()));
+  }
+
+  /**
+   * Lists a change if there is one. It takes more to begin one than to keep it, so that none
+   * flickers.
+   */
+  Verdict judge(
+      String kind, String name, double usual, double now, boolean lasts, BooleanSupplier begins) {
+    Long since = sinceByKey.get(kind + name);
+    if (!lasts || (since == null && !begins.getAsBoolean())) {
+      return Verdict.USUAL;
+    }
+    if (since != null && (window - since) * windowMs >= ACCEPTED_AFTER_MS) {
+      return Verdict.ACCEPTED;
+    }
+    double scale = kind.equals(Change.REGION_FAILING) ? 1e6 : 1;
+    found.add(
+        new Change(
+            kind,
+            name,
+            since == null ? window : since,
+            Math.rint(usual * scale) / scale,
+            Math.rint(now * scale) / scale));
+    return Verdict.CHANGED;
+  }
+
+  /** By kind, and then the largest difference first. */
+  List<Change> toList() {
+    return found.stream()
+        .sorted(
+            Comparator.comparingInt((Change change) -> Change.KINDS.indexOf(change.kind()))
+                .thenComparingDouble(change -> -Math.abs(change.now() - change.usual()))
+                .thenComparing(Change::name))
+        .toList();
+  }
+}

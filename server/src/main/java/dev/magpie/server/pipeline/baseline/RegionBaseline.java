@@ -1,0 +1,183 @@
+package dev.magpie.server.pipeline.baseline;
+
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Change;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.protocol.WindowResult.Percentile;
+import dev.magpie.protocol.WindowResult.Region;
+import dev.magpie.server.pipeline.baseline.ChangeList.Verdict;
+import dev.magpie.server.pipeline.baseline.SlowLimits.Step;
+import dev.magpie.summary.Contribution;
+import dev.magpie.summary.suspect.SuspectSummary;
+import org.jspecify.annotations.Nullable;
+
+/** One region's usual traffic, p99 and share of failures. */
+final class RegionBaseline {
+  /** The share of events above the p99. */
+  static final double TAIL = 0.01;
+
+  private static final int P99 = WindowResult.QUANTILES.indexOf(0.99);
+
+  // Multiples of the usual p99.
+  private static final double SLOW_BEGINS = 2;
+  private static final double SLOW_LASTS = 1.5;
+
+  // Multiples of the usual share of failures, and the least by which the share must exceed it.
+  private static final double FAILING_BEGINS = 2;
+  private static final double FAILING_LASTS = 1.5;
+  private static final double FAILING_EXCESS = 0.01;
+
+  /** The p99 of fewer events is too rough to judge many more by. */
+  private static final int FEW_EVENTS = 1000;
+
+  private static final int MANY_MORE = 4;
+
+  /** A limit stays while it is this near the usual p99, so a group that misses news seldom errs. */
+  private static final double LIMIT_SLACK = 0.05;
+
+  private int windows;
+  private long lastSeen;
+  private Average events = Average.NONE;
+  private Average failedShare = Average.NONE;
+  private Average p99 = Average.NONE;
+  // The size of the windows behind the p99, weighted as they are in it.
+  private Average sample = Average.NONE;
+
+  /** Whether a p99 of windows with {@code sample} events says too little about so many. */
+  static boolean isOutgrown(double sample, long events) {
+    return sample < FEW_EVENTS && events > MANY_MORE * sample;
+  }
+
+  /** The last window that it learnt from or judged, and in which the region had events. */
+  long lastSeen() {
+    return lastSeen;
+  }
+
+  /** Judges a whole window without events of the region. One without any teaches nothing. */
+  void observeSilence(String name, boolean othersHaveEvents, ChangeList changes) {
+    Verdict silent =
+        changes.judge(
+            Change.REGION_SILENT,
+            name,
+            events.value(),
+            0,
+            true,
+            () -> isSettled() && Chance.isTooFew(0, events.value()));
+    if (silent == Verdict.USUAL && othersHaveEvents) {
+      events = events.plus(0, 1);
+    }
+  }
+
+  /** Judges a whole window, and learns from it as far as it is usual. */
+  void observe(Region region, Contribution root, ChangeList changes) {
+    Verdict failing = judgeFailures(region, changes);
+    Verdict slow = judgeLatency(region, root, changes);
+    double count = (double) region.events();
+    if (failing != Verdict.CHANGED) {
+      failedShare =
+          (failing == Verdict.ACCEPTED ? Average.NONE : failedShare)
+              .plusShare((double) region.failedEvents(), count);
+    }
+    if (slow == Verdict.ACCEPTED) {
+      p99 = Average.NONE;
+    }
+    // Requests that fail may do so far faster than usual.
+    if (slow == Verdict.ACCEPTED || (slow == Verdict.USUAL && failing != Verdict.CHANGED)) {
+      learnLatency(region, root.window());
+    }
+    // The first window had traffic for only a part of its time.
+    events = (windows == 1 ? Average.NONE : events).plus(count, 1);
+    windows = Math.min(windows + 1, ChangeList.MIN_WINDOWS);
+    lastSeen = root.window();
+  }
+
+  void learnLatency(Region region, long window) {
+    if (isOutgrown(sample.value(), region.events())) {
+      p99 = Average.NONE;
+      sample = Average.NONE;
+    }
+    double count = (double) region.events();
+    double nowUs = (double) region.percentiles().get(P99).valueUs();
+    p99 = isSettled() ? p99.plusCapped(nowUs, count, noiseUs(count)) : p99.plus(nowUs, count);
+    sample = sample.plus(count, count);
+    lastSeen = window;
+  }
+
+  /** The p99 of a small window scatters, and a cap within that would pull the average down. */
+  private double noiseUs(double count) {
+    return 1 + p99.value() / Math.sqrt(TAIL * count);
+  }
+
+  private Verdict judgeFailures(Region region, ChangeList changes) {
+    double usual = failedShare.value();
+    double count = (double) region.events();
+    double failed = (double) region.failedEvents();
+    double share = failed / count;
+    return changes.judge(
+        Change.REGION_FAILING,
+        region.region(),
+        usual,
+        share,
+        share >= Math.max(FAILING_LASTS * usual, usual + FAILING_EXCESS / 2),
+        () ->
+            isSettled()
+                && failed >= SuspectSummary.MIN_BAD_EVENTS
+                && share >= Math.max(FAILING_BEGINS * usual, usual + FAILING_EXCESS)
+                && Chance.isTooMany(
+                    failed, count * Chance.highestLikely(usual, failedShare.weight())));
+  }
+
+  private Verdict judgeLatency(Region region, Contribution root, ChangeList changes) {
+    Percentile now = region.percentiles().get(P99);
+    long barUs = (long) (SLOW_BEGINS * p99.value());
+    return changes.judge(
+        Change.REGION_SLOW,
+        region.region(),
+        p99.value(),
+        (double) now.lowerUs(),
+        now.lowerUs() > SLOW_LASTS * p99.value(),
+        () -> isSettled() && now.lowerUs() > barUs && isTailTooHeavy(region, root));
+  }
+
+  /** In a small window, two or three unlucky events double the p99. */
+  private boolean isTailTooHeavy(Region region, Contribution root) {
+    long barUs = (long) (SLOW_LASTS * p99.value());
+    long above = root.latenciesOf(region.region()).countAbove(barUs).lower();
+    double usualShare = Chance.highestLikely(TAIL + 1 / sample.value(), p99.weight());
+    return Chance.isTooMany((double) above, usualShare * (double) region.events());
+  }
+
+  private boolean isSettled() {
+    return windows >= ChangeList.MIN_WINDOWS;
+  }
+
+  /** The limit from this window on, or null if the last one is still good. */
+  @Nullable Step nextLimit(@Nullable Step last, long fromWindow) {
+    long usualUs = Math.round((double) p99.value());
+    boolean stays =
+        last != null
+            && Math.abs(last.slowUs() - usualUs) <= LIMIT_SLACK * (double) usualUs
+            && !isOutgrown((double) last.sample(), 2L * Math.round(sample.value()));
+    return stays ? null : new Step(fromWindow, usualUs, Math.round(sample.value()));
+  }
+
+  void writeTo(ByteSink out) {
+    out.unsigned(windows).signed(lastSeen);
+    events.writeTo(out);
+    failedShare.writeTo(out);
+    p99.writeTo(out);
+    sample.writeTo(out);
+  }
+
+  static RegionBaseline readFrom(ByteSource in) {
+    RegionBaseline region = new RegionBaseline();
+    region.windows = (int) in.unsigned();
+    region.lastSeen = in.signed();
+    region.events = Average.readFrom(in);
+    region.failedShare = Average.readFrom(in);
+    region.p99 = Average.readFrom(in);
+    region.sample = Average.readFrom(in);
+    return region;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.magpie.server.pipeline.baseline;
+
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.summary.suspect.SuspectSummary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Above which latency an event is slow, by region and window. Immutable.
+ *
+ * <p>A result decides the limits of the third window after it. So each node knows them before that
+ * window takes its first event, even one from a clock that is a whole window fast.
+ */
+public final class SlowLimits {
+  public static final SlowLimits NONE = new SlowLimits(new TreeMap<>());
+
+  static final int LEAD_WINDOWS = 3;
+
+  /**
+   * A region's limit from one window on.
+   *
+   * @param sample how many events the windows had from which it was learnt
+   */
+  record Step(long fromWindow, long slowUs, long sample) {}
+
+  // Each list is in order, and not empty.
+  private final NavigableMap<String, List<Step>> steps;
+
+  private SlowLimits(NavigableMap<String, List<Step>> steps) {
+    this.steps = steps;
+  }
+
+  /** In microseconds, or {@link SuspectSummary#NO_LIMIT}. */
+  public long of(String region, long window) {
+    Step step = stepOf(region, window);
+    return step == null ? SuspectSummary.NO_LIMIT : step.slowUs;
+  }
+
+  @Nullable Step stepOf(String region, long window) {
+    Step found = null;
+    for (Step step : steps.getOrDefault(region, List.of())) {
+      found = step.fromWindow <= window ? step : found;
+    }
+    return found;
+  }
+
+  /** With further steps, without those that no open window needs, and for these regions only. */
+  SlowLimits with(Map<String, Step> further, Set<String> regions) {
+    NavigableMap<String, List<Step>> next = new TreeMap<>(steps);
+    further.forEach(
+        (region, step) -> {
+          List<Step> its = new ArrayList<>(steps.getOrDefault(region, List.of()));
+          its.add(step);
+          while (its.size() > 1 && its.get(1).fromWindow <= step.fromWindow - LEAD_WINDOWS) {
+            its.remove(0);
+          }
+          next.put(region, its);
+        });
+    next.keySet().retainAll(regions);
+    return new SlowLimits(next);
+  }
+
+  public byte[] toBytes() {
+    ByteSink out = new ByteSink(64);
+    steps.forEach(
+        (region, its) -> {
+          out.text(region).unsigned(its.size());
+          its.forEach(
+              step -> out.signed(step.fromWindow).unsigned(step.slowUs).unsigned(step.sample));
+        });
+    return out.toBytes();
+  }
+
+  public static SlowLimits fromBytes(byte[] bytes) {
+    NavigableMap<String, List<Step>> steps = new TreeMap<>();
+    for (ByteSource in = new ByteSource(bytes); in.hasMore(); ) {
+      List<Step> its = new ArrayList<>();
+      steps.put(in.text(), its);
+      for (int left = in.count(); left > 0; left--) {
+        its.add(new Step(in.signed(), in.unsigned(), in.unsigned()));
+      }
+    }
+    return new SlowLimits(steps);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.magpie.server.pipeline.baseline;
+
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.protocol.WindowResult.Suspect;
+import dev.magpie.server.pipeline.baseline.SlowLimits.Step;
+import dev.magpie.summary.Contribution;
+import dev.magpie.summary.counter.KeyCount;
+import dev.magpie.summary.latency.LatencySummary;
+import dev.magpie.summary.suspect.Outcomes.Kind;
+import dev.magpie.summary.suspect.SourceSummary;
+import dev.magpie.summary.suspect.SuspectSummary;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the sources and merchants that have far more than their share of one kind of bad events.
+ * docs/design/error-bounds/suspects.md proves the bounds.
+ */
+final class Suspects {
+  /** Of sources and of merchants, for each kind, so that neither crowds the other out. */
+  private static final int LISTED = 10;
+
+  private static final int MIN_TIMES = 3;
+
+  private static final Comparator<Suspect> WORST_FIRST =
+      Comparator.comparingLong(Suspect::atLeastTimes)
+          .thenComparingLong(Suspect::lower)
+          .reversed()
+          .thenComparing(Suspect::name);
+
+  private final Kind kind;
+  private final SuspectSummary summary;
+  private final long events;
+  // At most so many bad events were not counted, since their group had a higher limit.
+  private final long uncounted;
+  // At most so many were judged by a limit that is too rough to blame anybody.
+  private final long excused;
+  private final long badUpper;
+
+  private Suspects(Kind kind, SuspectSummary summary, long events, long uncounted, long excused) {
+    this.kind = kind;
+    this.summary = summary;
+    this.events = events;
+    this.uncounted = uncounted;
+    this.excused = excused;
+    this.badUpper = summary.merchants(kind).total() + uncounted;
+  }
+
+  /** An event is slow if it exceeds the lowest limit that any group had for its region. */
+  static List<Suspect> of(
+      WindowResult result,
+      Contribution root,
+      SuspectSummary summary,
+      SlowLimits planned,
+      Layout layout) {
+    long uncounted = 0;
+    long excused = 0;
+    for (WindowResult.Region region : result.regions()) {
+      SuspectSummary.Limits used = summary.limitsOf(region.region());
+      if (used.lowest() != used.highest()) {
+        LatencySummary latencies = root.latenciesOf(region.region());
+        uncounted +=
+            latencies.countAbove(used.lowest()).upper()
+                - latencies.countAbove(used.highest()).lower();
+      }
+      Step step = planned.stepOf(region.region(), result.window());
+      if (step != null && RegionBaseline.isOutgrown((double) step.sample(), region.events())) {
+        excused += root.latenciesOf(region.region()).countAbove(used.lowest()).upper();
+      }
+    }
+    List<Suspect> all = new ArrayList<>();
+    for (Suspects suspects :
+        List.of(
+            new Suspects(Kind.FAILED, summary, result.events(), 0, 0),
+            new Suspects(Kind.SLOW, summary, result.events(), uncounted, excused))) {
+      suspects.sources().sorted(WORST_FIRST).limit(LISTED).forEach(all::add);
+      suspects.merchants(root, layout).sorted(WORST_FIRST).limit(LISTED).forEach(all::add);
+    }
+    all.sort(WORST_FIRST);
+    return all;
+  }
+
+  private Stream<Suspect> sources() {
+    return summary.sources().lines().stream().flatMap(line -> judge(line).stream());
+  }
+
+  private Stream<Suspect> merchants(Contribution root, Layout layout) {
+    return summary.merchants(kind).countedAtLeast(SuspectSummary.MIN_BAD_EVENTS).stream()
+        .flatMap(bad -> judge(bad, MerchantBaseline.countOf(bad.key(), root, layout)).stream());
+  }
+
+  private Optional<Suspect> judge(SourceSummary.Line line) {
+    return judge(
+        line.source(), null, line.lower().of(kind), line.upper().of(kind), line.upper().events());
+  }
+
+  private Optional<Suspect> judge(KeyCount bad, KeyCount all) {
+    return judge(null, bad.name(), bad.lower(), bad.upper(), all.upper());
+  }
+
+  private Optional<Suspect> judge(
+      @Nullable String source,
+      @Nullable String merchant,
+      long lower,
+      long upper,
+      long eventsUpper) {
+    // While a large region has no limit yet, fewer than 1% of all events are slow.
+    double rate = Math.max((double) badUpper / events, kind == Kind.SLOW ? RegionBaseline.TAIL : 0);
+    double share = rate * (double) eventsUpper;
+    double blamed = (double) (lower - excused);
+    if (blamed < Math.max(SuspectSummary.MIN_BAD_EVENTS, MIN_TIMES * share)
+        || !Chance.isTooMany(blamed, share)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Suspect(
+            source,
+            merchant,
+            kind == Kind.SLOW ? Suspect.SLOW : Suspect.FAILED,
+            lower,
+            Math.min(upper + uncounted, eventsUpper),
+            eventsUpper,
+            product(lower, events).divide(product(eventsUpper, badUpper)).longValueExact()));
+  }
+
+  private static BigInteger product(long one, long other) {
+    return BigInteger.valueOf(one).multiply(BigInteger.valueOf(other));
+  }
+}

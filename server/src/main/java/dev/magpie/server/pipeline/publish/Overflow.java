@@ -1,0 +1,99 @@
+package dev.magpie.server.pipeline.publish;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.log.DurableMark;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a result of any size be published. One that is too large for its own entry is cut into
+ * chunks, which go into a log of their own first. The result's entry then says where they are, so
+ * publishing is still that one append, and the chunks of a failed attempt are never read. Belongs
+ * to the term's loop.
+ */
+final class Overflow {
+  /**
+   * Where a result's chunks are.
+   *
+   * @param index no chunk of this or a later window lies below this entry of the overflow log
+   * @param bytes the size of the result, or 0 if it is in its own entry
+   */
+  record Ref(long index, int bytes) {}
+
+  /** For a result with its summary and the baseline. It leaves room in the entry for all else. */
+  private static final int MAX_INLINE_BYTES = 3 << 20;
+
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final long RETRY_PAUSE_MS = 100;
+
+  private final OwnerTerm term;
+  private final SideLog log;
+
+  Overflow(Context context, OwnerTerm term) {
+    this.term = term;
+    this.log = new SideLog(context, term, Context.OVERFLOW_LOG, SideLog.PAST_ANY_SEGMENT);
+  }
+
+  /** Null while the log has no writer here, or no entry, as in most clusters. Thread-safe. */
+  @Nullable DurableMark mark() {
+    DurableMark mark = log.mark();
+    return mark == null || mark.end() == 0 ? null : mark;
+  }
+
+  /**
+   * Runs the task once the chunks are durable, or at once if none are needed. {@code besideBytes}
+   * is the size of what shares the entry.
+   */
+  void put(byte[] json, int besideBytes, Consumer<Ref> then) {
+    if (json.length + besideBytes <= MAX_INLINE_BYTES) {
+      then.accept(new Ref(log.end(), 0));
+    } else if (log.isOpen()) {
+      // Even if the disks are nearly full, since nothing is trimmed until it is published.
+      append(json, besideBytes, new Ref(log.end(), json.length), 0, then);
+    } else {
+      term.schedule(RETRY_PAUSE_MS, () -> put(json, besideBytes, then));
+    }
+  }
+
+  private void append(byte[] json, int besideBytes, Ref ref, int offset, Consumer<Ref> then) {
+    if (offset == json.length) {
+      then.accept(ref);
+      return;
+    }
+    // The log may have replaced a failed writer since the last chunk.
+    if (!log.isOpen()) {
+      put(json, besideBytes, then);
+      return;
+    }
+    int end = Math.min(json.length, offset + CHUNK_BYTES);
+    log.append(
+        Arrays.copyOfRange(json, offset, end),
+        index -> term.schedule(0, () -> append(json, besideBytes, ref, end, then)),
+        () -> term.schedule(0, () -> put(json, besideBytes, then)));
+  }
+
+  /** The result whose entry names these chunks. Thread-safe. */
+  static CompletableFuture<byte[]> read(LogStore logs, Ref ref) {
+    long end = ref.index() + (ref.bytes() + CHUNK_BYTES - 1) / CHUNK_BYTES;
+    return read(logs, ref.index(), end, new ByteSink(ref.bytes()));
+  }
+
+  private static CompletableFuture<byte[]> read(LogStore logs, long from, long end, ByteSink json) {
+    if (from == end) {
+      return completedFuture(json.toBytes());
+    }
+    return logs.read(Context.OVERFLOW_LOG, from, end)
+        .thenCompose(
+            chunks -> {
+              chunks.forEach(chunk -> json.raw(chunk, 0, chunk.length));
+              return read(logs, from + chunks.size(), end, json);
+            });
+  }
+}

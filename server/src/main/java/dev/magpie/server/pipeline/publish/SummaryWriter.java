@@ -1,0 +1,106 @@
+package dev.magpie.server.pipeline.publish;
+
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.pipeline.shard.WindowCounts;
+import dev.magpie.summary.Contribution;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.suspect.RangeLimits;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stores each window's summary ahead of its result. Summaries have a log of their own, since they
+ * are large and are kept for a day where results are kept for a month. But no result waits long for
+ * that log: if it is slow or away, the summary goes into the result's own entry.
+ */
+public final class SummaryWriter {
+  /** An hour more than a day, so that a link to the last 24 hours stays good for a while. */
+  public static final long RETENTION_MS = Durations.parseMs("25h");
+
+  /** With room to spare in a log's entry. Only many hundreds of regions can exceed it. */
+  public static final int MAX_BYTES = 3 << 20;
+
+  /** For a summary and the baseline in a result's entry. Only thousands of regions exceed it. */
+  private static final int MAX_SHARED_BYTES = LogStore.MAX_ENTRY_BYTES - (64 << 10);
+
+  /** A larger summary keeps only its histograms. It takes some 100 busy regions to get here. */
+  private static final int MAX_BYTES_WITH_RANKS = 1 << 20;
+
+  /** So small a summary, such as an empty window's, is not worth a write of its own. */
+  private static final int TINY_BYTES = 128;
+
+  private static final long PATIENCE_MS = 50;
+
+  private final OwnerTerm term;
+  private final SideLog log;
+
+  SummaryWriter(Context context, OwnerTerm term) {
+    this.term = term;
+    this.log = new SideLog(context, term, Context.SUMMARIES_LOG, SideLog.PAST_ANY_SEGMENT);
+  }
+
+  /** A tuple takes about two bytes, so it is often plain that {@link #fit} would drop them. */
+  public static RangeSummary summaryOf(Contribution root, WindowCounts counts) {
+    if (root.heapBytes() > MAX_BYTES && root.histogramBytes() > MAX_BYTES) {
+      // It could not be stored, and to make it would take several copies of the root.
+      return RangeSummary.unknown(root.settings(), root.window());
+    }
+    if (2 * root.tuples() <= MAX_BYTES_WITH_RANKS) {
+      RangeSummary whole = exactly(root, counts);
+      if (whole.heapBytes() <= MAX_BYTES_WITH_RANKS) {
+        return whole;
+      }
+    }
+    // The root drops them without being unpacked again.
+    return exactly(root.withoutRanks(), counts);
+  }
+
+  private static RangeSummary exactly(Contribution root, WindowCounts counts) {
+    return RangeSummary.of(root, counts.redated()).withFlagged(counts.sampled(), counts.failures());
+  }
+
+  static RangeLimits limitsIn(WindowResult result) {
+    SortedMap<String, RangeLimits.Use> uses = new TreeMap<>();
+    for (WindowResult.Region region : result.regions()) {
+      if (region.slowUs() != null) {
+        uses.put(region.region(), new RangeLimits.Use(region.slowUs(), region.events()));
+      }
+    }
+    return new RangeLimits(uses);
+  }
+
+  /** The form in which a summary is stored. It depends on nothing but the summary. */
+  public static RangeSummary fit(RangeSummary summary) {
+    return summary.heapBytes() > MAX_BYTES_WITH_RANKS ? summary.withoutRanks() : summary;
+  }
+
+  /** Thread-safe. The future never fails, and completes promptly unless the term ends. */
+  CompletableFuture<SummaryRef> put(RangeSummary summary, int baselineBytes) {
+    byte[] bytes = fit(summary).toBytes();
+    CompletableFuture<SummaryRef> ref = new CompletableFuture<>();
+    term.schedule(0, () -> store(bytes, baselineBytes, ref));
+    return ref;
+  }
+
+  private void store(byte[] bytes, int baselineBytes, CompletableFuture<SummaryRef> ref) {
+    SummaryRef here =
+        bytes.length + baselineBytes > MAX_SHARED_BYTES
+            ? SummaryRef.nowhere(log.end())
+            : new SummaryRef(SummaryRef.Place.HERE, log.end(), bytes);
+    if (bytes.length <= TINY_BYTES) {
+      ref.complete(here);
+    } else if (bytes.length > MAX_BYTES || !term.hasRoom()) {
+      ref.complete(SummaryRef.nowhere(log.end()));
+    } else if (log.isReady()) {
+      log.append(bytes, index -> ref.complete(SummaryRef.inLog(index)), () -> ref.complete(here));
+      term.schedule(PATIENCE_MS, () -> ref.complete(here));
+    } else {
+      ref.complete(here);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.magpie.server.pipeline.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.QueryAnswer;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.server.pipeline.publish.Results;
+import dev.magpie.server.pipeline.rollup.LatencyQuestion;
+import dev.magpie.server.pipeline.rollup.Span;
+import dev.magpie.summary.QuerySummary;
+import dev.magpie.summary.counter.TopKeys;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/** Answers queries over the saved events, and scans for those of other nodes. Thread-safe. */
+public final class Queries {
+  /** Less than the time for which the command waits. */
+  private static final long MAX_MS = 25_000;
+
+  /** Even the smallest heap gives the scans this much for summaries, and the folds as well. */
+  static final long MIN_BYTES = 4 << 20;
+
+  private static final int MAX_RUNNING = 16;
+
+  private final Context context;
+  private final Loop loop;
+  private final Executor threads;
+  private final ResultFeed feed;
+  private final Semaphore running = new Semaphore(MAX_RUNNING);
+  private final QueryMemory foldMemory;
+
+  /** The loop gets only short tasks. */
+  public Queries(Context context, Loop loop, ScanThreads threads, ResultFeed feed) {
+    this.context = context.withCompute(threads.executor());
+    this.loop = loop;
+    this.threads =
+        new ResultsFirst(threads.executor(), loop, context.layout(), context.clock(), feed::latest);
+    this.feed = feed;
+    long bytes = context.heap().queries();
+    this.foldMemory = new QueryMemory(Math.max(MIN_BYTES, bytes / 4));
+    new Scans(context, loop, new ScanThreads(this.threads, threads.count()), bytes * 3 / 4).serve();
+  }
+
+  /** Both ends are included. Complete or cancel the future to stop the query on all nodes. */
+  public CompletableFuture<QueryAnswer> ask(
+      long from, long to, EventFilter filter, LatencyQuestion latencies) {
+    Span.checkStart(from, context.layout());
+    if (!running.tryAcquire()) {
+      throw Refusal.overloaded("this node is running " + MAX_RUNNING + " queries already");
+    }
+    CompletableFuture<QueryAnswer> answer = new CompletableFuture<>();
+    PartFold fold = new PartFold(context, threads, foldMemory.newCharge());
+    QueryRun run = new QueryRun(context, loop, feed, filter, fold, answer::isDone);
+    answer.whenComplete(
+        (value, failure) -> {
+          fold.close();
+          running.release();
+        });
+    Futures.doneOrAfter(answer, loop, MAX_MS)
+        .thenRun(() -> answer.completeExceptionally(tooSlow()));
+    // "Not published" is never said from a view that may lag.
+    loop.after(
+        (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
+            .thenComposeAsync(latest -> run.scan(from, to, latest), loop)
+            .thenCompose(
+                covered ->
+                    fold.root()
+                        .thenApplyAsync(root -> answerOf(covered, root, latencies), threads)),
+        answer::complete,
+        failure -> answer.completeExceptionally(Retry.asRefusal(failure)));
+    return answer;
+  }
+
+  private static Refusal tooSlow() {
+    // Not 503, which would have clients repeat the whole scan.
+    return Refusal.invalid(
+        "to",
+        "ends a range that takes over %d s to scan; ask for a shorter one"
+            .formatted(MAX_MS / 1000));
+  }
+
+  private QueryAnswer answerOf(
+      QueryRun.Covered covered, QuerySummary root, LatencyQuestion latencies) {
+    Span span = covered.span();
+    List<Rollup.Missing> missing = span.missing(covered.gaps());
+    TopKeys merchants = root.topMerchants(WindowResult.TOP);
+    TopKeys sources = root.topSources(WindowResult.TOP);
+    LatencyQuestion.Answer timed = latencies.answer(root);
+    return new QueryAnswer(
+        span.from(),
+        span.to(),
+        context.layout().startOf(span.from()),
+        context.layout().endOf(span.to()),
+        Rollup.statusOf(missing),
+        span.windowsWithout(missing),
+        missing,
+        Span.windowsOf(covered.cutShort()),
+        root.events(),
+        root.redated(),
+        root.sampled(),
+        root.failures().total(),
+        Results.merchantsOf(merchants.entries(), root.sampled()),
+        merchants.unlistedUpper(),
+        Results.merchantsOf(sources.entries(), root.sampled()).stream()
+            .map(
+                line ->
+                    new QueryAnswer.Source(
+                        line.merchant(), line.count(), line.lower(), line.upper(), line.certain()))
+            .toList(),
+        sources.unlistedUpper(),
+        timed.regions(),
+        timed.all());
+  }
+}

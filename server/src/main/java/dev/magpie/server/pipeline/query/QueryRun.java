@@ -1,0 +1,238 @@
+package dev.magpie.server.pipeline.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.server.pipeline.rollup.Span;
+import dev.magpie.server.pipeline.shard.WindowEntries;
+import dev.magpie.summary.RangeSummary.Gap;
+import dev.magpie.summary.RangeSummary.Run;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has all groups scanned for one query. Belongs to its loop.
+ *
+ * <p>Invariant: each group works through the windows in order, with one request under way, and puts
+ * each window either into one part or into one gap. So no event counts twice or is left out in
+ * silence, however often a request is repeated.
+ */
+final class QueryRun {
+  /** The windows that the parts speak of. */
+  record Covered(Span span, List<Gap> gaps, List<Run> cutShort) {}
+
+  /** A group that fails for so long is left out. A takeover takes less. */
+  private static final long PATIENCE_MS = 5000;
+
+  private static final long ASK_TIMEOUT_MS = 1500;
+  private static final long PAUSE_MS = 100;
+
+  private final Context context;
+  private final Loop loop;
+  private final ResultFeed feed;
+  private final EventFilter filter;
+  private final PartFold fold;
+  private final BooleanSupplier hasEnded;
+  private final MissingGroups missing;
+
+  QueryRun(
+      Context context,
+      Loop loop,
+      ResultFeed feed,
+      EventFilter filter,
+      PartFold fold,
+      BooleanSupplier hasEnded) {
+    this.context = context;
+    this.loop = loop;
+    this.feed = feed;
+    this.filter = filter;
+    this.fold = fold;
+    this.hasEnded = hasEnded;
+    this.missing = new MissingGroups(context.layout());
+  }
+
+  /** Completes once the fold has all parts, and never if the query ends before that. */
+  CompletableFuture<Covered> scan(long from, long to, long latest) {
+    Span published = Span.of(from, to, context.firstWindow(), feed.oldestKept(), latest);
+    List<GroupScan> groups =
+        groupsToScan().mapToObj(group -> new GroupScan(group, published)).toList();
+    // A window has expired as soon as one group has trimmed it, so all are asked before any scans.
+    return Futures.valuesOf(groups.stream().map(GroupScan::oldestKept).toList())
+        .thenCompose(
+            oldest -> {
+              Span span = Span.of(from, to, context.firstWindow(), Collections.max(oldest), latest);
+              CompletableFuture<Void> scanned =
+                  Futures.allOrFirstFailure(
+                      groups.stream().map(group -> group.scanFrom(span.keptFrom())).toList());
+              CompletableFuture<List<Run>> cutShort =
+                  CutShortWindows.in(span, feed, loop, context.compute(), hasEnded);
+              return scanned
+                  .thenCompose(done -> cutShort)
+                  .thenApply(runs -> new Covered(span, missing.gaps(), runs));
+            });
+  }
+
+  /** A source's events lie in one row of shards, which by default is one group. */
+  private IntStream groupsToScan() {
+    Layout layout = context.layout();
+    if (filter.source() == null) {
+      return IntStream.range(0, layout.groups());
+    }
+    int row = layout.rowStartOf(filter.source());
+    return IntStream.rangeClosed(layout.groupOf(row), layout.groupOf(row + layout.columns() - 1));
+  }
+
+  private final class GroupScan {
+    private final int group;
+    private final long last;
+    private final CompletableFuture<Void> done = new CompletableFuture<>();
+    // The first window that is neither in a part nor in a gap.
+    private long next;
+    // The most windows in one scan. It shrinks if entries are lost, or a scan runs out of memory.
+    private long stride;
+    private Scans.@Nullable Location first;
+    private int failures;
+    private long failingSinceMs;
+
+    GroupScan(int group, Span span) {
+      this.group = group;
+      this.next = span.keptFrom();
+      this.last = span.keptEnd() - 1;
+      this.stride = span.keptEnd() - span.keptFrom();
+    }
+
+    CompletableFuture<Long> oldestKept() {
+      if (next > last) {
+        return completedFuture(next);
+      }
+      return Retry.within(PATIENCE_MS, loop, this::locate)
+          .handleAsync(
+              (location, failure) -> {
+                if (location == null) {
+                  // It has used up its time, and gets one more try.
+                  failures = 1;
+                  failingSinceMs = loop.nowMs() - PATIENCE_MS;
+                  return next;
+                }
+                first = location;
+                return Math.min(last + 1, location.entries().from());
+              },
+              loop);
+    }
+
+    CompletableFuture<Void> scanFrom(long window) {
+      next = window;
+      if (first != null && first.entries().from() == next && next <= last) {
+        scanAt(first);
+      } else {
+        goOn();
+      }
+      return done;
+    }
+
+    private void goOn() {
+      if (next > last) {
+        done.complete(null);
+      } else if (!hasEnded.getAsBoolean()) {
+        loop.after(locate(), this::scanAt, this::failed);
+      }
+    }
+
+    private long lastOfStride() {
+      return Math.min(last, next + stride - 1);
+    }
+
+    private CompletableFuture<Scans.Location> locate() {
+      return context.askOwner(
+          Context.groupLog(group), new Scans.Locate(group, next, lastOfStride()), ASK_TIMEOUT_MS);
+    }
+
+    private void scanAt(Scans.Location location) {
+      WindowEntries entries = location.entries();
+      List<String> scanners = location.scanners();
+      Member scanner =
+          context.directory().view().members().get(scanners.get(failures % scanners.size()));
+      if (entries.from() > next) {
+        // They have been trimmed since the query began.
+        leaveOut(Math.min(last, entries.from() - 1));
+      } else if (entries.to() < next) {
+        failed(Refusal.unavailable("the window is published, but this group has not sealed it"));
+      } else if (scanner == null) {
+        failed(Refusal.unavailable("the node that holds the entries is not known here"));
+      } else {
+        poll(scanner, new Scans.Scan(entries, filter));
+      }
+    }
+
+    private void poll(Member scanner, Scans.Scan request) {
+      if (hasEnded.getAsBoolean()) {
+        return;
+      }
+      loop.after(
+          context.peers().ask(scanner.peerAddress(), request, Scans.WAIT_MS + ASK_TIMEOUT_MS),
+          progress -> {
+            Scans.Part part = progress.part();
+            if (part == null) {
+              poll(scanner, request);
+            } else {
+              loop.after(fold.add(group, part), added -> took(part), done::completeExceptionally);
+            }
+          },
+          this::failed);
+    }
+
+    private void took(Scans.Part part) {
+      if (part.to() == lastOfStride()) {
+        stride *= 2;
+      }
+      next = part.to() + 1;
+      failures = 0;
+      goOn();
+    }
+
+    private void failed(Throwable failure) {
+      Refusal refusal = Retry.asRefusal(failure);
+      if (refusal.status() == Refusal.OVERLOADED) {
+        done.completeExceptionally(refusal);
+      } else if (refusal.retryable()) {
+        retryOrGiveUp();
+      } else if (lastOfStride() > next) {
+        stride = (lastOfStride() - next + 1) / 2;
+        goOn();
+      } else if (refusal.status() == Refusal.EXPIRED) {
+        leaveOut(next);
+      } else {
+        done.completeExceptionally(refusal);
+      }
+    }
+
+    private void retryOrGiveUp() {
+      if (failures++ == 0) {
+        failingSinceMs = loop.nowMs();
+      }
+      if (loop.nowMs() - failingSinceMs < PATIENCE_MS) {
+        loop.schedule(PAUSE_MS, this::goOn);
+      } else {
+        leaveOut(last);
+      }
+    }
+
+    private void leaveOut(long to) {
+      missing.add(group, next, to);
+      next = to + 1;
+      goOn();
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package dev.magpie.server.pipeline.restore;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Restore.Kind;
+import dev.magpie.protocol.Restore.Run;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.log.LostEntries;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.contracts.runtime.SharedQuestion;
+import dev.magpie.server.contracts.runtime.Throttle;
+import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.server.pipeline.restore.StoredRestore.Place;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.ShardSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * What was restored into this cluster, as one node reads it. Every window from the backup's first
+ * to the cluster's own first is either restored or lost. Thread-safe.
+ */
+public final class RestoredPast {
+  private static final long LOOK_PAUSE_MS = 20;
+  private static final long WATCH_PAUSE_MS = 2000;
+  private static final long LOOK_TIMEOUT_MS = 500;
+  private static final long PATIENCE_MS = 2500;
+
+  private final Context context;
+  private final Documents documents;
+  private final Loop loop;
+  private final ResultFeed feed;
+  private final SharedQuestion<Boolean> looks;
+  private final Throttle reads;
+  private volatile Optional<StoredRestore> restored = Optional.empty();
+  private volatile boolean noneHadBegun;
+
+  /** The loop is one for long work. */
+  public RestoredPast(Context context, Documents documents, Loop loop, ResultFeed feed) {
+    this.context = context;
+    this.documents = documents;
+    this.loop = loop;
+    this.feed = feed;
+    this.looks = new SharedQuestion<>(loop, LOOK_PAUSE_MS, this::look);
+    this.reads = new Throttle(2, 128, "this node is reading too many restored results", loop);
+  }
+
+  /**
+   * Gives {@link #firstWindow}, after asking the voters for a restore if one could concern this
+   * window. If they do not answer, it fails, unless they last told this node that none had begun.
+   */
+  public CompletableFuture<Long> lookFor(long window) {
+    if (window >= context.firstWindow() || restored.isPresent()) {
+      return completedFuture(firstWindow());
+    }
+    return looks
+        .ask()
+        .thenApply(
+            answered -> {
+              if (!answered && !noneHadBegun && restored.isEmpty()) {
+                throw Refusal.unavailable("the voters do not say whether a backup was restored");
+              }
+              return firstWindow();
+            });
+  }
+
+  /** Keeps up with the voters from now on, so that their last word is recent if they go away. */
+  public void watch() {
+    loop.repeat(WATCH_PAUSE_MS, () -> lookFor(Long.MIN_VALUE));
+  }
+
+  private CompletableFuture<Boolean> look() {
+    CompletableFuture<Boolean> answered =
+        documents
+            .read(StoredRestore.NAME)
+            .thenApply(
+                document -> {
+                  noneHadBegun = !document.exists();
+                  if (document.exists()) {
+                    StoredRestore found = Json.read(document.bytes(), StoredRestore.class);
+                    if (found.done()) {
+                      restored = Optional.of(found);
+                    }
+                  }
+                  return true;
+                })
+            .exceptionally(failure -> false);
+    loop.schedule(LOOK_TIMEOUT_MS, () -> answered.complete(false));
+    return answered;
+  }
+
+  /** The backup's first window, or without a restore the cluster's own. */
+  public long firstWindow() {
+    return restored.map(restore -> restore.plan().from()).orElse(context.firstWindow());
+  }
+
+  /** The oldest window whose result has not expired. Restored ones expire with the first own. */
+  public long oldestResult() {
+    long own = feed.oldestKept();
+    if (own > context.firstWindow() || feed.latest() < own) {
+      return own;
+    }
+    return firstOf(Kind.RESULTS).orElse(own);
+  }
+
+  /**
+   * The same for the summaries of single windows. Older ones are kept as whole hours, if at all.
+   */
+  public long oldestSummary() {
+    long own = feed.oldestSummaryKept();
+    return own > context.firstWindow()
+        ? own
+        : firstOf(Kind.SUMMARIES).orElse(firstOf(Kind.HISTORY).isPresent() ? own : firstWindow());
+  }
+
+  private OptionalLong firstOf(Kind kind) {
+    return runs().filter(run -> run.kind() == kind).mapToLong(Run::from).min();
+  }
+
+  private Stream<Run> runs() {
+    return restored.stream().flatMap(restore -> restore.plan().runs().stream());
+  }
+
+  /**
+   * Where the first part of {@code [from, end)} ends: with the longest stored summary that fits, or
+   * else where the next stored piece begins or ends.
+   */
+  public long endOfPart(long from, long end) {
+    long longest = from;
+    long nextEdge = end;
+    for (Run run : runs().toList()) {
+      if (from < run.from()) {
+        nextEdge = Math.min(nextEdge, run.from());
+      } else if (from < run.end() && !isKeptSummary(run)) {
+        nextEdge = Math.min(nextEdge, run.end());
+      } else if (from < run.end()) {
+        long within = (from - run.from()) % run.windows();
+        long pieceEnd = from - within + run.windows();
+        nextEdge = Math.min(nextEdge, pieceEnd);
+        longest = within == 0 && pieceEnd <= end ? Math.max(longest, pieceEnd) : longest;
+      }
+    }
+    return longest > from ? longest : nextEdge;
+  }
+
+  private boolean isKeptSummary(Run run) {
+    return run.kind() == Kind.HISTORY
+        || (run.kind() == Kind.SUMMARIES && feed.oldestSummaryKept() == context.firstWindow());
+  }
+
+  /** The summary of one such part. Where none is stored, it names its windows as missing. */
+  public CompletableFuture<RangeSummary> summaryOf(long from, long end) {
+    StoredRestore restore = restored.orElseThrow();
+    Optional<Place> place =
+        restore.find(
+            from,
+            run ->
+                isKeptSummary(run)
+                    && run.windows() == end - from
+                    && (from - run.from()) % run.windows() == 0);
+    return place.isEmpty()
+        ? completedFuture(gap(from, end, restore.find(from, any -> true).isEmpty()))
+        : read(place.get())
+            .thenApplyAsync(
+                entry -> entry.map(RangeSummary::fromBytes).orElseGet(() -> gap(from, end, true)),
+                loop);
+  }
+
+  private RangeSummary gap(long from, long end, boolean lost) {
+    return RangeSummary.empty(
+        context.foldSettings(), new RangeSummary.Gap(from, end - 1, ShardSet.of(), lost));
+  }
+
+  /** As {@link ResultFeed#read}, but also for windows before the cluster's first. */
+  public CompletableFuture<List<byte[]>> results(long from, long to) {
+    if (from >= context.firstWindow()) {
+      return feed.read(from, to);
+    }
+    Place place =
+        restored
+            .flatMap(restore -> restore.find(from, run -> run.kind() == Kind.RESULTS))
+            .orElseThrow(() -> lost(from, "the backup that was restored lacks it"));
+    return reads
+        .run(() -> read(place))
+        .thenApplyAsync(
+            entry -> {
+              List<byte[]> all =
+                  PieceEntry.resultsIn(
+                      entry.orElseThrow(() -> lost(from, "its disks were given up")));
+              int end = (int) Math.min(all.size(), to - place.from() + 1);
+              return List.copyOf(all.subList((int) (from - place.from()), end));
+            },
+            loop);
+  }
+
+  /** Empty if the entry was given up. */
+  private CompletableFuture<Optional<byte[]>> read(Place place) {
+    return Retry.within(
+        PATIENCE_MS,
+        loop,
+        () ->
+            context
+                .logs()
+                .read(Context.RESTORED_LOG, place.index(), place.index() + 1)
+                .thenApply(entries -> Optional.of(entries.get(0)))
+                .exceptionallyCompose(
+                    failure ->
+                        LostEntries.in(failure) == null
+                            ? CompletableFuture.failedFuture(failure)
+                            : completedFuture(Optional.empty())));
+  }
+
+  private static Refusal lost(long window, String why) {
+    return new Refusal(
+        Refusal.EXPIRED, null, why + ", so the result of window " + window + " is lost");
+  }
+}

@@ -1,0 +1,14 @@
+package dev.magpie.server.pipeline.rollup;
+
+import dev.magpie.protocol.Lacks;
+import dev.magpie.server.Context;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Implemented by records, and equal questions have equal answers for ever, unless entries are lost.
+ */
+interface Question<A> {
+  CompletableFuture<A> answer(Context context, ArchiveWalk walk);
+
+  Lacks lacksIn(A answer);
+}

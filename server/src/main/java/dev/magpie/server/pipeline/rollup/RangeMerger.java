@@ -1,0 +1,82 @@
+package dev.magpie.server.pipeline.rollup;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.summary.RangeSummary;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Collects consecutive ranges for one fold, in bounded memory. Regions can be retired and replaced
+ * without end, so a long range may have too many, and is then refused. Not thread-safe.
+ */
+final class RangeMerger {
+  /**
+   * Parts that weigh more are folded before more are taken. A day of 16 regions weighs 20 MB. It is
+   * the same on every node, since it decides which tree an answer comes from.
+   */
+  private static final long MAX_WEIGHT = 32 << 20;
+
+  /** In one answer: some 6 MB of JSON, or 22 MB if the names are as long as can be. */
+  private static final int MAX_REGIONS = 20_000;
+
+  /** What a region takes in a fold, beside its bytes. */
+  private static final int REGION_WEIGHT = 300;
+
+  private final Context context;
+  private final List<RangeSummary> parts = new ArrayList<>();
+
+  RangeMerger(Context context) {
+    this.context = context;
+  }
+
+  /** Throws a {@link Refusal} if the fold, or what comes of it, would take too much memory. */
+  static RangeSummary fold(List<RangeSummary> parts, Context context) {
+    checkWeight(weightOf(parts), context);
+    RangeSummary all = RangeSummary.fold(parts, context.foldSettings());
+    if (all.regionCount() > MAX_REGIONS) {
+      throw tooManyRegions();
+    }
+    return all;
+  }
+
+  private static void checkWeight(long weight, Context context) {
+    if (weight > 2 * MAX_WEIGHT) {
+      throw tooManyRegions();
+    }
+    if (weight > context.heap().rangeFold()) {
+      throw Refusal.unavailable("this node has too little memory to fold this range");
+    }
+  }
+
+  private static Refusal tooManyRegions() {
+    return Refusal.invalid("to", "ends a range with too many regions; ask for a shorter one");
+  }
+
+  void add(RangeSummary part) {
+    parts.add(part);
+    long weight = weightOf(parts);
+    checkWeight(weight, context);
+    if (weight > MAX_WEIGHT) {
+      parts.add(fold());
+    }
+  }
+
+  boolean isEmpty() {
+    return parts.isEmpty();
+  }
+
+  /** Leaves it empty. */
+  RangeSummary fold() {
+    RangeSummary all = fold(parts, context);
+    parts.clear();
+    return all;
+  }
+
+  /** A fold holds each part as it is stored, and once more by region. */
+  private static long weightOf(List<RangeSummary> parts) {
+    return parts.stream()
+        .mapToLong(part -> 2 * part.heapBytes() + (long) REGION_WEIGHT * part.regionCount())
+        .sum();
+  }
+}

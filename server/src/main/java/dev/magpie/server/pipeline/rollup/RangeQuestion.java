@@ -1,0 +1,69 @@
+package dev.magpie.server.pipeline.rollup;
+
+import dev.magpie.protocol.Lacks;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
+import dev.magpie.server.pipeline.publish.Results;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.counter.TopKeys;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The top merchants and the percentiles of a range. */
+record RangeQuestion(Span span, LatencyQuestion latencies) implements Question<Rollup> {
+  @Override
+  public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk) {
+    RangeMerger merger = new RangeMerger(context);
+    return walk.forEach(span.parts(Hours.of(context)), merger::add)
+        .thenCompose(
+            done -> {
+              boolean empty = merger.isEmpty();
+              RangeSummary root =
+                  empty ? RangeSummary.unknown(context.foldSettings(), span.from()) : merger.fold();
+              List<Missing> missing = span.missing(empty ? List.of() : root.gaps());
+              return publishedRegions(root, walk)
+                  .thenApply(
+                      published ->
+                          rollupOf(context, root, missing, latencies.answer(root, published)));
+            });
+  }
+
+  /** A range of one window says what its result does, even if its summary was stored with less. */
+  private CompletableFuture<List<WindowResult.Region>> publishedRegions(
+      RangeSummary root, ArchiveWalk walk) {
+    return span.from() == span.to() && !root.hasAllRanks()
+        ? walk.resultOf(span.from()).thenApply(WindowResult::regions)
+        : CompletableFuture.completedFuture(List.of());
+  }
+
+  @Override
+  public Lacks lacksIn(Rollup answer) {
+    return new Lacks(answer.missing(), answer.cutShort());
+  }
+
+  private Rollup rollupOf(
+      Context context, RangeSummary root, List<Missing> missing, LatencyQuestion.Answer timed) {
+    TopKeys top = root.top(WindowResult.TOP);
+    Layout layout = context.layout();
+    return new Rollup(
+        span.from(),
+        span.to(),
+        layout.startOf(span.from()),
+        layout.endOf(span.to()),
+        Rollup.statusOf(missing),
+        span.windowsWithout(missing),
+        missing,
+        Span.windowsOf(root.cutShort()),
+        root.events(),
+        root.redated(),
+        root.sampled(),
+        root.failures().total(),
+        Results.merchantsOf(top.entries(), root.sampled()),
+        top.unlistedUpper(),
+        timed.regions(),
+        timed.all());
+  }
+}

@@ -1,0 +1,141 @@
+package dev.magpie.server.pipeline.rollup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.magpie.protocol.Lacks;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.MerchantReport;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.counter.KeyCount;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * The counts of a range's largest merchants in each of its steps. A rollup names them, and then
+ * their bounds are added up as for one merchant.
+ */
+record ReportQuestion(Span span, Step step, int merchants) implements Question<MerchantReport> {
+  /** Some 3 MB of JSON. */
+  private static final int MAX_ROWS = 40_000;
+
+  @Override
+  public CompletableFuture<MerchantReport> answer(Context context, ArchiveWalk walk) {
+    Layout layout = context.layout();
+    Grid grid = Grid.of(span, step, Hours.of(context));
+    checkSize(grid, layout);
+    RangeMerger merger = new RangeMerger(context);
+    return walk.forEach(span.parts(Hours.of(context)), merger::add)
+        .thenApply(
+            done -> merger.isEmpty() ? List.<KeyCount>of() : merger.fold().top(merchants).entries())
+        .thenCompose(
+            top -> {
+              Table table = new Table(layout, grid, top.stream().map(KeyCount::key).toList());
+              return walk.forEach(grid.parts(), table::add).thenApply(done -> table.toReport(span));
+            });
+  }
+
+  @Override
+  public Lacks lacksIn(MerchantReport answer) {
+    return new Lacks(answer.missing(), answer.cutShort());
+  }
+
+  private void checkSize(Grid grid, Layout layout) {
+    if (step.inHours() && grid.step() > step.length() * Hours.HOUR_MS / layout.windowMs()) {
+      throw Refusal.invalid("step", "cuts the range into more than " + Grid.MAX_POINTS + " steps");
+    }
+    long points = grid.pointAt(span.keptEnd() - 1) - grid.pointAt(span.keptFrom()) + 1;
+    if (points * merchants > MAX_ROWS) {
+      throw Refusal.invalid("top", "must be at most " + MAX_ROWS / points + " for so many steps");
+    }
+  }
+
+  private static final class Table {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Column(long from, long[] lowers, long[] uppers) {}
+
+    private final Layout layout;
+    private final Grid grid;
+    private final List<byte[]> names;
+    private final List<Column> columns = new ArrayList<>();
+    private final Set<Long> sampledPoints = new HashSet<>();
+    private final List<RangeSummary.Gap> gaps = new ArrayList<>();
+    private final List<RangeSummary.Run> cutShort = new ArrayList<>();
+
+    Table(Layout layout, Grid grid, List<byte[]> names) {
+      this.layout = layout;
+      this.grid = grid;
+      this.names = names;
+    }
+
+    void add(RangeSummary part) {
+      long point = grid.pointAt(part.from());
+      RangeSummary.extend(gaps, part.gaps());
+      RangeSummary.extendRuns(cutShort, part.cutShort());
+      if (part.sampled() > 0) {
+        sampledPoints.add(point);
+      }
+      if (columns.isEmpty() || grid.pointAt(part.from() - 1) != point) {
+        columns.add(new Column(part.from(), new long[names.size()], new long[names.size()]));
+      }
+      Column column = columns.get(columns.size() - 1);
+      List<KeyCount> counts = part.countsOf(names, name -> layout.columnOf(name, 0, name.length));
+      for (int i = 0; i < counts.size(); i++) {
+        column.lowers[i] += counts.get(i).lower();
+        column.uppers[i] += counts.get(i).upper();
+      }
+    }
+
+    MerchantReport toReport(Span span) {
+      List<Rollup.Missing> missing = span.missing(gaps);
+      List<MerchantReport.Point> points = new ArrayList<>();
+      for (int i = 0; i < columns.size(); i++) {
+        Column column = columns.get(i);
+        long end = i + 1 < columns.size() ? columns.get(i + 1).from : span.keptEnd();
+        points.add(
+            new MerchantReport.Point(
+                layout.startOf(column.from),
+                layout.startOf(end),
+                statusOf(grid.pointAt(column.from), missing),
+                IntStream.range(0, names.size()).mapToObj(row -> countIn(column, row)).toList()));
+      }
+      missing.stream()
+          .filter(Rollup.Missing::whole)
+          .map(
+              run ->
+                  new MerchantReport.Point(
+                      layout.startOf(run.from()), layout.endOf(run.to()), run.reason(), List.of()))
+          .forEach(points::add);
+      points.sort(Comparator.comparingLong(MerchantReport.Point::startMs));
+      return new MerchantReport(missing, Span.windowsOf(cutShort), points);
+    }
+
+    private MerchantReport.Count countIn(Column column, int row) {
+      return new MerchantReport.Count(
+          new String(names.get(row), UTF_8), column.lowers[row], column.uppers[row]);
+    }
+
+    /** The worst reason for which an upper bound may be below the real traffic. */
+    private String statusOf(long point, List<Rollup.Missing> missing) {
+      if (missing.stream().anyMatch(run -> touches(run.from(), run.to(), point))) {
+        return WindowResult.PARTIAL;
+      }
+      if (cutShort.stream().anyMatch(run -> touches(run.from(), run.to(), point))) {
+        return "cut_short";
+      }
+      return sampledPoints.contains(point) ? "sampled" : WindowResult.COMPLETE;
+    }
+
+    private boolean touches(long from, long to, long point) {
+      return grid.pointAt(from) <= point && point <= grid.pointAt(to);
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package dev.magpie.server.pipeline.rollup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.cache.Cache;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Lacks;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.server.pipeline.restore.RestoredPast;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Answers questions about ranges of windows. Thread-safe.
+ *
+ * <p>All the work is done on one loop that does nothing else, so readers can take one core at most,
+ * and never one of the threads that take events or fold a window. Equal questions share an answer.
+ */
+public final class Rollups {
+  /** Two, so that one can fold while the other waits for storage. */
+  private static final int MAX_RUNNING = 2;
+
+  /** A summary lists hardly more merchants. */
+  private static final int MAX_REPORTED = 4000;
+
+  public static final int MAX_DAYS = 400;
+  private static final int MAX_WAITING = 32;
+  private static final long ANSWER_CACHE_BYTES = 4 << 20;
+
+  /** It is encoded once, here, however many readers ask or leave without waiting for it. */
+  public record Answer(byte[] json, Lacks lacks) {
+    /** Lost windows may come back with a node that was given up. */
+    private boolean isFinal() {
+      return lacks.missing().stream().noneMatch(run -> run.reason().equals(Missing.LOST));
+    }
+
+    private long heapBytes() {
+      return 500 + json.length + Span.bytesOf(lacks);
+    }
+  }
+
+  private final Context context;
+  private final Loop loop;
+  private final ResultFeed feed;
+  private final RestoredPast past;
+  private final Archive archive;
+
+  // These belong to the loop.
+  private final Cache<Question<?>, Answer> answers =
+      Archive.cacheOf(ANSWER_CACHE_BYTES, Answer::heapBytes);
+  private final Map<Question<?>, CompletableFuture<Answer>> open = new HashMap<>();
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
+
+  public Rollups(Context context, Loop loop, ResultFeed feed, RestoredPast past) {
+    this.past = past;
+    this.context = context;
+    this.loop = loop;
+    this.feed = feed;
+    this.archive = new Archive(context, loop, feed, past);
+  }
+
+  /** Stores blocks and trims for as long as this node is the publisher. */
+  public void accompany(OwnerTerm publisher) {
+    publisher.schedule(0, () -> new Archivist(context, publisher, feed, archive, loop).start());
+  }
+
+  /** Whether the history from before the cluster's first window may be deleted. */
+  public boolean hasRestoredHistoryExpired() {
+    return archive.history().horizon(feed.resultsTrimmableBelow()) > context.firstWindow();
+  }
+
+  /** Both ends are included. */
+  public CompletableFuture<Answer> rollup(long from, long to, LatencyQuestion latencies) {
+    return ask(from, to, span -> new RangeQuestion(span, latencies));
+  }
+
+  /** Each point is at least as long as the step, apart from the first and the last. */
+  public CompletableFuture<Answer> history(String merchant, long from, long to, Step leastStep) {
+    return ask(from, to, span -> new MerchantQuestion(span, merchant, leastStep));
+  }
+
+  public CompletableFuture<Answer> series(
+      long from, long to, Step leastStep, LatencyQuestion latencies) {
+    return ask(from, to, span -> new SeriesQuestion(span, leastStep, latencies));
+  }
+
+  public CompletableFuture<LatencyBuckets> buckets(long from, long to) {
+    return ask(from, to, LatencyBuckets.Of::new)
+        .thenApply(answer -> Json.read(answer.json(), LatencyBuckets.class));
+  }
+
+  public CompletableFuture<Answer> report(long from, long to, Step step, long merchants) {
+    if (merchants < 1 || merchants > MAX_REPORTED) {
+      throw Refusal.invalid("top", "must be 1 to " + MAX_REPORTED);
+    }
+    return ask(from, to, span -> new ReportQuestion(span, step, (int) merchants));
+  }
+
+  public CompletableFuture<Answer> summary(long from, long to) {
+    return ask(from, to, SummaryQuestion::new);
+  }
+
+  private long longestRange() {
+    return TimeUnit.DAYS.toMillis(MAX_DAYS) / context.layout().windowMs() + 1;
+  }
+
+  private <A> CompletableFuture<Answer> ask(long from, long to, Function<Span, Question<A>> about) {
+    Span.checkStart(from, context.layout());
+    if (to < from || to - from >= longestRange()) {
+      throw Refusal.invalid(
+          "to", "must end a range of 1 to " + longestRange() + " windows: " + MAX_DAYS + " days");
+    }
+    // "Not published" is never said from a view that may lag.
+    return (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
+        .thenCompose(latest -> past.lookFor(from))
+        .thenComposeAsync(earliest -> answer(from, to, about), loop);
+  }
+
+  /** If windows expire while they are read, a second try names them as expired. */
+  private <A> CompletableFuture<Answer> answer(
+      long from, long to, Function<Span, Question<A>> about) {
+    long oldest = archive.oldestKept();
+    return share(about.apply(spanOf(from, to)))
+        .exceptionallyCompose(
+            failure ->
+                archive.oldestKept() > Math.max(from, oldest)
+                    ? share(about.apply(spanOf(from, to)))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private Span spanOf(long from, long to) {
+    long first = from < context.firstWindow() ? past.firstWindow() : context.firstWindow();
+    Span span = Span.of(from, to, first, past.oldestSummary(), feed.latest());
+    HistoryLog history = archive.history();
+    return history.isKept()
+        ? span.withHistory(
+            new Hours(context.layout().windowMs(), first), history.horizon(feed.oldestKept()))
+        : span;
+  }
+
+  private <A> CompletableFuture<Answer> share(Question<A> question) {
+    Answer known = answers.getIfPresent(question);
+    if (known != null) {
+      return completedFuture(known);
+    }
+    CompletableFuture<Answer> underWay = open.get(question);
+    if (underWay != null) {
+      return underWay;
+    }
+    if (waiting.size() >= MAX_WAITING) {
+      throw Refusal.overloaded("this node is busy with other ranges");
+    }
+    CompletableFuture<Answer> outcome = new CompletableFuture<>();
+    ArchiveWalk walk = new ArchiveWalk(archive, loop);
+    open.put(question, outcome);
+    waiting.add(() -> run(question, walk, outcome));
+    startNext();
+    return outcome;
+  }
+
+  private void startNext() {
+    if (!waiting.isEmpty() && open.size() - waiting.size() < MAX_RUNNING) {
+      waiting.remove().run();
+    }
+  }
+
+  private <A> void run(Question<A> question, ArchiveWalk walk, CompletableFuture<Answer> outcome) {
+    loop.after(
+        completedFuture(walk)
+            .thenCompose(begun -> question.answer(context, begun))
+            .thenApply(value -> new Answer(Json.toBytes(value), question.lacksIn(value))),
+        answer -> {
+          if (answer.isFinal()) {
+            answers.put(question, answer);
+          }
+          finish(question);
+          outcome.complete(answer);
+        },
+        failure -> {
+          finish(question);
+          outcome.completeExceptionally(Retry.asRefusal(failure));
+        });
+  }
+
+  private void finish(Question<?> question) {
+    open.remove(question);
+    startNext();
+  }
+}

@@ -1,0 +1,116 @@
+package dev.magpie.server.pipeline.rollup;
+
+import dev.magpie.protocol.Lacks;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Series;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
+import dev.magpie.summary.RangeSummary;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Each region's percentiles over time. A point says what a rollup of its windows would. */
+record SeriesQuestion(Span span, Step leastStep, LatencyQuestion latencies)
+    implements Question<Series> {
+  /** Regions in all points together: some 5 MB of JSON. */
+  private static final int MAX_REGIONS = 20_000;
+
+  /**
+   * Regions times points: enough for 400 points of the 1,024 regions that are allowed by default.
+   */
+  private static final int MAX_COUNTS = 500_000;
+
+  @Override
+  public CompletableFuture<Series> answer(Context context, ArchiveWalk walk) {
+    Layout layout = context.layout();
+    Grid grid = Grid.of(span, leastStep, Hours.of(context));
+    List<Series.Point> points = new ArrayList<>();
+    List<RangeSummary.Gap> gaps = new ArrayList<>();
+    List<RangeSummary.Run> cutShort = new ArrayList<>();
+    RangeMerger merger = new RangeMerger(context);
+    return walk.forEach(
+            grid.parts(),
+            part -> {
+              RangeSummary.extend(gaps, part.gaps());
+              RangeSummary.extendRuns(cutShort, part.cutShort());
+              merger.add(part);
+              long next = part.to() + 1;
+              if (grid.pointAt(next) != grid.pointAt(part.to()) || next == span.keptEnd()) {
+                points.add(pointOf(layout, merger.fold()));
+              }
+              if (regionsIn(points) > MAX_REGIONS) {
+                throw tooManyRegions();
+              }
+            })
+        .thenApply(
+            done -> {
+              List<Rollup.Missing> missing = span.missing(gaps);
+              return new Series(
+                  span.from(),
+                  span.to(),
+                  layout.startOf(span.from()),
+                  layout.endOf(span.to()),
+                  Rollup.statusOf(missing),
+                  span.windowsWithout(missing),
+                  missing,
+                  Span.windowsOf(cutShort),
+                  grid.step(),
+                  List.copyOf(points),
+                  regionEventsOf(points));
+            });
+  }
+
+  @Override
+  public Lacks lacksIn(Series answer) {
+    return new Lacks(answer.missing(), answer.cutShort());
+  }
+
+  private static Refusal tooManyRegions() {
+    return Refusal.invalid("step", "is too small for so many regions");
+  }
+
+  private static List<Series.RegionEvents> regionEventsOf(List<Series.Point> points) {
+    Map<String, List<Long>> counts = new TreeMap<>();
+    for (int i = 0; i < points.size(); i++) {
+      for (WindowResult.Region region : points.get(i).regions()) {
+        counts
+            .computeIfAbsent(
+                region.region(), first -> new ArrayList<>(Collections.nCopies(points.size(), 0L)))
+            .set(i, region.events());
+      }
+      if (counts.size() * points.size() > MAX_COUNTS) {
+        throw tooManyRegions();
+      }
+    }
+    return counts.entrySet().stream()
+        .map(region -> new Series.RegionEvents(region.getKey(), region.getValue()))
+        .toList();
+  }
+
+  private static long regionsIn(List<Series.Point> points) {
+    return points.stream().mapToLong(point -> point.regions().size()).sum();
+  }
+
+  private Series.Point pointOf(Layout layout, RangeSummary range) {
+    LatencyQuestion.Answer timed = latencies.answer(range, List.of());
+    return new Series.Point(
+        range.from(),
+        range.to(),
+        layout.startOf(range.from()),
+        layout.endOf(range.to()),
+        Rollup.statusOf(range.gaps()),
+        !range.cutShort().isEmpty(),
+        range.events(),
+        range.redated(),
+        range.sampled(),
+        range.failures().total(),
+        timed.regions(),
+        timed.all());
+  }
+}

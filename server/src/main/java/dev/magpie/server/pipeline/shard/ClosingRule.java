@@ -1,0 +1,314 @@
+package dev.magpie.server.pipeline.shard;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.pipeline.shard.session.Awaited;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Decides when a group closes a window. Its caller owns the clock and the log, and {@link
+ * TroubleWatch} tells it what happens. All times are the cluster's. Not thread-safe.
+ *
+ * <ol>
+ *   <li>A window closes once it has ended and its live senders are done, but for those that owe
+ *       under 0.1%, and otherwise at the grace.
+ *   <li>It is held beyond the grace only after trouble, or behind a backlog that is shrinking.
+ *   <li>It then closes when its senders are done, or once neither trouble nor a punctual sender's
+ *       events have come for as long as senders pause between tries.
+ *   <li>It is held for at most 3 s, or five times an outage, or until {@code partial_after} for an
+ *       outage elsewhere, unless batches that a fault held up still wait for credit; and never
+ *       beyond {@code max_wait}.
+ *   <li>A sender becomes punctual by keeping up with a window that closes on time, and ceases to be
+ *       so when one closes without it. The sessions keep track of that.
+ * </ol>
+ */
+final class ClosingRule {
+  /** A window passes through these in order, and may skip the middle two. */
+  enum State {
+    /** It has not ended. */
+    OPEN,
+    /** It has ended, and some senders may have more. */
+    IN_GRACE,
+    /** Its grace is over, but Magpie has held senders up. */
+    HELD,
+    CLOSED
+  }
+
+  /** What a window is now, and when it closes unless more is heard. */
+  record Verdict(State state, long closesMs) {}
+
+  /** Late senders are not awaited if they owe less than this share of the group's events. */
+  static final double NEGLIGIBLE_SHARE = 0.001;
+
+  /** But they are for this long, by when the punctual ones have arrived, whatever their clocks. */
+  private static final long PUNCTUAL_MS = 50;
+
+  /** Or in proportion to their share, up to this long. Else busy groups would always use it up. */
+  private static final long NEGLIGIBLE_WAIT_MS = 200;
+
+  /** Above a client's longest pause between two tries. Any trouble may hold a window this long. */
+  private static final long RETRY_MS = 3000;
+
+  /** Above two such pauses, since a try may go to a node that is still down. */
+  static final long PATIENCE_MS = 4500;
+
+  /** Senders catch up within this multiple of an outage, if a quarter of the capacity is spare. */
+  private static final long CATCH_UP = 5;
+
+  /** A backlog that waits for credit arrives without such a gap. */
+  static final long BACKLOG_GAP_MS = 500;
+
+  /** A batch that waited for its regions to be registered comes this soon after a later one. */
+  private static final long OVERTAKEN_MS = 1500;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private record Outage(long beganMs, long endedMs) {
+    /** One that began after the window was due counts as if it had begun just then. */
+    long caughtUpMs(long dueMs) {
+      return Math.min(beganMs, dueMs) + CATCH_UP * (endedMs - beganMs);
+    }
+  }
+
+  private final Layout layout;
+  private long graceMs;
+  private long maxWaitMs;
+  private long partialAfterMs;
+
+  // The last trouble that any sender may have met, and for how long it will then pause.
+  private long troubleMs = NEVER;
+  private long pauseMs;
+  // The last trouble that no sender can have caused, and the last backpressure, which one can.
+  private long faultMs = NEVER;
+  private long backpressureMs = NEVER;
+  // When a punctual sender's watermark was last behind. It can overtake its backlog.
+  private long behindMs = NEVER;
+  private RollCall.Findings elsewhere = RollCall.Findings.NONE;
+  private final List<Outage> outages = new ArrayList<>();
+  // For each open window, when a punctual sender's late events last came.
+  private final NavigableMap<Long, Long> arrivalsMs = new TreeMap<>();
+  // The windows up to this one have queued up behind one that closed so late.
+  private long backlogWindow = NEVER;
+  private long backlogMs;
+  private long lastBacklogMs = NEVER;
+
+  // The one window that waits for a new sender's missing batch, which may never come.
+  private long overtakenWindow = NEVER;
+
+  ClosingRule(ClusterSettings settings) {
+    layout = settings.layout();
+    setWaits(settings.graceMs(), settings.maxWaitMs(), settings.partialAfterMs());
+  }
+
+  /** They change when a member restarts with another file. */
+  void setWaits(long graceMs, long maxWaitMs, long partialAfterMs) {
+    this.partialAfterMs = partialAfterMs;
+    this.graceMs = graceMs;
+    this.maxWaitMs = Math.max(graceMs, maxWaitMs);
+  }
+
+  /** The group gave no receipts in this time, for a reason that a sender may have caused. */
+  void noteGap(long beganMs, long endedMs) {
+    checkArgument(beganMs <= endedMs, "a gap ends before it begins");
+    boolean followsLast = beganMs <= troubleMs + RETRY_MS;
+    pauseMs = Math.min(RETRY_MS, Math.max(followsLast ? pauseMs : 0, (endedMs - beganMs) / 2));
+    troubleMs = Math.max(troubleMs, endedMs);
+  }
+
+  /**
+   * Likewise, for a reason that no sender can have caused. It may be told again as it goes on.
+   *
+   * @param certainMs it had begun by then. A quiet log makes a takeover seem longer than it was
+   */
+  void noteOutage(long beganMs, long certainMs, long endedMs) {
+    noteGap(certainMs, endedMs);
+    faultMs = Math.max(faultMs, endedMs);
+    outages.removeIf(known -> known.caughtUpMs(endedMs) < endedMs || known.beganMs >= beganMs);
+    outages.add(new Outage(beganMs, endedMs));
+  }
+
+  /** Some log has a new owner. The node that failed may have been carrying this group's batches. */
+  void noteMove(long nowMs) {
+    faultMs = nowMs;
+    pauseMs = nowMs <= troubleMs + RETRY_MS ? pauseMs : 0;
+  }
+
+  /** The batches of several punctual senders wait for credit, or are refused. */
+  void noteBackpressure(long nowMs) {
+    noteGap(nowMs - RETRY_MS / 2, nowMs);
+    backpressureMs = nowMs;
+  }
+
+  void noteRollCall(RollCall.Findings findings) {
+    elsewhere = findings;
+  }
+
+  /** A punctual sender's events of this time have come, and count in this window. */
+  void noteArrival(long window, long eventMs, long nowMs) {
+    if (eventMs < troubleMs || nowMs >= dueMs(layout.windowOf(eventMs))) {
+      arrivalsMs.put(window, nowMs);
+    }
+  }
+
+  /** The windows up to this one have closed. */
+  void noteClosed(long window, long nowMs) {
+    lastBacklogMs = lastArrivalMs(window);
+    long lateMs = lastBacklogMs - dueMs(window);
+    boolean shrinks = window >= backlogWindow && lateMs < backlogMs * 9 / 10;
+    // A window that began after the trouble passes its wait on only if the backlog shrinks.
+    if (lateMs > 0 && (lastTroubleMs() >= layout.startOf(window) || shrinks)) {
+      backlogWindow = layout.windowOf(nowMs);
+      backlogMs = lateMs;
+    }
+    if (nowMs < dueMs(window + 1) && window >= backlogWindow) {
+      outages.removeIf(outage -> outage.endedMs < layout.startOf(window));
+      backlogMs = 0;
+    }
+    long arrivalMs = lastArrivalMs(window + 1);
+    arrivalsMs.headMap(window, true).clear();
+    if (window < backlogWindow) {
+      arrivalsMs.put(window + 1, arrivalMs);
+    }
+  }
+
+  /** Senders work through a backlog in order, so an older window's events speak for this one. */
+  private long lastArrivalMs(long window) {
+    return arrivalsMs.headMap(window, true).values().stream().reduce(NEVER, Math::max);
+  }
+
+  /** When late events last came for the windows below this one, which are being sealed. */
+  long lastBacklogMs(long below) {
+    return Math.max(lastBacklogMs, lastArrivalMs(below - 1));
+  }
+
+  /** Whether senders may still be catching up with an outage. */
+  boolean isCatchingUp(long nowMs) {
+    return outages.stream().anyMatch(outage -> nowMs <= outage.caughtUpMs(nowMs));
+  }
+
+  /** The windows below this one close whatever is owed. */
+  long oldestAllowed(long nowMs) {
+    return Math.max(
+        layout.windowOf(nowMs - maxWaitMs),
+        layout.windowOf(nowMs - graceMs) - ClusterSettings.MAX_OVERDUE_WINDOWS);
+  }
+
+  /**
+   * @param marksAreUsed whether the cluster's senders are known to send watermarks. Otherwise a
+   *     group that knows no sender, or only new ones, cannot tell who else is to come
+   */
+  Verdict judge(long window, Awaited awaited, boolean marksAreUsed, long nowMs) {
+    behindMs = awaited.heldUp() && nowMs >= dueMs(window) ? nowMs : behindMs;
+    if (overtakenWindow == NEVER
+        && awaited.overtaken()
+        && !awaited.established()
+        && nowMs >= layout.endOf(window)) {
+      overtakenWindow = window;
+    }
+    long closesMs = closesMs(window, awaited, marksAreUsed);
+    if (nowMs < layout.endOf(window)) {
+      return new Verdict(State.OPEN, closesMs);
+    }
+    State waiting = nowMs < dueMs(window) ? State.IN_GRACE : State.HELD;
+    return new Verdict(nowMs < closesMs ? waiting : State.CLOSED, closesMs);
+  }
+
+  private long closesMs(long window, Awaited awaited, boolean marksAreUsed) {
+    long endMs = layout.endOf(window);
+    boolean mayBeHeld = followsTrouble(window) || window <= backlogWindow;
+    long heldMs = mayBeHeld ? Math.min(quietMs(window, awaited), limitMs(window, awaited)) : NEVER;
+    if (awaited.quiet()) {
+      heldMs = Math.max(heldMs, unservedMs(window));
+    }
+    long latestMs = Math.max(dueMs(window), heldMs);
+    if (mayBeHeld && awaited.overtaken() && window == overtakenWindow) {
+      // Only that batch can show whether the group's first senders began before the window's end.
+      latestMs = Math.max(latestMs, Math.min(latestMs + OVERTAKEN_MS, limitMs(window, awaited)));
+    }
+    if (awaited.unmarked() || !(awaited.established() || marksAreUsed)) {
+      return latestMs;
+    }
+    // Senders that began during an outage have not been heard yet.
+    long earliestMs = awaited.established() ? endMs : Math.max(endMs, heldMs);
+    if (!awaited.late()) {
+      return earliestMs;
+    }
+    // The share is an estimate, and the tail of a backlog always comes close to it.
+    double share = awaited.owedShare() / NEGLIGIBLE_SHARE * (mayBeHeld ? 2 : 1);
+    if (share >= 1) {
+      return latestMs;
+    }
+    long waitMs = Math.max(PUNCTUAL_MS, (long) (NEGLIGIBLE_WAIT_MS * share));
+    return Math.min(latestMs, Math.max(earliestMs + waitMs, faultMs + NEGLIGIBLE_WAIT_MS));
+  }
+
+  private boolean followsTrouble(long window) {
+    return lastTroubleMs() + PATIENCE_MS >= layout.startOf(window);
+  }
+
+  private long lastTroubleMs() {
+    return Math.max(Math.max(troubleMs, faultMs), elsewhere.troubleMs());
+  }
+
+  /** The third sentence. Only a watermark can show that trouble elsewhere has met a sender. */
+  private long quietMs(long window, Awaited awaited) {
+    long arrivalMs = lastArrivalMs(window);
+    if (awaited.heldUp()) {
+      return Math.max(lastTroubleMs() + PATIENCE_MS, arrivalMs + RETRY_MS);
+    }
+    // Senders pause for longer the longer they have been held up.
+    long leastMs = Math.max(graceMs, BACKLOG_GAP_MS);
+    long gapMs =
+        Math.min(
+            Math.min(RETRY_MS, 3 * pauseMs / 2), arrivalMs - layout.endOf(window) + BACKLOG_GAP_MS);
+    long metMs = awaited.late() ? Math.max(troubleMs, faultMs) : troubleMs;
+    long triesMs = Math.max(leastMs, pauseMs);
+    // Nothing shows that they need more than one try after short gaps, however many those are.
+    long untilMs = Math.min(metMs + triesMs, dueMs(window) + RETRY_MS);
+    untilMs = Math.max(untilMs, awaited.late() ? behindMs + BACKLOG_GAP_MS : NEVER);
+    for (Outage outage : outages) {
+      untilMs =
+          Math.max(untilMs, Math.min(outage.endedMs + triesMs, outage.caughtUpMs(dueMs(window))));
+    }
+    // Where watermarks show that the punctual senders are through, no pause need be guessed.
+    boolean mayPause = awaited.unmarked() || !awaited.established();
+    return Math.max(untilMs, arrivalMs + Math.max(BACKLOG_GAP_MS, mayPause ? gapMs : 0));
+  }
+
+  /** A batch may need a group that nobody serves, for which the result waits anyway. */
+  private long unservedMs(long window) {
+    long triedMs = elsewhere.unservedMs() + Math.max(BACKLOG_GAP_MS, elsewhere.unservedForMs() / 2);
+    boolean isOutage = elsewhere.outageMs() >= layout.endOf(window);
+    return Math.min(triedMs, dueMs(window) + (isOutage ? PATIENCE_MS + BACKLOG_GAP_MS : RETRY_MS));
+  }
+
+  /** The fourth sentence. */
+  private long limitMs(long window, Awaited awaited) {
+    long dueMs = dueMs(window);
+    long sinceMs = layout.startOf(window) - PATIENCE_MS;
+    long limitMs =
+        awaited.late() || backpressureMs >= sinceMs
+            ? dueMs + RETRY_MS
+            : Math.min(dueMs + RETRY_MS, troubleMs + 2 * (CATCH_UP - 1) * pauseMs);
+    for (Outage outage : outages) {
+      limitMs = Math.max(limitMs, outage.caughtUpMs(dueMs));
+    }
+    if (elsewhere.outageMs() >= sinceMs) {
+      long partialMs = layout.endOf(window) + partialAfterMs;
+      limitMs = Math.max(limitMs, Math.min(partialMs, behindMs + BACKLOG_GAP_MS));
+    }
+    if (faultMs >= sinceMs) {
+      limitMs = Math.max(limitMs, Math.min(backpressureMs, lastArrivalMs(window)) + BACKLOG_GAP_MS);
+    }
+    return limitMs;
+  }
+
+  long dueMs(long window) {
+    return layout.endOf(window) + graceMs;
+  }
+}

@@ -1,0 +1,533 @@
+package dev.magpie.server.pipeline.shard;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.AttributeSchedule;
+import dev.magpie.server.contracts.cluster.FlushSchedule;
+import dev.magpie.server.pipeline.baseline.SlowLimits;
+import dev.magpie.server.pipeline.retention.Ration;
+import dev.magpie.server.pipeline.retention.Stamp;
+import dev.magpie.server.pipeline.shard.entry.Columns;
+import dev.magpie.server.pipeline.shard.entry.Dictionary;
+import dev.magpie.server.pipeline.shard.entry.GroupEntry;
+import dev.magpie.server.pipeline.shard.entry.NewLimits;
+import dev.magpie.server.pipeline.shard.entry.SourcesBehind;
+import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.summary.FoldSettings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/**
+ * What a group's log implies: the saved batches, the open windows and their summaries. It makes the
+ * log's next entries, and whoever replays them gets the same state, but for the retries since the
+ * last checkpoint. Not thread-safe.
+ *
+ * <p>An owner's state runs ahead with the entries that are being appended, so that appends can
+ * overlap. That is safe because nothing is answered before those entries are durable, and the state
+ * is thrown away if one fails. A window's summaries are released only once its seal is durable, and
+ * so is every entry that has events of it.
+ */
+final class GroupState {
+  /** A checkpoint of up to this size is written at every seal. The reference load's is smaller. */
+  private static final int SMALL_CHECKPOINT_BYTES = 32 << 10;
+
+  /** A seal that comes this long after its grace was held up by more than a busy thread. */
+  private static final long LATE_SEAL_MS = 200;
+
+  /** While the disks are full, a checkpoint waits for this multiple of the sessions' heap bytes. */
+  private static final int RARITY_WITHOUT_ROOM = 64;
+
+  /** A third of the silence after which the next owner would forget a session's batches. */
+  private static final long RETRIES_LOGGED_WITHIN_MS = 5 * 60_000;
+
+  /**
+   * So long before a window's end, on the last beat but one, its waiting counts go to the tables.
+   * Then the close has only those of its last moments left, and not up to a whole run.
+   */
+  private static final long CLOSE_LEAD_MS = 3 * FlushSchedule.PERIOD_MS / 2;
+
+  private static final long NO_RUN = Long.MIN_VALUE;
+
+  private final Context context;
+  private final FoldSettings foldSettings;
+  private final int group;
+
+  private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
+  private final Dictionary names =
+      new Dictionary(() -> recorders.values().forEach(WindowRecorder::leaveDictionary));
+  // What the log had reached when this owner began the dictionary's run, while that goes on.
+  private long runReached = NO_RUN;
+  private long readiedWindow = Long.MIN_VALUE;
+  private long runSize = Dictionary.FULL_SIZE;
+  // For the sealed windows that are recorded: what each seal lacked, by the first window after it.
+  private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
+  // Invariant: the windows from this one on have all their durable events in the recorders.
+  private long recordedFrom;
+  private final Absentees absentees;
+  private SourcesBehind lastSeal = SourcesBehind.NONE;
+  private long firstOfLastSeal;
+  private Sessions sessions;
+  private long oldestOpen;
+  private long reached;
+  private long checkpoint;
+  private Stamp stamp = Stamp.NONE;
+  private long checkpointServedMs;
+  private long checkpointBytes;
+  // The batches since the last checkpoint, and a small checkpoint's worth for each seal.
+  private long bytesSinceCheckpoint;
+  private boolean retriedSinceCheckpoint;
+  private long lastEntryMs;
+  // The windows below this one may have had events in entries that are lost.
+  private long lostBelow = Long.MIN_VALUE;
+
+  /** Empty, and will summarise the windows from this one on. */
+  GroupState(Context context, int group, long firstWindow) {
+    this.context = context;
+    this.foldSettings = context.foldSettings();
+    this.group = group;
+
+    this.absentees = new Absentees(context.layout());
+    this.sessions = newSessions();
+    this.oldestOpen = context.firstWindow();
+    this.reached = oldestOpen;
+    this.lastEntryMs = context.layout().startOf(oldestOpen);
+    this.recordedFrom = firstWindow;
+  }
+
+  /** Brings the state up to date with the entries of other terms. */
+  final class Replayer {
+    // The parts of a checkpoint, by index. Those of a torn one are never loaded.
+    private final NavigableMap<Long, byte[]> parts = new TreeMap<>();
+    private long next;
+    private boolean checkpointLoaded;
+    private boolean afterLoss;
+    // Whether the dictionary has had every entry since its run began.
+    private boolean inRun;
+
+    /** The entries from this index on must hold a whole checkpoint, and the windows to record. */
+    Replayer(long from) {
+      this.next = from;
+    }
+
+    long next() {
+      return next;
+    }
+
+    GroupState state() {
+      return GroupState.this;
+    }
+
+    /** Steps over entries that were given up. The next entry tells what they may have held. */
+    void skipLost(long end) {
+      next = end;
+      afterLoss = true;
+      inRun = false;
+      parts.clear();
+      // If the checkpoint is among them, the batches from here on are all that can be known.
+      checkpointLoaded = true;
+    }
+
+    /** The state, for an owner that continues the log from here. */
+    GroupState finish() {
+      if (afterLoss) {
+        reached = Math.max(reached, openWindows().newest());
+        noteLoss(reached, context.timeMs());
+      }
+      return GroupState.this;
+    }
+
+    /** The lost entries reached no further than this window, and were made before this time. */
+    private void noteLoss(long window, long timeMs) {
+      afterLoss = false;
+      lostBelow = Math.max(lostBelow, window + 1);
+      dropRecordersBelow(lostBelow);
+      sessions.noteLoss(timeMs);
+    }
+
+    void apply(GroupEntry entry, long published) {
+      if (afterLoss) {
+        // A sender's clock may be a little fast.
+        noteLoss(entry.reached(), entry.timeMs() + context.layout().windowMs());
+      }
+      noteSeal(entry.open().oldest(), entry.behind());
+      lastEntryMs = entry.timeMs();
+      reached = entry.reached();
+      checkpoint = entry.checkpoint();
+      stamp = entry.stamp();
+      // Of the sealed windows, only the last is worth its memory, and only until it is published.
+      // Nor is an open one that has been published without this group.
+      dropRecordersBelow(Math.max(oldestOpen - 1, published + 1));
+      switch (entry.kind()) {
+        case BATCHES -> bytesSinceCheckpoint += entry.itemBytes();
+        case SEAL, UNTIMELY_SEAL -> {
+          bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
+          if (entry.kind() == GroupEntry.Kind.SEAL) {
+            ageSessions(entry.timeMs());
+          }
+          // A new owner seals first, so this follows every checkpoint that is torn and not redone.
+          parts.clear();
+        }
+        case ATTRIBUTES ->
+            sessions.setSpanAttributes(
+                AttributeSchedule.readFrom(new ByteSource(entry.items().get(0))));
+        case CHECKPOINT_PART -> parts.put(next, entry.items().get(0));
+        case CHECKPOINT_END -> {
+          parts.put(next, entry.items().get(0));
+          loadCheckpoint();
+        }
+      }
+      Columns columns = entry.columns();
+      for (BatchHead batch : columns.heads()) {
+        if (checkpointLoaded) {
+          sessions.add(batch, entry.open(), next);
+        }
+        absentees.noteSaved(batch, entry.open());
+      }
+      summarise(entry.kind() == GroupEntry.Kind.BATCHES ? withNames(columns) : columns, entry);
+      next++;
+    }
+
+    /** Whoever lacks the start of a run lacks events of each window that the run has reached. */
+    private Columns withNames(Columns columns) {
+      inRun = (inRun || columns.beginsRun()) && reached >= recordedFrom;
+      if (!inRun) {
+        dropRecordersBelow(reached + 1);
+        return columns;
+      }
+      return columns.readInto(names);
+    }
+
+    private void loadCheckpoint() {
+      // Otherwise the replay began in the middle of it, and a later one is still to come.
+      if (parts.containsKey(checkpoint)) {
+        sessions = newSessions();
+        parts.tailMap(checkpoint).values().forEach(sessions::load);
+        noteCheckpoint(parts.tailMap(checkpoint).values());
+        checkpointLoaded = true;
+      }
+      parts.clear();
+    }
+  }
+
+  private Sessions newSessions() {
+    return new Sessions(context.settingsInForce(), sessionBudget());
+  }
+
+  private long sessionBudget() {
+    return GroupMemory.sessionBudget(
+        context.heap(), context.layout(), () -> Groups.shardNodes(context));
+  }
+
+  Absentees absentees() {
+    return absentees;
+  }
+
+  SourcesBehind lastSeal() {
+    return lastSeal;
+  }
+
+  Sessions sessions() {
+    return sessions;
+  }
+
+  /** The cluster's time at the last entry that was replayed. */
+  long lastEntryMs() {
+    return lastEntryMs;
+  }
+
+  long oldestOpen() {
+    return oldestOpen;
+  }
+
+  /** No window below this one can be summarised, or may take more events. */
+  long lostBelow() {
+    return lostBelow;
+  }
+
+  /** As the last entry has it, or the next is to have it. */
+  Stamp stamp() {
+    return stamp;
+  }
+
+  /** The served time of the last checkpoint. */
+  long checkpointServedMs() {
+    return checkpointServedMs;
+  }
+
+  /** A new owner may know of fewer published windows than the last one did. */
+  void advanceStamp(long servedMs, long settledBelow) {
+    stamp = new Stamp(servedMs, Math.max(stamp.settledBelow(), settledBelow), stamp.rationed());
+  }
+
+  void noteRationed(Ration.Spell spell) {
+    stamp = new Stamp(stamp.servedMs(), stamp.settledBelow(), spell);
+  }
+
+  /** An event may be dated up to one window ahead. */
+  OpenWindows openWindows() {
+    return new OpenWindows(oldestOpen, Math.max(oldestOpen, context.currentWindow() + 1));
+  }
+
+  /**
+   * Gives the log an entry of batches that were added to the sessions with these open windows. It
+   * is summarised while the log writes it, and while its events are still in the cache.
+   */
+  void append(List<Batch> batches, OpenWindows open, SlowLimits planned, Consumer<GroupEntry> log) {
+    for (Batch batch : batches) {
+      absentees.noteSaved(batch, open);
+      reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
+    }
+    if (reached != runReached) {
+      names.restart();
+    }
+    boolean readiesClose = readiedWindow < oldestOpen && isAboutToEnd(oldestOpen);
+    Columns columns = Columns.of(batches, names, readiesClose ? 0 : runSize);
+    runReached = columns.endsRun() ? NO_RUN : reached;
+    List<NewLimits.Limit> limits = new ArrayList<>();
+    for (long window = Math.max(recordedFrom, open.oldest()); window <= reached; window++) {
+      limits.addAll(
+          recorders
+              .computeIfAbsent(window, this::newRecorder)
+              .limitsToState(columns, open, planned));
+    }
+    GroupEntry entry =
+        newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, columns.items())
+            .stating(NewLimits.of(limits));
+    bytesSinceCheckpoint += entry.itemBytes();
+    log.accept(entry);
+    summarise(columns, entry);
+    if (readiesClose) {
+      readiedWindow = oldestOpen;
+      measure();
+    }
+  }
+
+  private boolean isAboutToEnd(long window) {
+    long leftMs = context.layout().endOf(window) - context.timeMs();
+    return leftMs > 0 && leftMs <= CLOSE_LEAD_MS;
+  }
+
+  /**
+   * A retry gets no entry, so the next owner learns of it from a checkpoint. One that does not may
+   * forget the session's batches sooner, which is always safe.
+   */
+  void noteRetry(BatchHead batch) {
+    sessions.noteRetry(batch);
+    retriedSinceCheckpoint = true;
+  }
+
+  /** The entry that makes this the schedule of the spans' attributes. */
+  GroupEntry decide(AttributeSchedule schedule) {
+    sessions.setSpanAttributes(schedule);
+    byte[] item = schedule.writeTo(new ByteSink(128)).toBytes();
+    return newEntry(GroupEntry.Kind.ATTRIBUTES, openWindows(), SourcesBehind.NONE, List.of(item));
+  }
+
+  /**
+   * The entries, to go at this index, that seal all windows below the given one: a checkpoint if
+   * one is due, and otherwise a bare seal. They record what those windows still lack.
+   */
+  Deque<GroupEntry> sealBelow(
+      long window,
+      long index,
+      boolean hasRoom,
+      long fittingBytes,
+      LongFunction<SourcesBehind> lackBelow) {
+    sessions.setBudget(sessionBudget());
+    GroupEntry.Kind seal = GroupEntry.Kind.UNTIMELY_SEAL;
+    SourcesBehind behind = SourcesBehind.NONE;
+    if (window > oldestOpen) {
+      behind = lackBelow.apply(window);
+      noteSeal(window, behind);
+      reached = Math.max(reached, window);
+      // Windows are sealed in a burst when they are overdue, or lost. That must not pass for time.
+      long due = context.layout().windowOf(context.timeMs() - context.graceMs());
+      if (window >= due && window <= context.currentWindow()) {
+        ageSessions(context.timeMs());
+        seal = GroupEntry.Kind.SEAL;
+      }
+    }
+    OpenWindows open = openWindows();
+    Deque<GroupEntry> entries = new ArrayDeque<>();
+    bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
+    List<byte[]> parts = isCheckpointDue(hasRoom) ? sessions.checkpoint() : List.of();
+    // If the disks refused it, the log would never be served long enough for anything to expire.
+    if (parts.isEmpty()
+        || (!hasRoom && sessions.heapBytes() > 0 && bytesOf(parts) > fittingBytes)) {
+      entries.add(newEntry(seal, open, behind, List.of()));
+      return entries;
+    }
+    noteCheckpoint(parts);
+    for (byte[] part : parts) {
+      boolean last = entries.size() == parts.size() - 1;
+      if (last) {
+        checkpoint = index;
+      }
+      GroupEntry.Kind kind =
+          last ? GroupEntry.Kind.CHECKPOINT_END : GroupEntry.Kind.CHECKPOINT_PART;
+      entries.add(newEntry(kind, open, behind, List.of(part)));
+    }
+    return entries;
+  }
+
+  private void ageSessions(long sealedMs) {
+    long dueMs = context.layout().endOf(firstOfLastSeal) + context.graceMs();
+    if (sealedMs > dueMs + LATE_SEAL_MS) {
+      sessions.ageAfterWaiting(oldestOpen);
+    } else {
+      sessions.age(oldestOpen);
+    }
+  }
+
+  /**
+   * All groups of a row hear of each batch. The first counts the source, so that it counts once.
+   */
+  boolean speaksFor(String source) {
+    return context.layout().groupOf(context.layout().rowStartOf(source)) == group;
+  }
+
+  private void noteSeal(long below, SourcesBehind behind) {
+    if (below > oldestOpen) {
+      seals.put(below, behind);
+      lastSeal = behind;
+      firstOfLastSeal = oldestOpen;
+      absentees.noteSeal(below);
+    }
+    oldestOpen = below;
+  }
+
+  private GroupEntry newEntry(
+      GroupEntry.Kind kind, OpenWindows open, SourcesBehind behind, List<byte[]> items) {
+    return new GroupEntry(kind, open, reached, checkpoint, stamp, context.timeMs(), behind, items);
+  }
+
+  /**
+   * Senders decide how large a checkpoint is. So a large one waits until as much else has been
+   * logged, which at most doubles both what is written and what a new owner reads. Retries shorten
+   * that wait to five minutes.
+   *
+   * <p>The disks' reserve must last until events expire. So without room a checkpoint is written
+   * only if the last one keeps them from being trimmed, or so rarely that it adds under 300 bytes
+   * to each seal. A log's first checkpoint has no sessions, and is therefore always due.
+   */
+  private boolean isCheckpointDue(boolean hasRoom) {
+    long ageMs = stamp.servedMs() - checkpointServedMs;
+    boolean retriesAreDue = retriedSinceCheckpoint && ageMs >= RETRIES_LOGGED_WITHIN_MS;
+    if (hasRoom && (retriesAreDue || sessions.stranded().needsCheckpoint())) {
+      return true;
+    }
+    // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
+    long bytes = Math.min(checkpointBytes, sessions.heapBytes());
+    boolean holdsUpTrimming = ageMs > context.retentionMs();
+    return bytesSinceCheckpoint
+        >= (hasRoom || holdsUpTrimming ? bytes : RARITY_WITHOUT_ROOM * sessions.heapBytes());
+  }
+
+  private void noteCheckpoint(Collection<byte[]> parts) {
+    checkpointServedMs = stamp.servedMs();
+    checkpointBytes = bytesOf(parts);
+    bytesSinceCheckpoint = 0;
+    retriedSinceCheckpoint = false;
+  }
+
+  private static long bytesOf(Collection<byte[]> parts) {
+    return parts.stream().mapToLong(part -> part.length).sum();
+  }
+
+  /** Where the last whole checkpoint begins. */
+  long checkpoint() {
+    return checkpoint;
+  }
+
+  /** Adds the batches of an entry to their windows. */
+  private void summarise(Columns columns, GroupEntry entry) {
+    for (long window = Math.max(recordedFrom, entry.open().oldest());
+        window <= entry.reached();
+        window++) {
+      recorders.computeIfAbsent(window, this::newRecorder);
+    }
+    // Also those beyond what is reached. A batch that only spans a window was charged to it, and
+    // that charge cannot be lowered until its recorder has seen the batch.
+    recorders.values().forEach(recorder -> recorder.add(columns, entry.open(), entry.limits()));
+  }
+
+  /** The recorders of the windows in which the batch may have events. */
+  List<WindowRecorder> recordersFor(Batch batch, OpenWindows open) {
+    List<WindowRecorder> found = new ArrayList<>(2);
+    if (batch.size() == 0) {
+      return found;
+    }
+    long last = Math.min(open.newest(), context.layout().windowOf(batch.latestMs()));
+    for (long window = open.oldest(); window <= Math.max(last, open.oldest()); window++) {
+      WindowRecorder recorder = recorders.computeIfAbsent(window, this::newRecorder);
+      if (recorder.mayCount(batch, open)) {
+        found.add(recorder);
+      }
+    }
+    return found;
+  }
+
+  /** See {@link BatchSize#exceeds}. */
+  boolean exceeds(long limitBytes, Batch batch) {
+    return BatchSize.exceeds(limitBytes, batch, group, context.layout());
+  }
+
+  /** An upper bound on what this takes, until its windows' parts are made. */
+  long heapBytes() {
+    long bytes = sessions.heapBytes() + names.heapBytes();
+    for (WindowRecorder recorder : recorders.values()) {
+      bytes += recorder.heapBytes();
+    }
+    return bytes;
+  }
+
+  /** From the next entry on, a run of the dictionary ends once it has this size. */
+  void limitRuns(long size) {
+    runSize = Math.min(size, Dictionary.FULL_SIZE);
+  }
+
+  /** Lowers {@link #heapBytes} as far as it will go. */
+  void measure() {
+    recorders.values().forEach(WindowRecorder::measure);
+  }
+
+  /** The oldest window that can be released. */
+  long recordedFrom() {
+    return recordedFrom;
+  }
+
+  /** Gives up the recorder of a window whose seal is durable. */
+  WindowRecorder release(long window) {
+    WindowRecorder recorder =
+        Objects.requireNonNullElseGet(recorders.remove(window), () -> newRecorder(window));
+    recorder.leaveDictionary();
+    Map.Entry<Long, SourcesBehind> seal = seals.higherEntry(window);
+    if (seal != null) {
+      recorder.sources().noteBehind(seal.getValue().at(window));
+    }
+    return recorder;
+  }
+
+  void dropRecordersBelow(long window) {
+    recordedFrom = Math.max(recordedFrom, window);
+    recorders.headMap(window).clear();
+    seals.headMap(recordedFrom, true).clear();
+  }
+
+  WindowRecorder newRecorder(long window) {
+    return new WindowRecorder(context.layout(), foldSettings, group, window);
+  }
+}

@@ -1,0 +1,251 @@
+package dev.magpie.server.pipeline.shard;
+
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Ownership;
+import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.NoAnswer;
+import dev.magpie.server.contracts.runtime.Padded;
+import dev.magpie.server.contracts.runtime.Peers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Asks all nodes whether the cluster is holding senders up. A group cannot see that by itself: its
+ * sender may be waiting at a node that is cut off, or for another group's disks. The roll is called
+ * only when a punctual sender is about to miss the grace. In a large cluster the question is passed
+ * on through a tree. Thread-safe.
+ */
+public final class RollCall {
+  /** A node that takes longer to answer counts as silent. */
+  private static final long TIMEOUT_MS = 1000;
+
+  /** A question may be lost with a connection that the node's last process left behind. */
+  private static final long ASK_AGAIN_MS = 100;
+
+  /** Further repeats come sooner, because a dead node counts as silent if all of them are lost. */
+  private static final long REPEAT_MS = 50;
+
+  private static final long PAUSE_MS = 50;
+  private static final long NEVER_MS = Integer.MAX_VALUE;
+  private static final int FAN_OUT = 4;
+
+  /** A group that nobody serves for longer is in no ordinary takeover or planned move. */
+  private static final long TAKEOVER_MS = 2000;
+
+  /**
+   * @param others the addresses of the nodes for which the asked one shall answer too
+   */
+  @Peers.Named("shard.roll-call")
+  record Question(List<String> others) implements Peers.Request<Answer>, Padded {}
+
+  /**
+   * For one node or several.
+   *
+   * @param heldAgoMs how long ago one last held a batch that it could not get saved
+   * @param served the groups that they serve
+   */
+  record Answer(boolean silent, long heldAgoMs, List<Integer> served) implements Padded {
+    static final Answer SILENT = new Answer(true, NEVER_MS, List.of());
+
+    /** It holds nobody up, since its senders have lost their connections. */
+    static final Answer DEAD = new Answer(false, NEVER_MS, List.of());
+
+    static Answer of(List<Answer> all) {
+      return new Answer(
+          all.stream().anyMatch(Answer::silent),
+          all.stream().mapToLong(Answer::heldAgoMs).min().orElseThrow(),
+          all.stream().flatMap(one -> one.served().stream()).distinct().toList());
+    }
+  }
+
+  /**
+   * All times are the cluster's.
+   *
+   * @param calledMs when the last call began that is over
+   * @param troubleMs when a node last held a batch for long or was silent, or a group was unserved
+   * @param outageMs when a node was last silent, or a group had long been unserved
+   * @param unservedMs when all nodes last answered, and there was a group that none of them served
+   * @param unservedForMs for how long that had been so
+   */
+  record Findings(
+      long calledMs, long troubleMs, long outageMs, long unservedMs, long unservedForMs) {
+    static final Findings NONE = new Findings(0, 0, 0, 0, 0);
+  }
+
+  private final Context context;
+  private final Loop loop;
+  private final Supplier<List<Integer>> served;
+  private final AtomicBoolean calling = new AtomicBoolean();
+  private volatile LongSupplier heldAgoMs = () -> NEVER_MS;
+  private volatile Findings findings = Findings.NONE;
+  // Since then each call has found a group that nobody serves. Belongs to the loop.
+  private long unservedSinceMs;
+
+  /** The supplier gives the groups that this node serves. */
+  RollCall(Context context, Loop loop, Supplier<List<Integer>> served) {
+    this.context = context;
+    this.loop = loop;
+    this.served = served;
+  }
+
+  /** Answers the other nodes from now on. See {@link Answer} for what the supplier tells. */
+  public void serve(LongSupplier heldAgoMs) {
+    this.heldAgoMs = heldAgoMs;
+    context.peers().serve(Question.class, question -> answerWith(question.others()));
+  }
+
+  /** Returns what is known so far, and calls the roll again unless that is under way. */
+  Findings call() {
+    if (calling.compareAndSet(false, true)) {
+      loop.execute(this::askAll);
+    }
+    return findings;
+  }
+
+  Findings findings() {
+    return findings;
+  }
+
+  private void askAll() {
+    long calledMs = context.timeMs();
+    ClusterView view = context.directory().view();
+    Set<String> owners =
+        view.owners().values().stream().map(Ownership::owner).collect(Collectors.toSet());
+    // Each caller begins after itself, so all nodes pass questions on to the same few successors.
+    List<String> others =
+        view.members().values().stream()
+            .filter(
+                node ->
+                    owners.contains(node.id())
+                        || (view.present().contains(node.id()) && !node.leaving()))
+            .filter(node -> node.has(Role.INGEST) || node.has(Role.SHARD))
+            .filter(node -> !node.id().equals(context.self()))
+            .sorted(Comparator.comparing(node -> node.id().compareTo(context.self()) < 0))
+            .map(Member::peerAddress)
+            .toList();
+    answerWith(others)
+        .thenAcceptAsync(
+            answer -> {
+              sumUp(calledMs, answer);
+              loop.schedule(PAUSE_MS, () -> calling.set(false));
+            },
+            loop);
+  }
+
+  /** For this node and those. It never fails. */
+  private CompletableFuture<Answer> answerWith(List<String> others) {
+    Answer own = new Answer(false, heldAgoMs.getAsLong(), served.get());
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    answers.add(CompletableFuture.completedFuture(own));
+    long untilMs = loop.nowMs() + TIMEOUT_MS;
+    int size = (others.size() + FAN_OUT - 1) / FAN_OUT;
+    for (int from = 0; from < others.size(); from += size) {
+      answers.add(ask(others.subList(from, Math.min(others.size(), from + size)), untilMs));
+    }
+    return Futures.all(answers)
+        .thenApply(all -> Answer.of(answers.stream().map(CompletableFuture::join).toList()));
+  }
+
+  /** The first of them asks the rest. If it cannot, the second does. */
+  private CompletableFuture<Answer> ask(List<String> nodes, long untilMs) {
+    long leftMs = untilMs - loop.nowMs();
+    if (nodes.size() == 1 || leftMs <= 0) {
+      CompletableFuture<Answer> answer = new CompletableFuture<>();
+      keepAsking(nodes.get(0), ASK_AGAIN_MS, untilMs, answer);
+      return answer;
+    }
+    List<String> rest = List.copyOf(nodes.subList(1, nodes.size()));
+    CompletableFuture<Answer> relayed =
+        context.peers().ask(nodes.get(0), new Question(rest), leftMs).copy();
+    watchRelay(nodes.get(0), ASK_AGAIN_MS, relayed);
+    return relayed.exceptionallyComposeAsync(
+        failure -> {
+          CompletableFuture<Answer> own =
+              isPortClosed(failure)
+                  ? CompletableFuture.completedFuture(Answer.DEAD)
+                  : ask(nodes.subList(0, 1), untilMs);
+          return own.thenCombine(
+              ask(rest, untilMs), (first, more) -> Answer.of(List.of(first, more)));
+        },
+        loop);
+  }
+
+  /**
+   * Fails the awaited answer if the relay turns out to be dead. It is asked only about itself,
+   * since to repeat the whole question would multiply it at each level above a silent node.
+   */
+  private void watchRelay(String relay, long afterMs, CompletableFuture<Answer> relayed) {
+    loop.schedule(
+        afterMs,
+        () -> {
+          if (relayed.isDone()) {
+            return;
+          }
+          context
+              .peers()
+              .ask(relay, new Question(List.of()), TIMEOUT_MS)
+              .whenComplete(
+                  (given, failure) -> {
+                    if (failure != null && isPortClosed(failure)) {
+                      relayed.completeExceptionally(failure);
+                    }
+                  });
+          watchRelay(relay, REPEAT_MS, relayed);
+        });
+  }
+
+  private static boolean isPortClosed(Throwable failure) {
+    return Loop.cause(failure) instanceof NoAnswer none && none.portClosed();
+  }
+
+  private void keepAsking(
+      String node, long againMs, long untilMs, CompletableFuture<Answer> answer) {
+    long leftMs = untilMs - loop.nowMs();
+    if (answer.isDone() || leftMs <= 0) {
+      answer.complete(Answer.SILENT);
+      return;
+    }
+    context
+        .peers()
+        .ask(node, new Question(List.of()), leftMs)
+        .whenComplete(
+            (given, failure) -> {
+              if (failure == null) {
+                answer.complete(given);
+              } else if (isPortClosed(failure)) {
+                answer.complete(Answer.DEAD);
+              }
+            });
+    loop.schedule(againMs, () -> keepAsking(node, REPEAT_MS, untilMs, answer));
+  }
+
+  private void sumUp(long calledMs, Answer answer) {
+    long nowMs = context.timeMs();
+    boolean followsLastCall = calledMs - findings.calledMs() < 2 * TIMEOUT_MS;
+    boolean allServed = answer.served().size() == context.layout().groups();
+    if (!followsLastCall || allServed) {
+      unservedSinceMs = nowMs;
+    }
+    long unservedForMs = Math.max(0, nowMs - unservedSinceMs);
+    boolean unserved = !allServed && !answer.silent();
+    long troubleMs = allServed && !answer.silent() ? nowMs - answer.heldAgoMs() : nowMs;
+    findings =
+        new Findings(
+            calledMs,
+            Math.max(findings.troubleMs(), troubleMs),
+            answer.silent() || unservedForMs > TAKEOVER_MS ? nowMs : findings.outageMs(),
+            unserved ? nowMs : findings.unservedMs(),
+            unserved ? unservedForMs : findings.unservedForMs());
+  }
+}

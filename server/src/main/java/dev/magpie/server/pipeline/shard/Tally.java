@@ -1,0 +1,94 @@
+package dev.magpie.server.pipeline.shard;
+
+import dev.magpie.protocol.EventFlags;
+import dev.magpie.server.pipeline.shard.entry.BatchCursor;
+import dev.magpie.server.pipeline.shard.entry.Scratch;
+import dev.magpie.summary.GroupFold;
+import dev.magpie.summary.latency.LatencyRecorder;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Records the latencies and flags of those events of one entry that count in one window. */
+final class Tally {
+  private final Scratch memory = Scratch.ofThisThread();
+  private final List<String> regions;
+  private final GroupFold fold;
+  private final BadEvents bad;
+  // By the entry's number for the region, once an event of it has counted.
+  private final LatencyRecorder[] latencies;
+  private final long[] limitsUs;
+
+  private final int[] failedByRegion;
+  private int sampled;
+
+  Tally(List<String> regions, GroupFold fold, BadEvents bad) {
+    this.regions = regions;
+    this.fold = fold;
+    this.bad = bad;
+    latencies = new LatencyRecorder[regions.size()];
+    limitsUs = new long[regions.size()];
+    failedByRegion = new int[regions.size()];
+  }
+
+  /**
+   * Takes the batch's events in {@code [from, to)}, which are at least one. Most of a source's
+   * events are of one region, and not slow. One pass picks those out, and only the others are
+   * looked at one by one.
+   */
+  void addLatencies(BatchCursor batch, int from, int to) {
+    int[] usual = memory.values(to - from);
+    int[] others = memory.indexes(to - from);
+    int middle = (from + to) >>> 1;
+    int typical = batch.regionOf(from) == batch.regionOf(to - 1) ? from : middle;
+    int home = batch.regionOf(typical);
+    LatencyRecorder recorder = recorderOf(home);
+    int count = batch.pickLatencies(from, to, typical, limitsUs[home], usual, others);
+    int taken = 0;
+    for (int i = 0; i < to - from - count; i++) {
+      int region = batch.regionOf(others[i]);
+      long latencyUs = batch.latencyUsOf(others[i]);
+      if (region == home) {
+        // Its recorder gets the values in the events' order.
+        int before = others[i] - from - i;
+        recorder.addAll(usual, taken, before);
+        taken = before;
+      }
+      recorderOf(region).add(latencyUs);
+      if (latencyUs > limitsUs[region]) {
+        bad.addSlow(batch.merchantOf(others[i]));
+      }
+    }
+    recorder.addAll(usual, taken, count);
+  }
+
+  void addFlags(BatchCursor batch, IntPredicate counts) {
+    int[] events = memory.indexes(batch.head().size());
+    for (int i = 0, count = batch.listFlagged(EventFlags.FAILED, events); i < count; i++) {
+      if (counts.test(events[i])) {
+        failedByRegion[batch.regionOf(events[i])]++;
+        bad.addFailed(batch.merchantOf(events[i]));
+      }
+    }
+    for (int i = 0, count = batch.listFlagged(EventFlags.SAMPLED, events); i < count; i++) {
+      sampled += counts.test(events[i]) ? 1 : 0;
+    }
+  }
+
+  /** How many of the events that it took failed, by the entry's number for their region. */
+  int failedIn(int region) {
+    return failedByRegion[region];
+  }
+
+  /** How many of the events that it took are sampled spans. */
+  int sampled() {
+    return sampled;
+  }
+
+  private LatencyRecorder recorderOf(int region) {
+    if (latencies[region] == null) {
+      latencies[region] = fold.region(regions.get(region));
+      limitsUs[region] = bad.fixLimitOf(region);
+    }
+    return latencies[region];
+  }
+}

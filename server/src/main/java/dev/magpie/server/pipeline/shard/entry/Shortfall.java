@@ -1,0 +1,91 @@
+package dev.magpie.server.pipeline.shard.entry;
+
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.WindowResult;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What one window still lacked when some groups closed it.
+ *
+ * @param largest the first ten of the sources that were still awaited, in order
+ * @param interrupted whether a group could not take events, and its senders had not caught up
+ */
+public record Shortfall(Totals totals, List<Source> largest, boolean interrupted) {
+  public static final Shortfall NONE = new Shortfall(Totals.NONE, List.of(), false);
+
+  /**
+   * Sums over the sources that were still awaited.
+   *
+   * @param usualEvents what the overdue sources usually send in a window. Those are the ones whose
+   *     watermarks show that more is to come
+   * @param unsentEvents how many of those events had not come
+   */
+  public record Totals(long sources, long usualEvents, long unsentEvents) {
+    static final Totals NONE = new Totals(0, 0, 0);
+
+    public Totals plus(Totals other) {
+      return new Totals(
+          sources + other.sources,
+          usualEvents + other.usualEvents,
+          unsentEvents + other.unsentEvents);
+    }
+
+    void writeTo(ByteSink out) {
+      out.unsigned(sources).unsigned(usualEvents).unsigned(unsentEvents);
+    }
+
+    static Totals readFrom(ByteSource in) {
+      return new Totals(in.unsigned(), in.unsigned(), in.unsigned());
+    }
+  }
+
+  /** One without watermarks is always awaited, so it comes after those that are overdue. */
+  public record Source(String name, boolean overdue, long usualEvents) {
+    static final Comparator<Source> ORDER =
+        Comparator.comparing(Source::overdue)
+            .thenComparingLong(Source::usualEvents)
+            .reversed()
+            .thenComparing(Source::name);
+
+    void writeTo(ByteSink out) {
+      out.text(name).unsigned(overdue ? 1 : 0).unsigned(usualEvents);
+    }
+
+    static Source readFrom(ByteSource in) {
+      return new Source(in.text(), in.unsigned() != 0, in.unsigned());
+    }
+  }
+
+  /** The two must have no group in common. */
+  public Shortfall plus(Shortfall other) {
+    return new Shortfall(
+        totals.plus(other.totals),
+        Stream.concat(largest.stream(), other.largest.stream())
+            .sorted(Source.ORDER)
+            .limit(WindowResult.Sources.NAMED)
+            .toList(),
+        interrupted || other.interrupted);
+  }
+
+  /** The share is that of the whole window, which has these events, and not of any one group. */
+  public boolean cutsShort(long events) {
+    return interrupted || 100 * totals.usualEvents > events + totals.unsentEvents;
+  }
+
+  public void writeTo(ByteSink out) {
+    totals.writeTo(out);
+    out.unsigned(largest.size());
+    largest.forEach(source -> source.writeTo(out));
+    out.unsigned(interrupted ? 1 : 0);
+  }
+
+  public static Shortfall readFrom(ByteSource in) {
+    return new Shortfall(
+        Totals.readFrom(in),
+        Stream.generate(() -> Source.readFrom(in)).limit(in.count()).toList(),
+        in.unsigned() != 0);
+  }
+}

@@ -1,0 +1,6 @@
+/**
+ * The bytes of a group's log.
+ *
+ * <p>Begin with {@link GroupEntry}, which holds its batches as {@link Columns}.
+ */
+package dev.magpie.server.pipeline.shard.entry;

@@ -1,0 +1,62 @@
+package dev.magpie.server.pipeline.shard.session;
+
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.server.pipeline.shard.entry.GroupEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes a series of items, cut into parts that each fit a log entry. Not thread-safe. */
+@SuppressWarnings("EnumOrdinal")
+final class Checkpoint {
+  /** The order is part of the format. */
+  enum Item {
+    DATING,
+    ACCOUNT,
+    SESSION,
+    FINGERPRINTS,
+    TOMBSTONE,
+    FORGOTTEN_SESSIONS,
+    FORGOTTEN_EXPORTS,
+    EARLY_SPANS,
+    UNTRACKED,
+    LIVE_EXPORTER,
+    LOSS,
+    GENERATION,
+    SHARE_OF_GENERATION,
+    ATTRIBUTES,
+    SPAN_FILTER,
+    /** The items about fingerprints that follow it are about brief marks. */
+    BRIEF_MARKS,
+    WINNER,
+    FORGOTTEN_WINNERS,
+    SPAN_RUNS,
+    STRANDED,
+    OFFERED_MARKS,
+    /** The items about fingerprints that follow it are about traces. */
+    TRACES
+  }
+
+  private static final List<Item> ITEMS = List.of(Item.values());
+
+  private final List<byte[]> parts = new ArrayList<>();
+  private final ByteSink part = new ByteSink(1024);
+
+  /** Returns where to write the item's fields. */
+  ByteSink begin(Item item) {
+    if (part.size() >= GroupEntry.FULL_BYTES) {
+      parts.add(part.toBytes());
+      part.clear();
+    }
+    return part.unsigned(item.ordinal());
+  }
+
+  List<byte[]> finish() {
+    parts.add(part.toBytes());
+    return parts;
+  }
+
+  static Item nextIn(ByteSource in) {
+    return ITEMS.get((int) in.unsigned());
+  }
+}

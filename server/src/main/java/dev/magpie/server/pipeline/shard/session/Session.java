@@ -1,0 +1,249 @@
+package dev.magpie.server.pipeline.shard.session;
+
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of one session's recent batches a group has saved, with their digests and datings. A
+ * high-water mark would not do: batch 6 may be saved while batch 5 is still being retried.
+ *
+ * <p>Invariant: the history holds every batch that the group ever saved under this name whose
+ * sequence is at least {@code floor}, and whose time is at least {@code knownFromMs}. So it is
+ * always safe to raise the floor.
+ */
+final class Session {
+  static final int REMEMBERED = 1024;
+  static final int ABSENT = -1;
+
+  /** Room for this many batches is part of every session's own cost. */
+  static final int BASE_DEPTH = 4;
+
+  /** One batch in the history, and in a checkpoint. */
+  static final int BATCH_BYTES = Long.BYTES + 9;
+
+  // A batch is a long: its digest, the number of its dating, and the low bits of its sequence.
+  private static final int SEQUENCE_BITS = Integer.numberOfTrailingZeros(REMEMBERED);
+  static final int MAX_DATINGS = 1 << (Integer.SIZE - SEQUENCE_BITS);
+
+  // What a checkpoint says of whether the session is live.
+  private static final int SILENT = 0;
+  private static final int TRACKED = 1;
+  private static final int UNTRACKED = 2;
+
+  private static final long[] NOTHING = {};
+
+  final Account.Source source;
+  private final long knownFromMs;
+  private long floor;
+  private long highest;
+  private long newestMs;
+  private int idleSeals;
+  // In order of sequence, all within [floor, floor + REMEMBERED).
+  private long[] history = NOTHING;
+  private int size;
+
+  /** Absent unless the session is live. */
+  @Nullable Progress progress;
+
+  /**
+   * If it is live but there was no room for its progress, the window in which it was last heard.
+   */
+  long untrackedWindow = LiveSessions.NOT_LIVE;
+
+  Session(Account.Source source, long floor, long knownFromMs) {
+    this.source = source;
+    this.floor = floor;
+    this.highest = floor - 1;
+    this.knownFromMs = knownFromMs;
+  }
+
+  long floor() {
+    return floor;
+  }
+
+  long highest() {
+    return highest;
+  }
+
+  /** An earlier session of the same name may have saved batches that were made before this time. */
+  long knownFromMs() {
+    return knownFromMs;
+  }
+
+  /** No batch that it saved was made after this time. */
+  long newestMs() {
+    return newestMs;
+  }
+
+  void noteTime(long madeMs) {
+    newestMs = Math.max(newestMs, madeMs);
+  }
+
+  /** The batch's place in the history, or {@link #ABSENT}. */
+  int find(long sequence) {
+    int place = placeOf(sequence);
+    return place < size && sequenceAt(place) == sequence ? place : ABSENT;
+  }
+
+  /**
+   * The first batch from this one on that has not come, and still may.
+   *
+   * @param toComeAgain by the number of a batch's dating, whether it counts as missing all the same
+   */
+  long firstMissingFrom(long sequence, IntPredicate toComeAgain) {
+    long missing = Math.max(sequence, floor);
+    for (int place = placeOf(missing);
+        place < size && sequenceAt(place) == missing && !toComeAgain.test(datingAt(place));
+        place++) {
+      missing++;
+    }
+    return missing;
+  }
+
+  int digestAt(int place) {
+    return (int) (history[place] >> Integer.SIZE);
+  }
+
+  int datingAt(int place) {
+    return (int) history[place] >>> SEQUENCE_BITS;
+  }
+
+  /** Notes a batch that is not saved yet. */
+  void add(BatchHead batch, int dating) {
+    long sequence = batch.id().sequence();
+    highest = Math.max(highest, sequence);
+    idleSeals = 0;
+    raiseFloor(Math.max(batch.settledBelow(), highest - REMEMBERED + 1));
+    if (size >= source.account.depth) {
+      raiseFloor(Math.min(sequence, sequenceAt(0)) + 1);
+    }
+    // In a replay, the floor can be above a batch if this node has less memory than the writer had.
+    if (sequence >= floor) {
+      insert(sequence, batch.label().digest(), dating);
+    }
+  }
+
+  /** Null if it is done with the window, or is not live. */
+  @Nullable Laggard laggardAt(long window) {
+    if (progress != null) {
+      return progress.isDoneWith(window) ? null : progress.asLaggard(source.name);
+    }
+    return untrackedWindow == LiveSessions.NOT_LIVE ? null : Laggard.untracked(source.name);
+  }
+
+  void noteRetry() {
+    idleSeals = 0;
+  }
+
+  /** Returns how many seals have passed since the last batch or retry. */
+  long age() {
+    idleSeals = Math.min(idleSeals, Integer.MAX_VALUE - 1) + 1;
+    return idleSeals;
+  }
+
+  /** Forgets all but this many of the latest batches, and frees the room that is not needed. */
+  void keepLatest(int batches) {
+    if (size > batches) {
+      raiseFloor(sequenceAt(size - batches - 1) + 1);
+    }
+    if (history.length > capacityFor(size)) {
+      history = size == 0 ? NOTHING : Arrays.copyOf(history, capacityFor(size));
+    }
+  }
+
+  /** What the history takes beyond {@link #BASE_DEPTH}. */
+  long historyBytes() {
+    return (long) BATCH_BYTES * Math.max(0, history.length - BASE_DEPTH);
+  }
+
+  void renumberDatings(IntUnaryOperator renumbering) {
+    for (int i = 0; i < size; i++) {
+      history[i] = pack(sequenceAt(i), digestAt(i), renumbering.applyAsInt(datingAt(i)));
+    }
+  }
+
+  void writeTo(ByteSink out) {
+    out.unsigned(floor).unsigned(knownFromMs).unsigned(highest + 1 - floor);
+    out.unsigned(newestMs).unsigned(idleSeals).unsigned(size);
+    long previous = floor;
+    for (int i = 0; i < size; i++) {
+      out.unsigned(sequenceAt(i) - previous).fixed(digestAt(i)).unsigned(datingAt(i));
+      previous = sequenceAt(i);
+    }
+    if (progress != null) {
+      progress.writeTo(out.unsigned(TRACKED), this);
+    } else if (untrackedWindow != LiveSessions.NOT_LIVE) {
+      out.unsigned(UNTRACKED).signed(untrackedWindow);
+    } else {
+      out.unsigned(SILENT);
+    }
+  }
+
+  static Session readFrom(ByteSource in, Account.Source source) {
+    Session session = new Session(source, in.unsigned(), in.unsigned());
+    session.highest += in.unsigned();
+    session.newestMs = in.unsigned();
+    session.idleSeals = (int) in.unsigned();
+    session.size = in.count();
+    session.history = session.size == 0 ? NOTHING : new long[capacityFor(session.size)];
+    long sequence = session.floor;
+    for (int i = 0; i < session.size; i++) {
+      sequence += in.unsigned();
+      session.history[i] = pack(sequence, in.fixed(), (int) in.unsigned());
+    }
+    long liveness = in.unsigned();
+    session.progress = liveness == TRACKED ? Progress.readFrom(in, session) : null;
+    session.untrackedWindow = liveness == UNTRACKED ? in.signed() : LiveSessions.NOT_LIVE;
+    return session;
+  }
+
+  private void insert(long sequence, int digest, int dating) {
+    if (size == history.length) {
+      history = Arrays.copyOf(history, capacityFor(size + 1));
+    }
+    int place = placeOf(sequence);
+    System.arraycopy(history, place, history, place + 1, size++ - place);
+    history[place] = pack(sequence, digest, dating);
+  }
+
+  private void raiseFloor(long sequence) {
+    if (sequence > floor) {
+      int dropped = placeOf(sequence);
+      size -= dropped;
+      System.arraycopy(history, dropped, history, 0, size);
+      floor = sequence;
+    }
+  }
+
+  /** How many batches of the history have a lower sequence. */
+  private int placeOf(long sequence) {
+    int low = 0;
+    int high = size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (sequenceAt(middle) < sequence) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private long sequenceAt(int place) {
+    return floor + ((history[place] - floor) & (REMEMBERED - 1));
+  }
+
+  private static long pack(long sequence, int digest, int dating) {
+    return (long) digest << Integer.SIZE | (long) dating << SEQUENCE_BITS | sequence % REMEMBERED;
+  }
+
+  private static int capacityFor(int batches) {
+    return batches <= BASE_DEPTH ? BASE_DEPTH : Integer.highestOneBit(batches - 1) * 2;
+  }
+}

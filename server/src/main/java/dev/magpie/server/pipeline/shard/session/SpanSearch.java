@@ -1,0 +1,167 @@
+package dev.magpie.server.pipeline.shard.session;
+
+import dev.magpie.protocol.SpanIds;
+import dev.magpie.protocol.SpanIds.Use;
+import java.security.SecureRandom;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Looks for one batch's spans, and for the marks that they seek, in what its source has in the log.
+ * {@link Sessions#direct} names the entries, and the caller brings each to {@link #scan}. The batch
+ * can be judged once none is missing. Not thread-safe.
+ */
+public final class SpanSearch {
+  /** Secret, so that no choice of spans can crowd the table. No outcome depends on it. */
+  private static final long MULTIPLIER = new SecureRandom().nextLong() | 1;
+
+  private final String sourceName;
+  private final SpanIds spans;
+  private final long source;
+  // A hash set of 1 + the prefix of each key that is sought. Few other keys get past it.
+  private final long[] sought;
+  private final int shift;
+  // By the batch's records.
+  private final BitSet found = new BitSet();
+  // Each with the latest time that the source may have in it.
+  private final NavigableMap<Long, Long> missing = new TreeMap<>();
+  private long directedBelow;
+  private boolean mayRepeatItself;
+  private long outerFromMs = Long.MAX_VALUE;
+  private long innerFromMs = Long.MAX_VALUE;
+  private long lostBelowMs;
+
+  public SpanSearch(String sourceName, SpanIds spans) {
+    this.sourceName = sourceName;
+    this.spans = spans;
+    this.source = ForgottenTimes.hashOf(sourceName);
+    this.sought = new long[4 * Integer.highestOneBit(spans.records() + 1)];
+    this.shift = Long.numberOfLeadingZeros(sought.length - 1);
+    for (int record = 0; record < spans.records(); record++) {
+      Use use = spans.useOf(record);
+      if (use == null) {
+        mayRepeatItself |= !seek(spans.prefixOf(record));
+      } else if (use.seeks()) {
+        seek(spans.prefixOf(record));
+      }
+      if (use == Use.SEEK_OUTER) {
+        outerFromMs = Math.min(outerFromMs, spans.timeOf(record));
+      } else if (use == Use.SEEK_INNER) {
+        innerFromMs = Math.min(innerFromMs, spans.timeOf(record));
+      }
+    }
+  }
+
+  /** False if it is sought already. */
+  private boolean seek(long prefix) {
+    int slot = slotOf(prefix);
+    boolean isNew = sought[slot] == 0;
+    sought[slot] = prefix + 1;
+    return isNew;
+  }
+
+  private int slotOf(long prefix) {
+    int slot = (int) ((prefix * MULTIPLIER) >>> shift);
+    while (sought[slot] != 0 && sought[slot] != prefix + 1) {
+      slot = (slot + 1) & (sought.length - 1);
+    }
+    return slot;
+  }
+
+  public String sourceName() {
+    return sourceName;
+  }
+
+  public SpanIds spans() {
+    return spans;
+  }
+
+  /** The entries that are yet to be scanned. It is a view. */
+  public NavigableSet<Long> missing() {
+    return missing.navigableKeySet();
+  }
+
+  /** The log ended here when the search was last directed, so only later entries can be added. */
+  public void noteDirectedBelow(long entry) {
+    directedBelow = entry;
+  }
+
+  /** Takes all that the batch's source has in a missing entry. */
+  public void scan(long entry, List<SpanIds> logged) {
+    finish(entry);
+    FingerprintSet hits = new FingerprintSet();
+    for (SpanIds some : logged) {
+      for (int record = 0; record < some.records(); record++) {
+        if (sought[slotOf(some.prefixOf(record))] != 0) {
+          hits.add(some.keyOf(record), (byte) 0);
+        }
+      }
+    }
+    for (int record = 0; hits.size() > 0 && record < spans.records(); record++) {
+      int last = spans.useOf(record) == Use.SEEK_FROM ? record + 1 : record;
+      if (hits.containsAny(spans.keyOf(record), spans.keyOf(last))) {
+        found.set(record);
+      }
+    }
+  }
+
+  /** The entry can never be read, so the spans that it may have held are too old to tell. */
+  public void skipLost(long entry) {
+    lostBelowMs = Math.max(lostBelowMs, finish(entry) + 1);
+  }
+
+  private long finish(long entry) {
+    return Objects.requireNonNull(missing.remove(entry));
+  }
+
+  long source() {
+    return source;
+  }
+
+  /** Whether a span that seeks a partner may have been under way between these times. */
+  boolean wasUnderWay(long fromMs, long toMs) {
+    return Math.min(outerFromMs, innerFromMs) <= toMs && fromMs <= spans.latestMs();
+  }
+
+  /**
+   * Whether spans that are dated between these times matter. The partner of a nested span ends
+   * after that span starts.
+   *
+   * @param endMs when they may have ended by the batch's clock, if that was set in between
+   */
+  boolean concerns(long fromMs, long toMs, boolean hasInner, long endMs) {
+    return (fromMs <= spans.latestMs() && toMs >= spans.earliestMs())
+        || endMs >= outerFromMs
+        || (hasInner && endMs >= innerFromMs);
+  }
+
+  void require(long entry, long toMs) {
+    if (entry >= directedBelow) {
+      missing.merge(entry, toMs, Math::max);
+    }
+  }
+
+  /**
+   * Whether the log has the span, or the mark that is sought, which is this record of the batch.
+   */
+  boolean hasFound(int record) {
+    return found.get(record);
+  }
+
+  boolean maySeek(byte[] key) {
+    return sought[slotOf(SpanIds.prefixOf(key))] != 0;
+  }
+
+  /** False proves that no span is in the batch twice. */
+  boolean mayRepeatItself() {
+    return mayRepeatItself;
+  }
+
+  long lostBelowMs() {
+    return lostBelowMs;
+  }
+}

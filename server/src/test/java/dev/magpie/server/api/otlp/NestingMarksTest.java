@@ -1,0 +1,284 @@
+package dev.magpie.server.api.otlp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Collections2;
+import dev.magpie.server.config.SpanAttributes;
+import dev.magpie.server.contracts.cluster.AttributeSchedule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests whose spans come in separate exports, as the groups count them. */
+class NestingMarksTest {
+  /** The time in a mark's key starts over 50 ms later. */
+  private static final long NOW_MS = (101_328L << 24) - 50;
+
+  private static final AttributeSchedule ATTRIBUTES =
+      AttributeSchedule.NONE.extended(1L << 42, SpanAttributes.DEFAULT.keys());
+  private static final int INTERNAL = 1;
+  private static final int CLIENT = 3;
+  private static final int CALLER = 99;
+  private static final int OWN_RUNS = 100;
+  private static final int NO_SPARE_BYTES = 64;
+
+  private SpanGroups groups = new SpanGroups(NOW_MS, 20 << 20);
+  private String source = "api-1";
+  private boolean statesFlags = true;
+  private boolean resourcesDiffer;
+  private int sent;
+
+  @ParameterizedTest
+  @CsvSource({"api-1, true", "api-1, false", "'', true", "'', false"})
+  void twoNestedSpansCountOnceInAnyOrderAndCompany(String source, boolean statesFlags) {
+    this.source = source;
+    this.statesFlags = statesFlags;
+    String outer = server(1, CALLER, 0, 100);
+    String between = span(INTERNAL, 2, 1, 1, 99);
+    String inner = server(3, 2, 2, 40);
+
+    assertCountsInAnyOrder(1, outer, server(4, 1, 2, 40));
+    assertCountsInAnyOrder(1, outer, server(4, 1, 2, 102));
+    assertCountsInAnyOrder(1, outer, inner + "," + between, inner + "," + between + "," + outer);
+    assertCountsInAnyOrder(1, inner, inner + "," + between + "," + outer);
+    assertThat(send(inner, between + "," + outer)).hasSize(1);
+    assertThat(groups.leftOut).isEqualTo(Map.of(Omission.NESTED, 1));
+  }
+
+  /** A Collector may also drop all but server spans. */
+  @ParameterizedTest
+  @ValueSource(strings = {"api-1", ""})
+  void theyCountOnceWithoutTheSpansBetweenThem(String source) {
+    this.source = source;
+    String outer = server(1, CALLER, 0, 100);
+    String inner = server(3, 2, 2, 40);
+
+    assertCountsInAnyOrder(1, outer, span(INTERNAL, 2, 1, 1, 99), inner, inner + "," + outer);
+  }
+
+  /** A byte of the time in their keys passes 127 during each of these requests. */
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 7, 1 << 15})
+  void timesPairThemAtAnyTimeOfDay(long startMs) {
+    String outer = server(1, CALLER, startMs, startMs + 100);
+
+    assertCountsInAnyOrder(1, outer, server(3, 2, startMs + 2, startMs + 40));
+    assertCountsInAnyOrder(1, outer, server(3, 2, startMs + 2, startMs + 60));
+    assertCountsInAnyOrder(2, outer, server(3, 2, startMs + 150, startMs + 160));
+  }
+
+  @Test
+  void aRequestOfAConnectionIsNotPairedWithOneThatEndedBeforeIt() {
+    assertCountsInAnyOrder(2, server(1, CALLER, 60, 70), server(3, 2, 200, 210));
+  }
+
+  @Test
+  void nestedSpansWithoutASourceCountOnceThoughTheirResourcesDiffer() {
+    source = "";
+    resourcesDiffer = true;
+    String outer = server(1, CALLER, 0, 100);
+    String between = span(INTERNAL, 2, 1, 1, 99);
+    String inner = server(3, 2, 2, 40);
+
+    assertCountsInAnyOrder(1, outer, server(4, 1, 2, 40));
+    assertCountsInAnyOrder(1, outer, inner + "," + between);
+    assertCountsInAnyOrder(1, inner, between + "," + outer);
+    assertThat(send(server(3, 2, 2, 98), server(2, 1, 1, 99), outer)).hasSize(1);
+  }
+
+  @Test
+  void aCallBetweenTwoProcessesWithoutASourceIsNotTakenForNesting() {
+    source = "";
+    resourcesDiffer = true;
+    String underAConnection = server(3, 2, 2, 40);
+    assertCountsInAnyOrder(2, server(1, CALLER, 0, 100), underAConnection);
+
+    statesFlags = false;
+    String behindAProxy = server(2, 1, 2, 40);
+    assertCountsInAnyOrder(2, server(1, CALLER, 0, 100), behindAProxy);
+  }
+
+  @Test
+  void threeNestedSpansCountOnce() {
+    assertCountsInAnyOrder(1, server(1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 2, 2, 98));
+    statesFlags = false;
+    assertThat(send(server(3, 2, 2, 98), server(2, 1, 1, 99), server(1, CALLER, 0, 100)))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void concurrentRequestsOfOneConnectionOrOneCallerAllCount(boolean statesFlags) {
+    this.statesFlags = statesFlags;
+
+    assertCountsInAnyOrder(
+        2, span(INTERNAL, 1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 1, 2, 98));
+    assertCountsInAnyOrder(
+        2, span(INTERNAL, 1, CALLER, 0, 100) + "," + server(2, 1, 1, 99), server(3, 1, 2, 98));
+    assertCountsInAnyOrder(2, server(2, CALLER, 1, 99), server(3, CALLER, 2, 98));
+  }
+
+  @Test
+  void twoNestedRequestsOfOneTraceCountAsTwo() {
+    assertCountsInAnyOrder(
+        2,
+        server(1, CALLER, 0, 30),
+        server(2, 1, 1, 29),
+        server(3, CALLER, 40, 70),
+        server(4, 3, 41, 69));
+  }
+
+  @Test
+  void twoConcurrentNestedRequestsOfOneTraceCountAsTwo() {
+    assertCountsInAnyOrder(
+        2,
+        server(1, CALLER, 0, 100),
+        server(2, 1, 1, 99),
+        server(3, CALLER, 40, 70),
+        server(4, 3, 41, 69));
+  }
+
+  @Test
+  void aProcessThatCallsItselfServesTwoRequests() {
+    statesFlags = false;
+    String call = span(CLIENT, 2, 1, 1, 99);
+
+    assertCountsInAnyOrder(2, server(1, CALLER, 0, 100) + "," + call, server(3, 2, 2, 98));
+    assertCountsInAnyOrder(2, server(1, CALLER, 0, 100), call + "," + server(3, 2, 2, 98));
+  }
+
+  @Test
+  void anOuterSpanIsKnownMinutesAfterItsInnerOneAndSoIsItsRetry() {
+    send(server(2, 1, 1, 99));
+    groups.passMinutes(5);
+    assertThat(send(server(1, CALLER, 0, 100))).isEmpty();
+    groups.passMinutes(5);
+    assertThat(send(server(1, CALLER, 0, 100))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "api-1, 1, NESTED",
+    "api-1, 4, NESTED",
+    "api-1, 9, TOO_OLD",
+    "'', 1, NESTED",
+    "'', 4, TOO_OLD"
+  })
+  void anInnerSpanThatComesLateIsIgnoredOrRefused(String source, int minutes, Omission reason) {
+    this.source = source;
+    send(server(1, CALLER, 0, 100));
+    groups.passMinutes(minutes);
+
+    assertThat(send(server(2, 1, 1, 99))).isEmpty();
+    assertThat(groups.leftOut).isEqualTo(Map.of(reason, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nestedSpansArePairedAcrossLaterExportsOfTheirSource(boolean statesFlags) {
+    this.statesFlags = statesFlags;
+    String later = server(7, CALLER, 40_000, 40_001);
+
+    assertCountsInAnyOrder(2, server(2, 1, 1, 9), server(1, CALLER, 0, 30_000), later);
+  }
+
+  @Test
+  void nestedSpansArePairedThoughTheClockWasSetBackBetweenTheirStarts() {
+    assertThat(send(server(2, 1, -60_000, -59_990), server(1, CALLER, 0, 100))).hasSize(1);
+  }
+
+  /** The later export has a run of its own, and no time in the log shows the step. */
+  @ParameterizedTest
+  @ValueSource(longs = {-86_400_000, -600_000, -5000, -150, -20, 20, 150, 5000, 600_000})
+  void nestedSpansArePairedAcrossAStepOfTheClockAndALaterExport(long stepMs) {
+    for (boolean flags : List.of(true, false)) {
+      statesFlags = flags;
+      List<String> pair = List.of(server(2, 1, stepMs + 1, stepMs + 9), server(1, CALLER, 0, 10));
+      for (List<String> order : Collections2.permutations(pair)) {
+        groups = new SpanGroups(NOW_MS, 20 << 20, OWN_RUNS);
+        assertThat(send(order.get(0), unrelated(stepMs + 12))).hasSize(2);
+        groups.passMinutes(1);
+        assertThat(send(order.get(1))).as("%s", order).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void anInnerSpanFindsItsRootThoughTheClockWasSetForwardBetweenTheirStarts() {
+    assertCountsInAnyOrder(1, server(1, CALLER, 0, 100), server(2, 1, 60_000, 60_010));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {150, 5000, 600_000})
+  void aGroupWithoutRoomForMarksSeesAStepOfTheClockInItsRuns(long stepMs) {
+    for (boolean flags : List.of(true, false)) {
+      statesFlags = flags;
+      String before = unrelated(-8);
+      String outer = server(1, CALLER, 0, 20);
+
+      groups = new SpanGroups(NOW_MS, NO_SPARE_BYTES, OWN_RUNS);
+      String inner = server(2, 1, 1 - stepMs, 9 - stepMs);
+      assertThat(send(before, inner, unrelated(12 - stepMs))).hasSize(3);
+      assertThat(send(outer)).isEmpty();
+
+      groups = new SpanGroups(NOW_MS, NO_SPARE_BYTES, OWN_RUNS);
+      assertThat(send(before, outer, unrelated(stepMs + 1))).hasSize(3);
+      assertThat(send(server(2, 1, stepMs + 2, stepMs + 9))).isEmpty();
+    }
+  }
+
+  @Test
+  void aRequestOfAConnectionMayComeMinutesAfterALaterOne() {
+    send(server(3, 1, 60, 70));
+    groups.passMinutes(4);
+
+    assertThat(send(server(2, 1, 1, 9))).hasSize(1);
+  }
+
+  /** Each export is then sent again. */
+  private void assertCountsInAnyOrder(int requests, String... exports) {
+    for (List<String> order : Collections2.permutations(List.of(exports))) {
+      assertThat(send(order.toArray(String[]::new))).as("%s", order).hasSize(requests);
+      assertThat(send(exports)).isEmpty();
+      groups = new SpanGroups(NOW_MS, 20 << 20);
+    }
+  }
+
+  private List<String> send(String... exports) {
+    List<String> merchants = new ArrayList<>();
+    for (String spans : exports) {
+      String json =
+          """
+          {"resourceSpans": [{"scopeSpans": [{"spans": [%s]}], "resource": {"attributes": [
+            {"key": "merchant.id", "value": {"stringValue": "m"}},
+            {"key": "cloud.region", "value": {"stringValue": "eu"}},
+            {"key": "gateway", "value": {"intValue": %d}},
+            {"key": "service.instance.id", "value": {"stringValue": "%s"}}]}}]}"""
+              .formatted(spans, resourcesDiffer ? sent++ : 0, source);
+      merchants.addAll(groups.save(Export.read(Encoding.JSON, json.getBytes(UTF_8), ATTRIBUTES)));
+    }
+    return merchants;
+  }
+
+  /** A request of another trace. */
+  private String unrelated(long endMs) {
+    return server(7, CALLER, endMs - 1, endMs).replaceFirst("01", "02");
+  }
+
+  private String server(int id, int parent, long startMs, long endMs) {
+    return span(Span.SERVER, id, parent, startMs, endMs);
+  }
+
+  private String span(int kind, int id, int parent, long startMs, long endMs) {
+    int flags = !statesFlags ? 0 : parent == CALLER ? 0x301 : 0x101;
+    return """
+        {"traceId": "01", "spanId": "%02x", "parentSpanId": "%02x", "kind": %d, "flags": %d,
+         "startTimeUnixNano": %d000000, "endTimeUnixNano": %d000000}"""
+        .formatted(id, parent, kind, flags, NOW_MS + startMs, NOW_MS + endMs);
+  }
+}

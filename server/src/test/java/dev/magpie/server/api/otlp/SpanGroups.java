@@ -1,0 +1,74 @@
+package dev.magpie.server.api.otlp;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.SpanLog;
+import dev.magpie.server.pipeline.shard.session.NewSpans;
+import dev.magpie.server.pipeline.shard.session.Sessions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** The tables of real groups, which get the batches of their rows. A window is a minute. */
+public final class SpanGroups {
+  private static final Layout LAYOUT = Layout.of(60_000, 256, 16);
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 3_600_000);
+
+  public final Map<Omission, Integer> leftOut = new EnumMap<>(Omission.class);
+
+  private final Sessions[] groups = new Sessions[LAYOUT.groups()];
+  private final SpanLog log;
+  private final long budgetBytes;
+  private long window;
+
+  public SpanGroups(long nowMs, long budgetBytes) {
+    this(nowMs, budgetBytes, 1);
+  }
+
+  /** Each batch lies so many entries after the last. */
+  SpanGroups(long nowMs, long budgetBytes, int stride) {
+    this.log = new SpanLog(stride);
+    this.window = LAYOUT.windowOf(nowMs);
+    this.budgetBytes = budgetBytes;
+    Arrays.setAll(groups, group -> new Sessions(SETTINGS, budgetBytes));
+  }
+
+  /** Returns the merchants of the spans that count. */
+  public List<String> save(Export export) {
+    OpenWindows open = new OpenWindows(window, window + 1);
+    List<String> merchants = new ArrayList<>();
+    for (Batch batch : export.takeBatches()) {
+      Sessions group = groups[LAYOUT.groupOf(LAYOUT.rowStartOf(batch.id().source()))];
+      NewSpans judged = log.newSpansOf(group, batch, open);
+      Batch added = judged.batch();
+      if (added != null) {
+        log.add(group, added, open);
+        added.events().forEach(event -> merchants.add(event.merchant()));
+      }
+      Refusal rejection = judged.rejection();
+      if (rejection != null) {
+        leftOut.merge(Omission.of(rejection), batch.size() - rejection.savedEvents(), Integer::sum);
+      }
+    }
+    return merchants;
+  }
+
+  /** After each, every group is restored from its checkpoint. */
+  public void passMinutes(int minutes) {
+    for (long end = window + minutes; window < end; ) {
+      window++;
+      for (int i = 0; i < groups.length; i++) {
+        groups[i].age(window);
+        List<byte[]> checkpoint = groups[i].checkpoint();
+        groups[i] = new Sessions(SETTINGS, budgetBytes);
+        checkpoint.forEach(groups[i]::load);
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.magpie.server.engine.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.contracts.cluster.Documents.Document;
+import dev.magpie.server.contracts.runtime.NoAnswer;
+import dev.magpie.server.contracts.runtime.Peers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException.NoAuthException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What happens while a node of 0.3.0 still runs. {@code UpgradeIT} has the upgrade itself. */
+@Timeout(120)
+class UpgradeFromFormat8Test {
+  @Test
+  void aFolderStaysInFormat8WhileAVoterStillRunsVersion030(@TempDir Path dir) throws Exception {
+    try (Rig rig = new Rig(dir, 1)) {
+      NodeConfig config = rig.config(Rig.endpoint("n"));
+      Path data = Files.createDirectories(config.dataDir());
+      new Identity("c", "n", 8).writeTo(Identity.fileIn(data));
+      List<Integer> formats = new ArrayList<>();
+      Peers oldVoter =
+          new Peers() {
+            @Override
+            public <R> CompletableFuture<R> ask(String address, Request<R> request, long ms) {
+              formats.add(formatOf(data));
+              String reason =
+                  formats.size() < 3
+                      ? "it runs Magpie 0.3.0, which speaks only format 8"
+                      : "it cannot be dialled";
+              return CompletableFuture.failedFuture(new NoAnswer(address, reason));
+            }
+
+            @Override
+            public <R, Q extends Request<R>> void serve(
+                Class<Q> type, Function<Q, CompletableFuture<R>> handler) {}
+          };
+
+      new UpgradeFromFormat8(oldVoter).raiseFolder(config);
+
+      assertThat(formats).containsExactly(8, 8, 8);
+      assertThat(formatOf(data)).isEqualTo(9);
+    }
+  }
+
+  @Test
+  void theClusterStaysInFormat8WhileAnOldNodeIsPresent(@TempDir Path dir) throws Exception {
+    try (Rig rig = new Rig(dir, 1)) {
+      TestNode voter = rig.startVoter(0);
+      voter.join().close();
+      FutureTask<Metadata> joining = new FutureTask<>(rig.startOther("n")::join);
+      try (ZooKeeper old = connectTo(voter)) {
+        WriteAccess.claim(old);
+        Document charter = new Document(old.getData(Metadata.CHARTER_PATH, false, null), 0);
+        old.setData(Metadata.CHARTER_PATH, ClusterDefinition.inFormat(8, charter), -1);
+        old.create(
+            "/magpie/view/present/old",
+            new byte[0],
+            ZooDefs.Ids.OPEN_ACL_UNSAFE,
+            CreateMode.EPHEMERAL);
+
+        new Thread(joining).start();
+
+        assertThatThrownBy(() -> joining.get(1, TimeUnit.SECONDS))
+            .isInstanceOf(TimeoutException.class);
+        assertThat(ClusterDefinition.formatOf(old.getData(Metadata.CHARTER_PATH, false, null)))
+            .isEqualTo(8);
+      }
+      assertThat(joining.get().format()).isEqualTo(9);
+    }
+  }
+
+  @Test
+  void aNodeOfAnEarlierReleaseCanReadTheCharterButWriteNothing(@TempDir Path dir) throws Exception {
+    try (Rig rig = new Rig(dir, 1)) {
+      TestNode voter = rig.startVoter(0);
+      voter.join().documents().write("manifest", new byte[] {1}, -1).get();
+      String manifest = "/magpie/documents/manifest";
+      try (ZooKeeper old = connectTo(voter)) {
+        assertThat(old.getData(Metadata.CHARTER_PATH, false, null)).isNotEmpty();
+        assertThatThrownBy(() -> old.setData(manifest, new byte[0], -1))
+            .isInstanceOf(NoAuthException.class);
+        assertThatThrownBy(() -> old.delete(manifest, -1)).isInstanceOf(NoAuthException.class);
+        assertThatThrownBy(
+                () ->
+                    old.create(
+                        "/magpie/view/owners/results",
+                        new byte[0],
+                        ZooDefs.Ids.OPEN_ACL_UNSAFE,
+                        CreateMode.PERSISTENT))
+            .isInstanceOf(NoAuthException.class);
+      }
+    }
+  }
+
+  private static ZooKeeper connectTo(TestNode voter) throws IOException {
+    return new ZooKeeper("127.0.0.1:" + voter.config.ports().metadata(), 30_000, event -> {});
+  }
+
+  private static int formatOf(Path data) {
+    try {
+      return Identity.of(data).orElseThrow().format();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,512 @@
+package dev.magpie.server.engine.storage;
+
+import static dev.magpie.server.engine.storage.StorageCluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.protocol.Json;
+import dev.magpie.server.contracts.cluster.Crowd;
+import dev.magpie.server.contracts.cluster.Documents.Document;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.contracts.log.LogWriter;
+import dev.magpie.server.contracts.runtime.ThreadLoop;
+import dev.magpie.server.engine.storage.StorageCluster.Client;
+import dev.magpie.server.engine.storage.fleet.Bookies;
+import dev.magpie.server.engine.storage.fleet.Bookies.Added;
+import dev.magpie.server.engine.storage.fleet.Fleet;
+import dev.magpie.server.engine.storage.fleet.LedgerEntry;
+import dev.magpie.server.engine.storage.manifest.History;
+import dev.magpie.server.engine.storage.manifest.Manifest;
+import dev.magpie.server.engine.storage.manifest.Progress;
+import dev.magpie.server.engine.storage.manifest.Segment;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A log's writer runs on a machine that is resumed from a snapshot of its memory. It remembers ten
+ * entries. The five that it had acknowledged after the snapshot are put on its members by hand.
+ */
+@Tag("slow")
+class ResumedWriterTest extends OldMetadataFixture {
+  private static final byte[] FORGOTTEN = {1};
+  private static final byte[] AFTER_THE_RESUME = {2};
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster.start(ALL);
+  }
+
+  @Test
+  void oneOfThreeMembersKeepsItFromConfirmingItsOldEnd() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    cluster.stop("c");
+    assertThat(writer.confirmEnd().join()).isEqualTo(10);
+
+    send(client, FORGOTTEN, 5, "b");
+
+    assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("put back");
+  }
+
+  @Test
+  void itWritesOverNoEntry() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    send(client, FORGOTTEN, 5, ALL);
+
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("taken over");
+    assertTheForgottenEntriesAreKept(cluster.client());
+  }
+
+  /** It rolled over before its next entry, so the old ledger has none that it could contradict. */
+  @Test
+  void itAddsNothingToASegmentThatItHasClosedSinceTheSnapshot() throws Exception {
+    LogWriter writer = writeTen(cluster.client());
+    LedgerLogStore forgotten = cluster.client().store;
+    long ledger = forgotten.fleet().create(LOG, List.of(ALL), true).join();
+    Segment next = new Segment(ledger, 10, List.of(ALL));
+    Manifest rolled = forgotten.manifests().update(LOG, old -> old.continuedBy(next, 1)).join();
+    forgotten.fleet().deliverTail(LOG, rolled).join();
+
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("taken over");
+  }
+
+  /** Its machine went down once the manifest had the new segment, and before it sent the tail. */
+  @Test
+  void norToOneThatItClosedJustBeforeItWentDown() throws Exception {
+    LogWriter writer = writeTen(cluster.client());
+    announceARollOver(writer);
+    rollOverAtTen(cluster.client().store, ALL);
+
+    assertTheNextEntryIsRefusedOrKept(writer);
+  }
+
+  /** It would count that roll-over as the one that it has forgotten, and get past the members. */
+  @Test
+  void itAnnouncesNoRollOverOfASegmentThatIsClosed() throws Exception {
+    cluster.segmentBytes(1000);
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    rollOverAtTen(cluster.client().store, ALL);
+    client.documents.out = false;
+    await(writer::hasFailed);
+
+    // The members would refuse these after an announcement.
+    for (String node : ALL) {
+      assertThat(sendMarker(client.store, writer.mark().segment(), node)).isEqualTo(Added.SYNCED);
+    }
+  }
+
+  /** The same with a real roll-over. Here it is the resumed writer's entry that is sent by hand. */
+  @Test
+  void theMembersKnowOfARollOverBeforeTheManifestDoes() throws Exception {
+    cluster.segmentBytes(5000);
+    Client client = cluster.client();
+    LogWriter writer = writeToThree(client, 1);
+    long ledger = writer.mark().segment();
+    client.documents.answerDelays =
+        name -> name.equals("logs/" + LOG) ? new CompletableFuture<>() : completedFuture(null);
+    client.documents.out = true;
+    written.append(writer, 20);
+    client.documents.out = false;
+    Client resumed = cluster.client();
+    await(() -> resumed.manifest(LOG).openLedger() != ledger);
+
+    LedgerEntry next = LedgerEntry.of(ledger, 21, 20, 0, AFTER_THE_RESUME);
+    for (String node : ALL) {
+      assertThat(resumed.store.fleet().bookies().append(node, next).join()).isEqualTo(Added.FENCED);
+    }
+    // The writer that remembers goes on, though it never hears what became of the manifest.
+    written.append(writer, 10);
+    assertNothingIsLost();
+  }
+
+  /**
+   * The old members may have such an entry already, so the announcement would not keep a resumed
+   * writer from acknowledging it. Here no ledger gets it, and the writer waits for as long as it
+   * may.
+   */
+  @Test
+  void aRollOverWaitsForItsPendingEntriesToReachTheNewLedger() throws Exception {
+    cluster.segmentBytes(1);
+    Client client = cluster.client();
+    await(() -> Stream.of(ALL).allMatch(node -> client.store.health().of(node).isFit()));
+    Fleet fleet = client.store.fleet();
+    CompletableFuture<Long> announcedNanos = new CompletableFuture<>();
+    Bookies losingEntries =
+        proxy(
+            Bookies.class,
+            (self, method, arguments) -> {
+              if (method.getName().equals("append") && arguments[1] instanceof LedgerEntry entry) {
+                if (Arrays.equals(entry.payload(), FORGOTTEN)) {
+                  return new CompletableFuture<>();
+                }
+                if (entry.id() > 0) {
+                  announcedNanos.complete(System.nanoTime());
+                }
+              }
+              return method.invoke(fleet.bookies(), arguments);
+            });
+    Fleet lossy =
+        proxy(
+            Fleet.class,
+            (self, method, arguments) ->
+                method.getName().equals("bookies")
+                    ? losingEntries
+                    : method.invoke(fleet, arguments));
+    try (ThreadLoop loop = new ThreadLoop("lossy", ThreadLoop.HALT)) {
+      LogStore store =
+          new LedgerLogStore(
+              lossy, client.store.health(), client.documents, cluster.settings, loop, () -> {});
+      LogWriter writer = StorageCluster.takeOver(store, LOG, 1);
+      CompletableFuture<Long> recordedNanos = new CompletableFuture<>();
+      client.documents.delays =
+          name ->
+              completedFuture(
+                  name.equals("logs/" + LOG) && recordedNanos.complete(System.nanoTime()));
+      CompletableFuture<Void> pending = writer.append(FORGOTTEN);
+
+      assertThat(Duration.ofNanos(recordedNanos.join() - announcedNanos.join()))
+          .isGreaterThan(Duration.ofMillis(150));
+      assertThat(pending).isNotDone();
+    }
+  }
+
+  /**
+   * Member c had none of the old ledger. The tail skips a, which stands for the resumed machine.
+   */
+  @Test
+  void norThroughAMemberThatHasTheTailButNothingOfTheOldLedger() throws Exception {
+    // Or its repair might fetch the old ledger before the tail comes.
+    cluster.node("c").documents().out = true;
+    Client client = cluster.client();
+    client.to("c").reset(1);
+    LogWriter writer = client.takeOver(LOG, 1);
+    client.documents.out = true;
+    written.append(writer, 10);
+    Client forgotten = cluster.client();
+    forgotten.to("a").reset(1);
+    Manifest rolled = rollOverAtTen(forgotten.store, "b", "c");
+    forgotten.store.fleet().deliverTail(LOG, rolled).join();
+    cluster.node("c").documents().out = false;
+    client.to("b").reset(1);
+    client.to("c").reset(cluster.node("c").port);
+
+    assertTheNextEntryIsRefusedOrKept(writer);
+  }
+
+  @Test
+  void anEntryThatIsSentAgainIsTaken() throws Exception {
+    Client client = cluster.client();
+    writeTen(client);
+    send(client, FORGOTTEN, 5, "a", "a");
+  }
+
+  /** The member that has them has restarted, so it refuses appends without looking at them. */
+  @Test
+  void itDoesNotCloseItsSegmentBelowWhatAMemberHasRecorded() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    send(client, FORGOTTEN, 5, "a", "b");
+    await(() -> recordedBy("b") == 16);
+    cluster.stop("b");
+    cluster.start("b");
+
+    client.documents.out = false;
+    await(() -> writer.hasFailed() || writer.mark().segment() != writer.mark().writer());
+    assertTheForgottenEntriesAreKept(cluster.client());
+  }
+
+  /** The bookie on its own machine went back with it, and would take other bytes for those ids. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsOwnBookieIsLeftWithNoWrongBytes(boolean restartedBeforeItNotices) throws Exception {
+    Client own = cluster.node("a").client();
+    LogWriter writer = writeToThree(own, 1);
+    written.append(writer, 10);
+    awaitTenOnAll();
+    LogWriter other = own.takeOver("other", 1);
+    own.documents.out = true;
+    addMarksThatAHasForgotten();
+    send(own, FORGOTTEN, 5, "b", "c");
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("taken over");
+
+    Client next = cluster.client();
+    next.to("c").pause();
+    assertThatThrownBy(next.store.takeOver(LOG, 2)::join).hasMessageContaining("waiting for");
+    next.to("c").resume();
+    next.to("a").pause();
+    assertTheForgottenEntriesAreKept(next);
+    next.to("a").reset(cluster.node("a").port);
+
+    if (restartedBeforeItNotices) {
+      cluster.stop("a");
+      cluster.start("a");
+    } else {
+      cluster.node("a").documents().out = false;
+      await(() -> historyOf("a").runs().size() > 1);
+      assertThatThrownBy(other.append(AFTER_THE_RESUME)::join)
+          .hasMessageContaining("writer of log");
+    }
+    next.takeOver("other", 2);
+    cluster.node("a").awaitRepair();
+    Client reader = cluster.client();
+    reader.to("b").reset(1);
+    reader.to("c").reset(1);
+    assertThat(reader.store.read(LOG, 10, 11).join()).containsExactly(FORGOTTEN);
+  }
+
+  /** The snapshot has five entries that no mark had recorded, and their other copy is gone. */
+  @Test
+  void aResumedBookieKeepsWhatItHadBeforeTheSnapshot() throws Exception {
+    Client client = cluster.client();
+    writeTen(client);
+    cluster.node("a").documents().out = true;
+    addMarksThatAHasForgotten();
+    send(client, FORGOTTEN, 5, "a", "b");
+    cluster.stop("b");
+    cluster.node("b").wipe();
+    cluster.start("b");
+
+    cluster.node("a").documents().out = false;
+    await(() -> historyOf("a").runs().size() > 1);
+    Client next = cluster.client();
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(15);
+    assertThat(next.store.read(LOG, 10, 11).join()).containsExactly(FORGOTTEN);
+  }
+
+  /** The writer's next entry is sent by hand, since a writer waits ten seconds to give up. */
+  @Test
+  void aMemberThatWasAwayForLongTakesNoMoreOfItsLedger() throws Exception {
+    Client client = cluster.client();
+    long ledger = writeTen(client).mark().segment();
+    send(client, FORGOTTEN, 5, "b");
+    cluster.node("c").skipped = Duration.ofMinutes(1);
+
+    LedgerEntry next = LedgerEntry.of(ledger, 11, 10, 0, AFTER_THE_RESUME);
+    assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
+    await(() -> client.store.health().of("c").refuses(ledger));
+    assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
+  }
+
+  @Test
+  void norDoesOneThatWasCutOffForLong() throws Exception {
+    Client client = cluster.client();
+    long ledger = writeTen(client).mark().segment();
+    List.of("a", "b").forEach(node -> cluster.node("c").client().to(node).reset(1));
+    await(() -> !cluster.node("c").store().health().reachesMostMachines().join());
+    keepFromTheMetadataForLong("c");
+
+    LedgerEntry next = LedgerEntry.of(ledger, 11, 10, 0, AFTER_THE_RESUME);
+    assertThat(client.store.fleet().bookies().append("c", next).join()).isEqualTo(Added.REFUSED);
+  }
+
+  /** Without the voters, the sessions of the other side seem to last for ever. */
+  @Test
+  void norDoesOneOnTheSmallerSideOfASplitInACrowd() throws Exception {
+    assertThatCIsOutOfTouchBesideDAlone(Crowd.SMALL, "e", "f", "g", "h", "i", "j");
+  }
+
+  @Test
+  void norDoesOneOnEitherSideOfAnEvenSplit() throws Exception {
+    assertThatCIsOutOfTouchBesideDAlone(0);
+  }
+
+  @Test
+  void anIdleMemberOfACrowdThatLacksOnlyTheVotersWasNotAway() throws Exception {
+    cluster.stop(ALL);
+    cluster.bystanders = Crowd.SMALL;
+    cluster.start("a", "b", "c", "d", "e", "f", "g", "h", "i");
+    long ledger = cluster.client().store.fleet().create(LOG, List.of(ALL), false).join();
+    keepFromTheMetadataForLong("c");
+
+    assertThat(sendMarker(cluster.client().store, ledger, "c")).isEqualTo(Added.SYNCED);
+  }
+
+  /** With long windows a log can be idle for minutes, and results must go on without the voters. */
+  @Test
+  void anIdleMemberThatLacksOnlyTheVotersWasNotAway() throws Exception {
+    LogWriter writer = writeTen(cluster.client());
+    cluster.stop("a");
+    keepFromTheMetadataForLong("c");
+
+    written.append(writer, 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The other half may only be cut off",
+      withExceptions = AssertionError.class)
+  void norWasOneWhileHalfOfTheMachinesAreDownToo() throws Exception {
+    cluster.stop(ALL);
+    cluster.start("a", "b", "c", "d");
+    Client client = cluster.client();
+    long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    cluster.stop("a", "d");
+    keepFromTheMetadataForLong("c");
+
+    assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.SYNCED);
+  }
+
+  /** It still knows what it never had, so one other member is enough for a takeover. */
+  @Test
+  void suchAMemberStillVouchesAndTakesNewLedgers() throws Exception {
+    cluster.stop("b");
+    Client client = cluster.client();
+    written.append(client.takeOver(LOG, 1), 10);
+    client.documents.out = true;
+    cluster.node("c").skipped = Duration.ofMinutes(1);
+
+    assertNothingIsLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the two members that answer are as they would be had the third just crashed",
+      withExceptions = AssertionError.class)
+  void itAcknowledgesNothingBesideAMemberThatMissedAllSinceTheSnapshot() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    send(client, FORGOTTEN, 5, "b");
+    cluster.stop("b");
+
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join);
+  }
+
+  /** All three members have them when this returns, and the writer is cut off from the metadata. */
+  private LogWriter writeTen(Client client) throws Exception {
+    LogWriter writer = writeToThree(client, 1);
+    client.documents.out = true;
+    written.append(writer, 10);
+    awaitTenOnAll();
+    return writer;
+  }
+
+  /**
+   * Its clock gains only when the thread that keeps contact reads it, so none of that is a pause.
+   */
+  private void keepFromTheMetadataForLong(String node) throws Exception {
+    AtomicLong gainedMs = new AtomicLong();
+    cluster.node(node).documents().out = true;
+    cluster.node(node).nanoTime =
+        () -> {
+          boolean keeper = Thread.currentThread().getName().startsWith("storage-marks");
+          return System.nanoTime() + MILLISECONDS.toNanos(gainedMs.addAndGet(keeper ? 400 : 0));
+        };
+    await(() -> gainedMs.get() > 31_000);
+  }
+
+  /**
+   * @param more further storage nodes, which are on the other side with a and b
+   */
+  private void assertThatCIsOutOfTouchBesideDAlone(int bystanders, String... more)
+      throws Exception {
+    cluster.stop(ALL);
+    cluster.bystanders = bystanders;
+    cluster.add(more);
+    cluster.start("a", "b", "c", "d");
+    cluster.start(more);
+    Client client = cluster.client();
+    long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    Stream.concat(Stream.of("a", "b"), Stream.of(more))
+        .forEach(node -> cluster.node("c").client().to(node).reset(1));
+    keepFromTheMetadataForLong("c");
+
+    assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.REFUSED);
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static Added sendMarker(LedgerLogStore store, long ledger, String node) {
+    LedgerEntry marker = LedgerEntry.of(ledger, 0, -1, LOG.length(), LOG.getBytes(UTF_8));
+    return store.fleet().bookies().append(node, marker).join();
+  }
+
+  private void announceARollOver(LogWriter writer) throws Exception {
+    Bookies bookies = cluster.client().store.fleet().bookies();
+    LedgerEntry announcement = LedgerEntry.announcement(writer.mark().segment());
+    for (String node : ALL) {
+      assertThat(bookies.append(node, announcement, 1).join()).isEqualTo(Added.SYNCED);
+    }
+  }
+
+  /**
+   * A roll-over without its announcement and its tail. These nodes are sent the new ledger's
+   * marker.
+   */
+  private static Manifest rollOverAtTen(LedgerLogStore store, String... reached) {
+    long ledger = store.fleet().create(LOG, List.of(ALL), true).join();
+    for (String node : reached) {
+      assertThat(sendMarker(store, ledger, node)).isEqualTo(Added.SYNCED);
+    }
+    Segment next = new Segment(ledger, 10, List.of(ALL));
+    return store.manifests().update(LOG, old -> old.continuedBy(next, 1)).join();
+  }
+
+  private void assertTheNextEntryIsRefusedOrKept(LogWriter writer) throws Exception {
+    if (writer.append(AFTER_THE_RESUME).handle((done, failure) -> failure == null).join()) {
+      assertThat(cluster.client().takeOver(LOG, 2).start())
+          .as("the log's end, after 11 entries were acknowledged")
+          .isEqualTo(11);
+    }
+  }
+
+  private void awaitTenOnAll() throws Exception {
+    for (String node : ALL) {
+      await(() -> recordedBy(node) == 11);
+    }
+  }
+
+  private long recordedBy(String node) {
+    return historyOf(node).progress().values().stream()
+        .mapToLong(Progress::entries)
+        .max()
+        .orElse(0);
+  }
+
+  private void send(Client client, byte[] payload, int count, String... nodes) {
+    long ledger = client.store.manifests().known(LOG).openLedger();
+    for (String node : nodes) {
+      for (long id = 11; id < 11 + count; id++) {
+        LedgerEntry entry = LedgerEntry.of(ledger, id, id - 1, 0, payload);
+        assertThat(client.store.fleet().bookies().append(node, entry).join())
+            .isEqualTo(Added.SYNCED);
+      }
+    }
+  }
+
+  private void addMarksThatAHasForgotten() {
+    Document document;
+    History ahead;
+    do {
+      document = metadata.read("storage/history-a").join();
+      History history = document.parse(History.class, History.NONE);
+      ahead = history.with(history.runs().get(0).next().next().next());
+    } while (!metadata.write("storage/history-a", Json.toBytes(ahead), document.version()).join());
+  }
+
+  private void assertTheForgottenEntriesAreKept(Client next) throws Exception {
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(15);
+    long ledger = next.manifest(LOG).segments().get(0).ledger();
+    assertThat(next.store.fleet().bookies().read("b", ledger, 11, 12).join())
+        .extracting(LedgerEntry::payload)
+        .containsExactly(FORGOTTEN);
+  }
+}

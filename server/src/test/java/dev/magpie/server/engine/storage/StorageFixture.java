@@ -1,0 +1,67 @@
+package dev.magpie.server.engine.storage;
+
+import dev.magpie.server.contracts.log.LogWriter;
+import dev.magpie.server.contracts.log.LostEntries;
+import dev.magpie.server.engine.storage.fleet.Health;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a cluster, with no nodes yet. */
+@Timeout(180)
+abstract class StorageFixture {
+  static final String LOG = "log";
+
+  @SuppressWarnings("NullAway.Init")
+  @TempDir
+  Path folder;
+
+  StorageCluster cluster;
+
+  @BeforeEach
+  void createCluster() throws Exception {
+    cluster = new StorageCluster(folder);
+  }
+
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  /** Takes the log over, and waits until its open segment has three members that can vouch. */
+  LogWriter writeToThree(StorageCluster.Client client, long epoch) throws Exception {
+    Health health = client.store.health();
+    StorageCluster.await(
+        () -> health.choose(3).stream().filter(n -> health.of(n).isUp()).count() == 3);
+    LogWriter writer = client.takeOver(LOG, epoch);
+    StorageCluster.await(() -> writer.copies() == 3);
+    return writer;
+  }
+
+  /** Waits until a reader is told that this entry was given up. */
+  void awaitLoss(StorageCluster.Client client, long index) throws Exception {
+    StorageCluster.await(
+        () ->
+            client
+                .store
+                .read(LOG, index, index + 1)
+                .handle((read, failure) -> failure != null && LostEntries.in(failure) != null)
+                .join());
+  }
+
+  /** Proves that this one node has all of it, by reading with the others cut off. */
+  void checkHeldBy(String node, Written written) throws Exception {
+    try (StorageCluster.Client reader = cluster.client()) {
+      reader.links.forEach(
+          (name, link) -> {
+            if (!name.equals(node)) {
+              link.reset(1);
+            }
+          });
+      written.check(reader.store, 0);
+    }
+  }
+}

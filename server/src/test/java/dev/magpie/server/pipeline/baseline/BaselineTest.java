@@ -1,0 +1,206 @@
+package dev.magpie.server.pipeline.baseline;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.magpie.protocol.Change;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.protocol.WindowResult.Suspect;
+import dev.magpie.server.pipeline.baseline.Windows.Mix;
+import dev.magpie.server.pipeline.baseline.Windows.Request;
+import dev.magpie.summary.suspect.SuspectSummary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@SuppressWarnings("UnnecessaryLambda") // The incidents are combined as values.
+class BaselineTest {
+  private static final Mix MIX = new Mix(40, 3, 5000, 1, 0.002);
+  private static final int EVENTS = 10_000;
+  private static final Consumer<Request> USUAL = request -> {};
+  private static final Consumer<Request> SLOW_SERVER = r -> r.latencyUs *= r.source == 4 ? 20 : 1;
+  private static final Consumer<Request> SILENT_REGION = r -> r.dropped = r.region == 2;
+
+  record Incident(String name, Consumer<Request> effect, List<String> findings) {
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  static Stream<Incident> incidents() {
+    return Stream.of(
+        new Incident("a slow server", SLOW_SERVER, List.of("region_slow r0", "slow s4")),
+        new Incident(
+            "a small slow merchant",
+            r -> r.latencyUs += r.merchant == 40 ? 1_000_000 : 0,
+            List.of("slow m40")),
+        new Incident(
+            "a surge",
+            r -> r.merchant = r.latencyUs % 10 == 0 ? 4000 : r.merchant,
+            List.of("merchant_surged m4000")),
+        new Incident(
+            "a vanished merchant",
+            r -> r.dropped = r.merchant == 3,
+            List.of("merchant_vanished m3")),
+        new Incident(
+            "a silent region",
+            SILENT_REGION,
+            List.of("region_silent r2", "sources_silent sources")),
+        new Incident(
+            "a server that fails fast",
+            r -> {
+              r.failed |= r.source == 35;
+              r.latencyUs = r.source == 35 ? 2000 : r.latencyUs;
+            },
+            List.of("region_failing r2", "failed s35")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("incidents")
+  void anIncidentIsNamedForAsLongAsItLasts(Incident incident) {
+    Windows windows = settled();
+    long since = windows.window;
+    for (WindowResult result : windows.run(20, EVENTS, incident.effect())) {
+      assertThat(findingsIn(result)).isEqualTo(incident.findings());
+      assertThat(result.changes()).allMatch(change -> change.since() == since);
+    }
+    assertThat(windows.run(4, EVENTS, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("incidents")
+  void aBaselineThatIsReadBackGoesOnAlike(Incident incident) {
+    Windows kept = settled();
+    Windows reread = settled();
+    for (int i = 0; i < 4; i++) {
+      reread.baseline = Baseline.fromBytes(reread.baseline.toBytes(), Windows.LAYOUT, Map.of());
+      assertThat(reread.next(EVENTS, incident.effect()))
+          .isEqualTo(kept.next(EVENTS, incident.effect()));
+    }
+    assertThat(reread.baseline.toBytes()).isEqualTo(kept.baseline.toBytes());
+  }
+
+  @ParameterizedTest
+  @MethodSource("incidents")
+  void aChangeIsTheNewNormalAfterSixHours(Incident incident) {
+    Windows windows = settled();
+    List<Change> changes = windows.next(EVENTS, incident.effect()).changes();
+    windows.window += 6 * 360 - 2;
+    assertThat(windows.next(EVENTS, incident.effect()).changes()).hasSameSizeAs(changes);
+    assertThat(windows.run(5, EVENTS, incident.effect()))
+        .flatExtracting(WindowResult::changes)
+        .isEmpty();
+  }
+
+  @Test
+  void aSilentRegionThatIsRetiredIsNoLongerListed() {
+    Windows windows = settled();
+    assertThat(findingsIn(windows.next(EVENTS, SILENT_REGION))).contains("region_silent r2");
+    windows.baseline.forgetSilentRegionsUnless(region -> false);
+    WindowResult next = windows.next(EVENTS, SILENT_REGION);
+    assertThat(findingsIn(next)).doesNotContain("region_silent r2");
+    assertThat(limitIn(next)).isPositive();
+  }
+
+  @Test
+  void aSlowdownTooMildToBeAChangeHardlyMovesTheLimit() {
+    Windows windows = settled();
+    long before = limitIn(windows.run(60, EVENTS, USUAL).get(59));
+    List<WindowResult> mild = windows.run(15, EVENTS, r -> r.latencyUs += r.latencyUs * 6 / 10);
+    assertThat(limitIn(mild.get(14))).isLessThan(before * 11 / 10);
+  }
+
+  @Test
+  void aHugeSurgeListsNoOtherMerchantWhileItLastsOrAfterwards() {
+    Windows windows = settled();
+    assertThat(
+            windows.run(
+                3, 10 * EVENTS, r -> r.merchant = windows.dice.nextInt(10) > 0 ? 4000 : r.merchant))
+        .allSatisfy(
+            result -> assertThat(findingsIn(result)).containsExactly("merchant_surged m4000"));
+    assertThat(findingsIn(windows.next(EVENTS, USUAL))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {EVENTS / 15, EVENTS * 10})
+  void aStepOfAllTrafficListsNoMerchant(int events) {
+    assertThat(settled().run(3, events, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWindowThatLacksEventsBeginsAndEndsNoChange(boolean partial) {
+    Windows windows = settled();
+    List<Change> changes = windows.next(EVENTS, SLOW_SERVER).changes();
+    byte[] before = windows.baseline.toBytes();
+    if (partial) {
+      windows.includedShards = 1;
+    } else {
+      windows.beforeAssessment = BaselineTest::cutShort;
+    }
+    assertThat(windows.next(EVENTS, SILENT_REGION).changes()).isNotEmpty().isEqualTo(changes);
+    assertThat(windows.baseline.toBytes()).isEqualTo(before);
+  }
+
+  /** The slow server is in the group that has another limit. */
+  @ParameterizedTest
+  @ValueSource(longs = {35_000, 200_000, SuspectSummary.NO_LIMIT})
+  void boundsHoldIfAGroupMissedTheLimit(long itsLimit) {
+    Windows windows = settled();
+    windows.limitOfFirstGroup = planned -> itsLimit;
+    List<Request> sent = new ArrayList<>();
+    WindowResult result =
+        windows.next(
+            EVENTS,
+            SLOW_SERVER
+                .andThen(r -> r.latencyUs *= r.merchant == 9 ? 30 : 1)
+                .andThen(r -> r.region = 0)
+                .andThen(sent::add));
+
+    List<Request> slow = sent.stream().filter(r -> r.latencyUs > limitIn(result)).toList();
+    assertThat(result.suspects()).anyMatch(suspect -> suspect.name().equals("m9"));
+    for (Suspect suspect : result.suspects()) {
+      long count = eventsOf(suspect, slow);
+      assertThat(count).isBetween(suspect.lower(), suspect.upper());
+      assertThat(count * sent.size())
+          .isGreaterThanOrEqualTo(suspect.atLeastTimes() * slow.size() * eventsOf(suspect, sent));
+    }
+  }
+
+  private static long eventsOf(Suspect suspect, List<Request> requests) {
+    return requests.stream()
+        .filter(r -> List.of("s" + r.source, "m" + r.merchant).contains(suspect.name()))
+        .count();
+  }
+
+  private static Windows settled() {
+    Windows windows = new Windows(MIX, 1);
+    assertThat(windows.run(6, EVENTS, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
+    return windows;
+  }
+
+  private static long limitIn(WindowResult result) {
+    return requireNonNull(result.regions().get(0).slowUs());
+  }
+
+  private static List<String> findingsIn(WindowResult result) {
+    return Stream.concat(
+            result.changes().stream().map(change -> change.kind() + " " + change.name()),
+            result.suspects().stream().map(suspect -> suspect.kind() + " " + suspect.name()))
+        .toList();
+  }
+
+  private static WindowResult cutShort(WindowResult result) {
+    ObjectNode json = Json.MAPPER.valueToTree(result);
+    return Json.MAPPER.convertValue(json.put("cut_short", true), WindowResult.class);
+  }
+}

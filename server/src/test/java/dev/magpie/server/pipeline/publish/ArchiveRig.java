@@ -1,0 +1,182 @@
+package dev.magpie.server.pipeline.publish;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Directory;
+import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.cluster.Guidance;
+import dev.magpie.server.contracts.log.LogException;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.contracts.log.LogWriter;
+import dev.magpie.server.contracts.log.LostEntries;
+import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.pipeline.restore.RestoredPast;
+import dev.magpie.server.pipeline.retention.Stamp;
+import dev.magpie.server.pipeline.rollup.Rollups;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.ShardRecorder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One node's rollups over logs in memory, with a publisher that can pass a year in a moment. */
+public final class ArchiveRig {
+  public final Layout layout;
+  public final long firstWindow;
+
+  /** Reads of the history's entries below this index fail as lost. */
+  public long historyLostBelow;
+
+  private final SteppedLoop loop = new SteppedLoop();
+  private final Map<String, List<byte[]>> logs = new HashMap<>();
+  private final Map<String, Long> trimmed = new HashMap<>();
+  private final Context context;
+  private ResultFeed feed;
+  private Rollups rollups;
+  private OwnerTerm term = new OwnerTerm(Context.RESULTS_LOG, 1, loop);
+  private Expired expired;
+
+  public ArchiveRig(long windowMs, long firstMs, long retentionMs) {
+    layout = Layout.of(windowMs, 1, 1);
+    firstWindow = layout.windowOf(firstMs);
+    expired = new Expired(firstWindow, firstWindow);
+    ClusterView view = new ClusterView(new TreeMap<>(), Set.of(), new TreeMap<>(), Guidance.NONE);
+    context =
+        new Context(
+            "n",
+            new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000),
+            firstWindow,
+            Reflection.newProxy(Directory.class, (proxy, method, arguments) -> view),
+            Reflection.newProxy(
+                LogStore.class, (proxy, method, arguments) -> call(method.getName(), arguments)),
+            Reflection.newProxy(Peers.class, (proxy, method, arguments) -> null),
+            () -> 0,
+            Runnable::run,
+            new HeapShares(2L << 30));
+    feed = new ResultFeed(context, loop, retentionMs);
+    rollups = newRollups();
+  }
+
+  /** Forgets all but the logs, and stores nothing until {@link #archive} is called. */
+  public void restart(long retentionMs) {
+    long latest = latest();
+    term.end("it restarts");
+    feed = new ResultFeed(context, loop, retentionMs);
+    feed.learnFromLog(latest, null, expired);
+    rollups = newRollups();
+  }
+
+  private Rollups newRollups() {
+    Documents none =
+        Reflection.newProxy(
+            Documents.class,
+            (proxy, method, arguments) ->
+                CompletableFuture.completedFuture(Documents.Document.NONE));
+    return new Rollups(context, loop, feed, new RestoredPast(context, none, loop, feed));
+  }
+
+  /** Stores blocks and periods from now on. */
+  public void archive() {
+    term = new OwnerTerm(Context.RESULTS_LOG, 1, loop);
+    rollups.accompany(term);
+    runFor(10_000);
+  }
+
+  public long latest() {
+    return feed.latest();
+  }
+
+  public long trimmedBelow(String log) {
+    return trimmed.getOrDefault(log, 0L);
+  }
+
+  /** Publishes the next window, with the events that it is given. */
+  public void publish(Consumer<ShardRecorder> events) {
+    long window = latest() + 1;
+    ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
+    events.accept(shard);
+    byte[] summary = RangeSummary.of(shard.seal(window), 0).toBytes();
+    expired =
+        expired.max(
+            new Expired(
+                window - feed.retentionMs() / layout.windowMs(),
+                window - SummaryWriter.RETENTION_MS / layout.windowMs()));
+    entriesOf(Context.RESULTS_LOG)
+        .add(
+            ResultEntry.of(
+                window,
+                new ResultEntry.Head(Stamp.NONE, expired),
+                new byte[1],
+                new SummaryRef(SummaryRef.Place.HERE, 0, summary),
+                new Overflow.Ref(0, 0),
+                LoggedBaseline.Ref.NONE));
+    feed.learnFromLog(window, null, expired);
+    runFor(250);
+  }
+
+  public <A> A ask(Function<Rollups, CompletableFuture<Rollups.Answer>> question, Class<A> type) {
+    CompletableFuture<Rollups.Answer> answer = question.apply(rollups);
+    runFor(5000);
+    assertThat(answer).isDone();
+    return Json.read(answer.join().json(), type);
+  }
+
+  private void runFor(long ms) {
+    loop.runUntil(loop.nowMs() + ms);
+  }
+
+  private List<byte[]> entriesOf(String log) {
+    return logs.computeIfAbsent(log, first -> new ArrayList<>());
+  }
+
+  private CompletableFuture<?> call(String method, Object[] arguments) {
+    String log = (String) arguments[0];
+    return switch (method) {
+      case "takeOver" -> completedFuture(writerOf(entriesOf(log)));
+      case "read" -> read(log, (long) arguments[1]);
+      case "firstIndex" -> completedFuture(trimmedBelow(log));
+      case "trim" -> {
+        trimmed.merge(log, (long) arguments[1], Math::max);
+        yield completedFuture(null);
+      }
+      default -> throw new UnsupportedOperationException(method);
+    };
+  }
+
+  private CompletableFuture<List<byte[]>> read(String log, long index) {
+    if (log.equals(Context.HISTORY_LOG) && index < historyLostBelow) {
+      return failedFuture(new LostEntries(log, index, historyLostBelow));
+    }
+    return index < trimmedBelow(log)
+        ? LogException.failed("trimmed")
+        : completedFuture(List.of(entriesOf(log).get((int) index)));
+  }
+
+  private static LogWriter writerOf(List<byte[]> entries) {
+    return Reflection.newProxy(
+        LogWriter.class,
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "start" -> (long) entries.size();
+              case "hasRoom" -> true;
+              case "append" -> completedFuture((byte[]) arguments[0]).thenAccept(entries::add);
+              default -> false;
+            });
+  }
+}
