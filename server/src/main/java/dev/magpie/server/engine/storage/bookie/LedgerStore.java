@@ -277,7 +277,7 @@ final class LedgerStore implements AutoCloseable {
     return Set.copyOf(ledgers);
   }
 
-  /** Its files go within a moment. An entry that is still on its way brings the ledger back. */
+  /** Its files go once its entries are indexed. Only a later entry brings the ledger back. */
   void delete(long ledger) {
     toDelete.add(ledger);
   }
@@ -479,7 +479,7 @@ final class LedgerStore implements AutoCloseable {
   private void deleteLedgers() throws IOException {
     for (long ledger : List.copyOf(toDelete)) {
       synchronized (appenders) {
-        if (!appenders.containsKey(ledger)) {
+        if (!appenders.containsKey(ledger) && isSettled(ledger)) {
           filesOf(ledger).delete();
           watch.forget(filesOf(ledger));
           shared.forget(ledger);

@@ -124,6 +124,22 @@ class SharedFilesTest {
   }
 
   @Test
+  void entriesThatCameBeforeADeletionDoNotBringTheirLedgerBack() throws Exception {
+    try (TestBookie bookie = new TestBookie(folder)) {
+      assertThat(bookie.add(TRIMMED, 0, SIZE).get()).isTrue();
+      bookie.run.bookie().delete(TRIMMED);
+      // Entries reach their files in batches, so the second of these comes after the trimmed one.
+      for (long ledger : List.of(KEPT, KEPT - 1)) {
+        assertThat(bookie.add(ledger, 0, SIZE).get()).isTrue();
+        bookie.await(() -> Files.exists(entriesOf(bookie, ledger)));
+      }
+
+      bookie.await(() -> Files.notExists(entriesOf(bookie, TRIMMED)));
+      assertThat(bookie.ask(TRIMMED, 0, SIZE)).isNotEqualTo(Knows.HAS_IT);
+    }
+  }
+
+  @Test
   void aFullDiskGetsThePaddingOfSmallEntriesBackAtEachCheckpoint() throws Exception {
     try (TestBookie bookie = new TestBookie(folder)) {
       bookie.disk.admit(64 << 20, 0, false);
