@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.magpie</groupId>
     <artifactId>magpie</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>magpie-compare</artifactId>

@@ -2,7 +2,7 @@ package dev.magpie.protocol;
 
 /** The release that this code belongs to. A test holds it to the build's. */
 public final class Version {
-  public static final String NUMBER = "0.4.0-SNAPSHOT";
+  public static final String NUMBER = "0.4.0";
 
   /**
    * A format names all that nodes store and send each other. A change that would mislead the last
