@@ -183,3 +183,9 @@ Read these first:
 | [sorting-the-tests](sorting-the-tests.md) | Which tests belong in the quick run, and how does the full one stay short? | All but those tagged slow, with two seeds each, and one real cluster. |
 | [layout](layout.md) | How do the server's folders show an event's way? | Contracts apart from what fulfils them, one job to a folder, and a test for both. |
 | [repeats](repeats.md) | Which repeated code was merged, and which was kept? | Merged within a module; kept where a checker must stand apart. |
+| [shorter-documents](shorter-documents.md) | What belongs in the manual, and what in the journal? | The manual has today's behaviour and the main arguments. Rare rules and old runs are in the five entries below. |
+| [storage-and-voter-rules](storage-and-voter-rules.md) | Which finer rules keep storage and the voters safe? | All of them as of 0.4.0, with their reasons. |
+| [trade-off-runs](trade-off-runs.md) | Which runs chose the spread, the groups, the trees, GK and the second round? | 160 runs before version 0.2. |
+| [first-fault-runs](first-fault-runs.md) | Did the first version survive faults on real machines? | It lost nothing in 105 faults, but a third of the takeovers were late. |
+| [what-the-seeds-reach](what-the-seeds-reach.md) | How often does the simulation reach its rare paths? | The rarest in 280 seeds of 100,000. |
+| [changes-in-0-3](changes-in-0-3.md) | What changed in 0.3.0 and 0.2.0? | Every change, with its new fields and files. |

@@ -10,7 +10,7 @@ The cause was two promises that cannot both hold: a result within 11 s, and a ba
 A result with its events wins over a quick one. [The rule](../docs/design/architecture.md#when-a-window-closes) has five sentences, and `ClosingRule` follows them. `TroubleWatch` finds the trouble,
 `RollCall` no longer carries each log's stalls, and the publisher's `OutageAllowance` became a stopwatch. `max_wait` is six minutes, so that an outage of five fits with its restart.
 
-Five of the twelve bugs are fixed. Seven are [stated behaviour](../docs/guide/known-issues.md#stated-behaviour), which is no fix.
+Five of the twelve bugs are fixed. Seven are [stated behaviour](../docs/reference/limits.md#delays-by-design), which is no fix.
 
 ## What was tried
 

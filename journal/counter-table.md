@@ -3,7 +3,7 @@
 **Decision.** Space-Saving with 6,144 entries, which evicts its lighter half at once, behind 24,576
 one-byte floor cells. A shard ships 1,024 entries and a merge keeps 4,096. Floors are kept for each
 column of shards. The proofs and the final figures are in
-[docs/design/error-bounds/counters.md](../docs/design/error-bounds/counters.md).
+[summary/proofs-counters.md](../summary/proofs-counters.md).
 
 The figures below are from throw-away variants of the code on a shared machine. Accuracy is from single
 windows of 30 M events in 256 shards, with a new seed each: the widest interval of the top 100, as a

@@ -37,7 +37,7 @@ drained node back.
 
 ## A run
 
-[The recipe](../docs/design/torture.md#growing-and-shrinking-real-machines-under-load), from the release archive with TLS, at 200,000 events a second
+[The recipe](../docs/reference/torture.md#on-real-machines), from the release archive with TLS, at 200,000 events a second
 from 600 sources. All nodes ran on one busy machine, so the times are only a sketch.
 
 | | |

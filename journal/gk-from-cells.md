@@ -28,7 +28,7 @@ The commit "Let a group's shards share one latency recorder for each region" is 
 We had rejected it once because the shards then have no latency summary of their own. But nothing could use one: a group's shards share a log, and are missing from a result only together.
 The price is that the latencies' chain now has 16 leaves and not 256. The library's `ShardRecorder` and `magpie shapes` still summarise single shards.
 
-**Cells** replace the sort of a buffer by two passes, and sort only the values of cells that hold more than the rank error allows. [The proof](../docs/design/error-bounds/latency.md#the-rank-summary) is short.
+**Cells** replace the sort of a buffer by two passes, and sort only the values of cells that hold more than the rank error allows. [The proof](../summary/proofs-latency.md#the-rank-summary) is short.
 The buffer grew to 16,384 values, since with fewer most cells are heavy. A prototype gave the batch the chain's whole error of ε/2. The bound on the chain's size then fails, as it needs slack in each batch, so a batch gets ε/4.
 
 Cells gain far less than the prototype's 11 ns, which compared them with recorders for each shard. By themselves they gain about a fifth at a high rate, and nothing that we could tell at the reference load or on narrow data.

@@ -15,7 +15,7 @@ the comparison would have been unfair. Now it only finds the smallest and the la
 
 ## What the runs showed
 
-[Three runs each](../docs/benchmarks/trade-offs.md#gk-with-the-histogram), at 3 million events a second:
+[Three runs each](trade-off-runs.md#gk-with-the-histogram), at 3 million events a second:
 
 | Latencies | Mean interval, both | Histogram alone | Sent to the root, both | Histogram alone |
 |---|--:|--:|--:|--:|

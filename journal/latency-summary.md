@@ -1,6 +1,6 @@
 # The latency summary
 
-The proofs are in [docs/design/error-bounds/latency.md](../docs/design/error-bounds/latency.md). This is how we got there.
+The proofs are in [summary/proofs-latency.md](../summary/proofs-latency.md). This is how we got there.
 
 Figures are for one window of the reference load: 30 million events, 256 shards, 16 regions, with 256 recorders taking
 turns on one thread. `LatencyReport` prints them. Times are the best of five on a busy shared machine with Java 17, and moved

@@ -3,7 +3,7 @@
 ## The problem
 
 [The first design](key-and-groups.md) chose 16 logs of 16 shards from an estimate. The number is a setting, so
-all three could be run: 256 logs, 16, and one for each of four nodes. [The table](../docs/benchmarks/trade-offs.md#logs) has
+all three could be run: 256 logs, 16, and one for each of four nodes. [The table](trade-off-runs.md#logs) has
 the runs.
 
 ## What they showed

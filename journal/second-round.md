@@ -19,7 +19,7 @@ The first four were worked out on paper and not built.
 
 Keys are hashed to cells, and each table gives the highest upper count in each cell. These add up with no cut, at about three
 bytes for each key, and bound every merchant, known or not. The highest cells are the candidates. A collision can only raise a
-bound, so nothing is left to chance. [The proof](../docs/design/error-bounds/counters.md#a-second-round) is short, since the
+bound, so nothing is left to chance. [The proof](../summary/proofs-counters.md#a-second-round) is short, since the
 answer is an ordinary summary, which is intersected with the first.
 
 A table gives a cell's highest count and not its sum. With sums, any two equal merchants in a cell would look twice as large as the rest,
@@ -47,12 +47,12 @@ The simulation stops an owner at each moment of the two rounds, and one random r
 - **Random tests would have missed two false bounds.** `SecondRoundTest` let 17 of 96 mutants live. One gave a cell the count of a lighter key, and one
   never recounted a column's first cell. The code was right, but among 524,288 cells a key that matters seldom shares one or lies at an edge.
   `CrowdedCellsTest` has eight cells to a column. It catches those two, nine that cost only tightness or speed, and three that loosen the
-  decoder's limits. [The last three](../docs/design/error-bounds/counters.md#how-it-is-checked) change nothing.
+  decoder's limits. [The last three](../summary/proofs-counters.md#how-it-is-checked) change nothing.
 - **A flood of new keys at 3 M/s** overran the 8-core machine and the exact check, with one round as with two. It was run at 1 M/s.
 
 ## The choice
 
-On. [In the runs](../docs/benchmarks/trade-offs.md#a-second-round) it never started on traffic from Zipf 0.5 to the reference load. Where it ran, the
+On. [In the runs](trade-off-runs.md#a-second-round) it never started on traffic from Zipf 0.5 to the reference load. Where it ran, the
 first answer was mostly useless, and 70 to 160 ms bought either the exact top 100 or narrower bounds.
 
 Against it: on a busy machine it often runs out of time, so on flat traffic one window may be exact and the next wide. And it took the

@@ -3,7 +3,7 @@
 ## The problem
 
 [The key](key-and-groups.md) was chosen from estimates. Spread 1 has the tightest counts, and 256 the most even
-shards. What does each cost on a running cluster? [The tables](../docs/benchmarks/trade-offs.md#spread) have the runs.
+shards. What does each cost on a running cluster? [The tables](trade-off-runs.md#spread) have the runs.
 
 ## What they showed
 

@@ -47,7 +47,7 @@ the publisher logged when each part arrived, four more causes stood out.
   tell the owner, who tells the rest, and the unfit go last.
 - **The publisher asked a dead node the way.** When it had itself taken a group over, every fourth
   request went by a detour *instead of* to itself, and the detour could be the dead node. Each time cost
-  0.8 s. It now asks both. This may be the unexplained 5.9 s of the [fault runs](../docs/benchmarks/fault-runs.md), where the
+  0.8 s. It now asks both. This may be the unexplained 5.9 s of the [fault runs](first-fault-runs.md), where the
   new publisher had also taken groups; my guess had been a stale view. That run was not repeated.
 - **The grace was given twice.** A new owner waited the full 0.5 s even if the old one had served for
   0.45 s of it. The log's last entries show how long it served, and only the rest is owed.

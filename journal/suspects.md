@@ -19,7 +19,7 @@ A group is a function of its log, so the limit must be in the log. It should als
 
 So equal limits are the normal case, and no bound depends on them. Result w − 3 decides window w, which is early enough for a sender whose clock is a window fast.
 A limit moves only when the baseline is 5% away, so a group with old news usually has the right one anyway. If not, the result states the lowest limit, and widens
-`upper` by the events between the two limits, which the latency summary bounds. [The proof](../docs/design/error-bounds/suspects.md) is short.
+`upper` by the events between the two limits, which the latency summary bounds. [The proof](../summary/proofs-suspects.md) is short.
 
 ## Sources
 

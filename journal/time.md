@@ -10,7 +10,7 @@ The last sample of a dead voter also counted for ever, so the live voters could 
 ## What was chosen
 
 One poll of the voters, four times a second, decides everything, and nothing is carried from one poll to the next except how long the clocks
-have agreed. [The architecture](../docs/design/architecture.md#time) has the rules. None of the rejected options below was built; they were rejected by reasoning.
+have agreed. [The architecture](../docs/design/fault-model.md#time) has the rules. None of the rejected options below was built; they were rejected by reasoning.
 
 | Question | Rejected | Chosen |
 |---|---|---|

@@ -8,7 +8,7 @@ shape applies only within a stage. Does it still matter?
 
 ## What the runs showed
 
-Little. [Three runs each](../docs/benchmarks/trade-offs.md#trees), with windows of 30 million events:
+Little. [Three runs each](trade-off-runs.md#trees), with windows of 30 million events:
 
 | | Sent to the root, KB | Fold CPU for a window, ms |
 |---|--:|--:|

@@ -55,11 +55,11 @@ One run of 51 minutes from a cold start (`8d0faa8`, seed 6201). All 9.1 billion 
 windows were moved to the next; after that, only those of senders with wrong clocks were. No owner was given up. Three logs were handed over in the first
 eight minutes, from machines that were slower than the rest.
 
-![Freshness of 300 windows](../docs/benchmarks/performance/healthy.svg)
+![Freshness of 300 windows](version-0-2-on-real-machines/healthy.svg)
 
 The nodes used 4.9 cores with the replay's reads, and the whole machines 10.1. Replays also let the heap grow to its limit:
 
-![Resident memory](../docs/benchmarks/performance/memory.svg)
+![Resident memory](version-0-2-on-real-machines/memory.svg)
 
 Without a replay going on, [a run of 30 minutes](cost-results.md) (`89dd45a`) took 3.4 cores and at most 1,018 MiB.
 That page also has the run at 12 M/s (`aea9587`), and both commands.
@@ -71,7 +71,7 @@ Faults came 20 to 30 s apart, and lasted 3.5 to 6 s. At spread 16 every node own
 Twenty-four ran at `fda9106` (seed 6203) and eight pauses at `930b70f` (seed 6204). Both runs pass all seven
 checks, on 6.9 billion events. Three more partitions were slow to take hold and delayed nothing, and are left out.
 
-![Freshness through 32 faults](../docs/benchmarks/performance/faults.svg)
+![Freshness through 32 faults](version-0-2-on-real-machines/faults.svg)
 
 | Seconds | Faults | Best | Median | Worst |
 |---|--:|--:|--:|--:|
@@ -82,7 +82,7 @@ checks, on 6.9 billion events. Three more partitions were slow to take hold and 
 | Of these, the publisher's machine | 9 | 1.3 | 2.3 | 3.9 |
 | … the voters' leader | 12 | 1.7 | 2.2 | 3.1 |
 
-[Before this work](../docs/benchmarks/fault-runs.md) the median was 2.5 s and the worst 6.3 s. The two that miss:
+[Before this work](first-fault-runs.md) the median was 2.5 s and the worst 6.3 s. The two that miss:
 
 - **3.9 s.** One standby had been started again after a power cut 25 s before. Its code was still cold, and it took
   2.3 s to replay a group. The other groups were in within 0.6 s of being asked for.
@@ -94,14 +94,14 @@ Detection takes 0.65 s and an election about a second, so 1.5 s is out of reach 
 
 A standby begins to replay when its owner has been silent for 0.3 s. In nine faults each, the median was 2.1 s.
 It was 2.5 s if it waited for the log, and 2.2 s if it followed the log all the time, which cost a tenth more CPU.
-[The journal](standbys.md) has the runs. The other choices are in [trade-offs.md](../docs/benchmarks/trade-offs.md).
+[The journal](standbys.md) has the runs. The other choices are in [trade-offs.md](trade-off-runs.md).
 
 ## Restarts, surges and slow shards
 
 Each node was stopped cleanly and started again, twice (`930b70f`, seed 6204). The slowest windows were the first that a restarted
 node folded. An earlier run, 20 s apart, gave 2.9 s when a node took logs before it had warmed up; it now waits.
 
-![Freshness through a rolling restart](../docs/benchmarks/performance/rolling.svg)
+![Freshness through a rolling restart](version-0-2-on-real-machines/rolling.svg)
 
 Four surges of 17 s gave 0.63 to 0.79 s (`fda9106`, seed 6202, all checks pass).
 

@@ -48,7 +48,7 @@ public final class TortureCommand implements Callable<Integer> {
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
-      description = "The kinds to draw from (all). docs/design/torture.md lists them.")
+      description = "The kinds to draw from (all). docs/reference/torture.md lists them.")
   private List<String> faults = List.of();
 
   @Option(

@@ -7,8 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Prints the rest of the table in docs/design/error-bounds/counters.md. That takes minutes, so it
- * runs only when named: -Dtest=CounterSurvey.
+ * Prints the rest of the table in summary/proofs-counters.md. That takes minutes, so it runs only
+ * when named: -Dtest=CounterSurvey.
  */
 @Tag("full-size")
 class CounterSurvey {

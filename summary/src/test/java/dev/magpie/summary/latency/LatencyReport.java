@@ -14,8 +14,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * Prints the figures in docs/design/error-bounds/latency.md. Times are the best of five, on one
- * thread. Arguments: the seed, and "hostile" for the table of input orders.
+ * Prints the figures in summary/proofs-latency.md. Times are the best of five, on one thread.
+ * Arguments: the seed, and "hostile" for the table of input orders.
  */
 final class LatencyReport {
   private static double millis;

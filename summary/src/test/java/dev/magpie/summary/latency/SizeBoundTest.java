@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The caps that docs/design/error-bounds/latency.md proves, computed here from its formulas. */
+/** The caps that summary/proofs-latency.md proves, computed here from its formulas. */
 class SizeBoundTest {
   private static final long BUFFER_AND_CELLS = 5L * BATCH + 10L * Cells.COUNT;
   private static final long TUPLE_BYTES = 24;

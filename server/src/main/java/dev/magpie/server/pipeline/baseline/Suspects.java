@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the sources and merchants that have far more than their share of one kind of bad events.
- * docs/design/error-bounds/suspects.md proves the bounds.
+ * summary/proofs-suspects.md proves the bounds.
  */
 final class Suspects {
   /** Of sources and of merchants, for each kind, so that neither crowds the other out. */

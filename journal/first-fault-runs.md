@@ -1,8 +1,10 @@
-# Faults on real machines
+# The first runs with faults on real machines
+
+These runs were made before version 0.2, with three copies, three voters and an earlier failover. Their times say nothing of later versions.
 
 Three runs at the reference load, 3 M events/s from 6,000 connections, went through 105 faults. **No
 acknowledged event was lost or doubled, no bound was broken, no result changed or came out of order,
-and publishing resumed by itself each time.** Freshness through a failure has [improved since](../../journal/version-0-2-on-real-machines.md#when-a-machine-fails).
+and publishing resumed by itself each time.** Freshness through a failure has [improved since](version-0-2-on-real-machines.md#when-a-machine-fails).
 
 Five 4-core VMs held every role, three of them as voters, with a 1 GB heap and default settings but for
 `retention = "150s"`. Three VMs sent the load and a fourth replayed every window. A power cut dropped
@@ -23,20 +25,20 @@ almost a core on each, and their clocks agreed within about 0.2 s.
 | Windows, and partial ones | 112, 0 | 100, 6 | 16, 0 |
 | Redated | 0.02% | 2.1% | 7.7% |
 | Dropped by clients | 0 | 0 | 0 |
-| [The seven checks](../design/torture.md#what-is-checked) | pass | pass | pass |
+| [The seven checks](../docs/design/torture.md#what-is-checked) | pass | pass | pass |
 
 **Run 1** hit one machine at a time with power cuts, pauses, partitions (one-way too), slow disks, lossy
 links and clock jumps of three hours. Thirty came at a window's close, and then 46 at random, about
 ten seconds apart.
 
-![Run 1](fault-runs/run-1.png)
+![Run 1](first-fault-runs/run-1.png)
 
 **Run 2** cut the power of all machines twice, once with an old disk put back on a voter. It destroyed and
 replaced two machines, one a voter. Twice it cut off two machines together for 22 s, which made shards
 unreachable: three results were partial, each 8.0 s after its window's end or just before, and true of the
 shards that they included. Fifteen single faults at a close followed.
 
-![Run 2](fault-runs/run-2.png)
+![Run 2](first-fault-runs/run-2.png)
 
 **Run 3** cut off the same two pairs. No result was partial; they came up to 31 s late.
 
@@ -51,9 +53,9 @@ but a third were later than that.
 | Run 2, 15 faults, no slow disks | 11 | 2.4 s | 5.9 s |
 
 - A slow disk cost nothing: 0.6 to 0.7 s, as when healthy.
-- The four worst of run 1 were [a bug](../../journal/bugs-found.md#a-takeover-waited-four-seconds-after-an-earlier-power-cut),
+- The four worst of run 1 were [a bug](bugs-found.md#a-takeover-waited-four-seconds-after-an-earlier-power-cut),
   mended before run 2.
-- Most of the rest is the [replay of the open window](../../journal/takeover.md#how-long-a-takeover-takes) on a
+- Most of the rest is the [replay of the open window](takeover.md#how-long-a-takeover-takes) on a
   busy machine.
 - The worst of run 2 is not explained. The machine that was cut off was the publisher and the metadata
   leader. Its logs were taken within 1.5 s, yet the result came only after the partition had healed.
