@@ -31,7 +31,7 @@ None.
 
 ## Test
 
-`FormerVotersTest.aVoterThatWasDownLearnsAnAddressThatTheOthersHaveFromTheirConfigurations` fails without the fix. `soItDoesIfBothOthersHaveMoved` is expected to fail.
+`FormerVotersTest.aVoterThatWasDownLearnsAnAddressThatTheOthersHaveFromTheirConfigurations` fails without the fix. `aVoterThatWasDownLearnsTheNewAddressesOfBothOthers` is expected to fail.
 
 ## Review
 

@@ -22,7 +22,7 @@ None in speed. The voter's disk is whole again only after its next write and the
 
 ## Test
 
-`DeletedFilesTest.soAreAllLogs` fails without the fix. The tester's case was run again on three real nodes, which stayed well and then survived a crash of all.
+`DeletedFilesTest.theLogsAreReplacedWhenAllAreDeleted` fails without the fix. The tester's case was run again on three real nodes, which stayed well and then survived a crash of all.
 
 ## Review
 

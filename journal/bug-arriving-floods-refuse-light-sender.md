@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`RequestBufferTest.soDoThree` is expected to fail.
+`RequestBufferTest.threeFloodsLeaveRoomForALighterCaller` is expected to fail.

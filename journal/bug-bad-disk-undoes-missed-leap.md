@@ -25,7 +25,7 @@ If the clocks were put right, or do not all agree, the leap was still lost. [A l
 
 ## Test
 
-`MissedLeapScenariosTest.norIfOneOfThemHasLostItsMemory` and `norIfItsMemoryIsOld` fail without the fix. `oneVotersMemoryIsNoLeap` and `norIsItBesideOnlyMostClocks` check that less than that moves nothing.
+`MissedLeapScenariosTest.aVoterThatMissedALeapDoesNotTakeTheTimeBackIfAnotherHasLostItsMemory` and `aVoterThatMissedALeapDoesNotTakeTheTimeBackIfAnothersMemoryIsOld` fail without the fix. `oneVotersMemoryIsNoLeap` and `oneVotersMemoryIsNoLeapBesideOnlyMostClocks` check that less than that moves nothing.
 
 ## Review
 

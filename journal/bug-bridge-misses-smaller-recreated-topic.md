@@ -23,7 +23,7 @@ Each bridge that has a partition asks Kafka one more question in ten seconds. A 
 
 ## Test
 
-`BeginningTest.anOffsetThatTheNewTopicLacksMakesTheBridgeJoinAfresh` and `KafkaBridgeIT.soIsANewTopicThatEndsExactlyWhereTheOldOneDid` failed before the fix.
+`BeginningTest.anOffsetThatTheNewTopicLacksMakesTheBridgeJoinAfresh` and `KafkaBridgeIT.aNewTopicThatEndsExactlyWhereTheOldOneDidIsReadFromItsStart` failed before the fix.
 The tester's cases now save 30 of 30 and 100 of 100 records.
 
 ## Review

@@ -25,7 +25,7 @@ An operator who sets only some partitions' offsets of a new group gets that stop
 
 ## Test
 
-`BeginningTest.norIsOneBesideAnOffsetThatWasReset` failed before the fix. So did `oneBesideTheMarkOfAnEarlierBuildIsNotBegunBehindDeletedRecords`.
+`BeginningTest.aPartitionBesideAResetOffsetIsNotBegunBehindDeletedRecords` failed before the fix. So did `oneBesideTheMarkOfAnEarlierBuildIsNotBegunBehindDeletedRecords`.
 That one replaces `soDoesOneBesideTheMarkOfAnEarlierBuild`, which expected the silent start at offset 60 in the same state, and so held the bug in place.
 In the tester's case, the bridge now exits with 1.
 

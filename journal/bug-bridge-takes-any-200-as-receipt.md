@@ -22,7 +22,7 @@ The bridge and the commands no longer work through a proxy that redirects them. 
 
 ## Test
 
-`DeliveryTest.theAnswerBehindARedirectIsNoReceipt` and `norIsAProxysOwnPage`. That test's scripted node now gives a true receipt in place of `{}`.
+`DeliveryTest.theAnswerBehindARedirectIsNoReceipt` and `aProxysOwnPageIsNoReceipt`. That test's scripted node now gives a true receipt in place of `{}`.
 
 ## Review
 

@@ -38,7 +38,7 @@ The simulation delays receipts, and does not limit the bandwidth. No real networ
 
 ## Test
 
-`SenderTest.aClientThatHasTimedOutAgainAndAgainStillLooksElsewhereWhileItsWindowWaits` and `soDoesOneWhoseReceiptsBecomeThatSlowAtOnce` both failed before the fix.
+`SenderTest.aClientThatHasTimedOutAgainAndAgainStillLooksElsewhereWhileItsWindowWaits` and `aClientGetsItsReceiptsWhenTheySuddenlyTakeTwelveSeconds` both failed before the fix.
 
 ## Review
 

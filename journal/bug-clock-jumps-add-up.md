@@ -23,4 +23,4 @@ A node that is really paused again and again while it cannot reach the voters fa
 
 ## Test
 
-`ClockRateScenariosTest.norDoJumpsAddUpWhileNoPollCanCorrectThem`. The first test is unchanged, and passes.
+`ClockRateScenariosTest.jumpsDoNotAddUpWhileNoPollCanCorrectThem`. The first test is unchanged, and passes.

@@ -28,7 +28,7 @@ None. The files are as before.
 
 ## Test
 
-`TombstoneTest.aCrashDoesNotBringBackATombstoneThatWasReplaced` and `TombstoneTest.norDoesAReplayPreferATombstoneThatFollowsItsEntry`. Both fail without the fix.
+`TombstoneTest.aCrashDoesNotBringBackATombstoneThatWasReplaced` and `TombstoneTest.aReplayDoesNotPreferATombstoneThatFollowsItsEntry`. Both fail without the fix.
 In the tester's case on real nodes, a crash 0.6 s after the repair now lost nothing. That was one run, and the bug had shown in only two of five.
 
 ## Review

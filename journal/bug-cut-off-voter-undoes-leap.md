@@ -35,8 +35,8 @@ The leap was still lost if the clocks were put right and, of the two voters that
 
 ## Test
 
-`MissedLeapScenariosTest.norDoesOneThatWasCutOff` fails without the fix, and so do its variants with mended clocks, with voters that return one by one, with a fourth node and with `give-up`.
-`oneVotersMemoryIsNoLeap` and `andOtherClocksDoNot` check that one voter's memory moves nothing.
+`MissedLeapScenariosTest.aVoterThatWasCutOffDuringALeapDoesNotTakeTheTimeBack` fails without the fix, and so do its variants with mended clocks, with voters that return one by one, with a fourth node and with `give-up`.
+`oneVotersMemoryIsNoLeap` and `ifTheThirdVoterIsGivenUpClocksThatDoNotBearTheMemoryOutKeepNoLeap` check that one voter's memory moves nothing.
 
 ## Review
 

@@ -26,7 +26,7 @@ A node whose answer takes over 100 ms gets up to 18 more small questions in each
 
 ## Test
 
-`RollCallScenariosTest.sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost` and `soTheyDoIfManyQuestionsInARowAreLost`.
+`RollCallScenariosTest.sendersThatDiedWithARelayHoldAWindowForThreeSecondsAtMost` and `sendersThatDiedWithARelayHoldAWindowOnlyBrieflyThoughManyQuestionsInARowAreLost`.
 
 ## Review
 

@@ -26,7 +26,7 @@ A try that may differ, has a refused region and is saved in part asks its groups
 
 ## Test
 
-`RegionScenariosTest.norDoesItOnceTheGroupThatAnsweredForThatRegionHasForgottenTheSession` got 200 before the fix, and gets 409. No test lets a group forget in the moment between the question and the piece.
+`RegionScenariosTest.aTryThatDiffersLetsNoEventIntoARetiredRegionWhoseGroupHasForgottenTheSession` got 200 before the fix, and gets 409. No test lets a group forget in the moment between the question and the piece.
 
 ## Review
 

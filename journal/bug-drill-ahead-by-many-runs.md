@@ -25,7 +25,7 @@ One more write in 64 starts of a node, and about 60 bytes of metadata for each s
 
 ## Test
 
-`RestoreTest.theMetadataOfADrillIsNoticedAfterMoreRunsThanAHistoryLists` and `anOldDiskIsTakenAfterMoreRunsThanAHistoryLists`. `soIsThatOfOneWhichRestartedForHalfADay` has 16,500 runs, and `aBookieThatStartsAgainInItsProcessAddsNoRun` shows the bound.
+`RestoreTest.theMetadataOfADrillIsNoticedAfterMoreRunsThanAHistoryLists` and `anOldDiskIsTakenAfterMoreRunsThanAHistoryLists`. `theMetadataOfADrillWhichRestartedForHalfADayIsNoticed` has 16,500 runs, and `aBookieThatStartsAgainInItsProcessAddsNoRun` shows the bound.
 
 ## Review
 

@@ -37,8 +37,8 @@ So does one that is restored from before a `give-up`, if the voter that was give
 
 ## Test
 
-In `BranchTest`, `theDiskOfADrillBesideAStoppedClusterIsNotFollowed`, `norIsThatOfADrillWithTwoVotersOnOtherMachines`, `norAreItsSeatsTaken`, `andTheClusterGoesOnOnceThatDiskIsErased` and `theHeirOfSuchADrillIsNeitherBelievedNorIgnored`.
-`norIsThatOfADrillWithTwoVoters` and `norIsThatOfADrillWhichRanForAMoment` fail without the admission, and `aDrillThatRanForAMomentIsNotFollowedAfterARealElectionThatCameToNothing` without the promises. `aVoterWhoseDiskIsFromBeforeAHandoverBelievesTwoOthers` and
+In `BranchTest`, `theDiskOfADrillBesideAStoppedClusterIsNotFollowed`, `theDiskOfADrillWithTwoVotersOnOtherMachinesIsNotFollowed`, `aRealVoterDoesNotTakeItsSeatsFromTheDiskOfADrill`, `theClusterGoesOnOnceTheDiskOfADrillIsErased` and `theHeirOfSuchADrillIsNeitherBelievedNorIgnored`.
+`theDiskOfADrillWithTwoVotersIsNotFollowed` and `theDiskOfADrillWhichRanForAMomentIsNotFollowed` fail without the admission, and `aDrillThatRanForAMomentIsNotFollowedAfterARealElectionThatCameToNothing` without the promises. `aVoterWhoseDiskIsFromBeforeAHandoverBelievesTwoOthers` and
 `aVoterThatWasGivenUpHelpsToMendADiskThatIsEmptyOrFromAfterThat` show that one bad disk still heals.
 
 ## Review

@@ -26,7 +26,7 @@ Through a real node that is rebuffed, a mistyped name now ends in a timeout afte
 
 ## Test
 
-`GiveUpTest.soItMayIfThatVoterHasEverMoved` fails without the fix. `aRealNodeThatListsNoneOfTodaysVotersOverrulesNone` and `aNodeThatListsTheHealthyVoterIsRefused` check that a slip still overrules nobody.
+`GiveUpTest.aDrillMayGiveUpAVoterThatHasEverMoved` fails without the fix. `aRealNodeThatListsNoneOfTodaysVotersOverrulesNone` and `aNodeThatListsTheHealthyVoterIsRefused` check that a slip still overrules nobody.
 
 ## Review
 

@@ -29,7 +29,7 @@ While no voter is proven and one is silent, a node that searches learns of new s
 
 ## Test
 
-`BranchTest.aNodeWithoutAVoteDoesNotPassOnTheSeatsOfADrill`, `norDoesAVoterWhoseDatabaseAloneWasErased`, `theHeirOfADrillGivesItsSeatBackBeforeItServes` and `norDoesANodeTakeThemFromAVoterThatIsKeptOut`, and
+`BranchTest.aNodeWithoutAVoteDoesNotPassOnTheSeatsOfADrill`, `aVoterWhoseDatabaseAloneWasErasedDoesNotPassOnTheSeatsOfADrill`, `theHeirOfADrillGivesItsSeatBackBeforeItServes` and `aNodeDoesNotTakeTheSeatsOfADrillFromAVoterThatIsKeptOut`, and
 `GuardTest.onlyAVoterIsBelievedWhenItSaysThatASeatHasMoved`. `FormerVotersTest.theVotersFindInTheirDatabasesThatAnHeirWithAnEmptyOneIsRight` has the honest case.
 
 ## Review

@@ -36,7 +36,7 @@ A node asks each voter that it does not list once before it uses it.
 
 ## Test
 
-In `BranchTest`, `aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster`, `norDoesOneInWhichAVoterStartsEmpty`, `norDoesOneTakeTheSeatOfAVoterThatIsDown`, `norDoesOneThatUsesTheMachineOfARetiredFounder`, `norDoesANodeOfADrillUseTheRealMetadata` and `aDrillFromBeforeAHandoverDoesNotLookForTheRealHeir`.
+In `BranchTest`, `aDrillAtOtherAddressesDoesNotTakeTheSeatsOfTheRunningCluster`, `aDrillInWhichAVoterStartsEmptyDoesNotTakeTheSeatsOfTheRunningCluster`, `aDrillDoesNotTakeTheSeatOfAVoterThatIsDown`, `aDrillOnTheMachineOfARetiredFounderDoesNotTakeTheSeatsOfTheRunningCluster`, `aNodeOfADrillDoesNotUseTheRealMetadata` and `aDrillFromBeforeAHandoverDoesNotLookForTheRealHeir`.
 
 ## Review
 

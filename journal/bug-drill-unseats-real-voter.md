@@ -43,8 +43,8 @@ A cluster whose voters all get new addresses or names at once looks like a copy.
 
 ## Test
 
-In `BranchTest`, `aHandoverInADrillUnseatsNoRealVoter`, `norDoesItMisleadARetiredFounder` and `norARealHeirThatADrillOfFiveVotersLeavesOut`. All three fail without the fix.
-`norARealVoterIfADrillListsOnlyThreeOfFive` failed with its first version.
+In `BranchTest`, `aHandoverInADrillUnseatsNoRealVoter`, `aHandoverInADrillDoesNotMisleadARetiredFounder` and `aHandoverInADrillOfFiveVotersDoesNotMisleadARealHeirThatItLeavesOut`. All three fail without the fix.
+`aHandoverInADrillThatListsOnlyThreeOfFiveMisleadsNoRealVoter` failed with its first version.
 
 ## Review
 

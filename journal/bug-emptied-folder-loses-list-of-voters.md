@@ -29,7 +29,7 @@ A file that is damaged, and not deleted, still shows only at the next start. `lo
 
 ## Test
 
-`DeletedFilesTest.soItDoesTheFilesThatNameItsSeatAndItsCluster` fails without the fix. `KeptFileTest` covers a refused write, and what must be left alone.
+`DeletedFilesTest.aVoterReplacesTheDeletedFilesThatNameItsSeatAndItsCluster` fails without the fix. `KeptFileTest` covers a refused write, and what must be left alone.
 The tester's two cases were run again on real nodes under load, once each. Both times the same cluster came back within 7 s of the crash of all, with every acknowledged event.
 
 ## Review

@@ -28,7 +28,7 @@ A log that is never written grows by one id for each takeover and roll-over, in 
 ## Test
 
 `ManifestTest.aSegmentThatWasDroppedAsEmptyIsNeverTakenForLost`. Beside it, `oneThatWasLostAmongManyEmptyOnesStillIs` shows that no loss is hidden, and `aTailStaysSmallAndAManifestThatItCompletesForgetsNoEmptySegment` covers the tail.
-`LongManifestTest.soDoesTheListOfEmptySegmentsThatOneHasReplaced` stores half a million ids in the real metadata store.
+`LongManifestTest.theListOfEmptySegmentsThatOneHasReplacedGrowsBeyondAMegabyteAndShrinksAgain` stores half a million ids in the real metadata store.
 
 ## Review
 

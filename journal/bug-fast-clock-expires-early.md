@@ -25,7 +25,7 @@ Data is kept for a second longer, and does not age while its owner hears no quor
 
 ## Test
 
-`ClockRateScenariosTest.aFastClockSourceExpiresNothingEarly`, `norDoesItWhileAVoterIsDown` and `aClockSourceThatJumpsAgainAndAgainGainsNothingInAll`.
+`ClockRateScenariosTest.aFastClockSourceExpiresNothingEarly`, `aFastClockSourceExpiresNothingEarlyWhileAVoterIsDown` and `aClockSourceThatJumpsAgainAndAgainGainsNothingInAll`.
 
 ## Review
 

@@ -34,8 +34,8 @@ One more question in each poll, and only while a voter is down. If a voter and t
 ## Test
 
 `ClockRateScenariosTest.aFastClockSourceDoesNotMoveTheTimeWhileAVoterIsDown`, which is expected to fail.
-`norDoesItIfAFourthMachineCanDecide` fails without the fix, and `norDoesAFourthMachineHoldTheTimeBackWithOneThatRunsSlow` has the opposite fault.
-`norDoesItWhenPollsEndOutOfOrder` fails with the first version. The test of the opposite fault was wrong at first: its machines gained a random 9.2 to 9.9 s where it assumed ten, so it failed for many seeds. They now gain exactly ten, and its limit is the same.
+`aFastClockSourceDoesNotMoveTheTimeIfAFourthMachineCanDecide` fails without the fix, and `aFourthMachineDoesNotHoldTheTimeBackWithAClockSourceThatRunsSlow` has the opposite fault.
+`aFastClockSourceDoesNotMoveTheTimeWhenPollsEndOutOfOrder` fails with the first version. The test of the opposite fault was wrong at first: its machines gained a random 9.2 to 9.9 s where it assumed ten, so it failed for many seeds. They now gain exactly ten, and its limit is the same.
 
 ## Review
 

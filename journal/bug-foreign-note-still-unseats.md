@@ -25,4 +25,4 @@ Until then, delete the `.retired` file before a machine is used in another clust
 
 ## Test
 
-`FormerVotersTest.norDoesItIfTheNewClusterHasPassedOnAnotherSeat` and `norIfTheOtherVotersWaitForThatOne` are expected to fail. Both pass if the note is left out.
+`FormerVotersTest.anEarlierClustersNoteKeepsNoVoterOutIfTheNewClusterHasPassedOnAnotherSeat` and `anEarlierClustersNoteDoesNotKeepOutAVoterThatTheOthersWaitFor` are expected to fail. Both pass if the note is left out.

@@ -21,7 +21,7 @@ Giving up a running node that has no storage reads every log's manifest. The wri
 
 ## Test
 
-`WaitingIT.soCanOneThatComesBackWithoutTheRoleStorage` was written for it. In its first form, with three nodes, it failed without the fix at the refusal of `give-up`. It has since gained a fourth node, so that three storage machines remain.
+`WaitingIT.afterACrashOfAllANodeThatComesBackWithoutTheRoleStorageCanBeGivenUp` was written for it. In its first form, with three nodes, it failed without the fix at the refusal of `give-up`. It has since gained a fourth node, so that three storage machines remain.
 In the tester's case on real nodes, `give-up` now worked while the node ran, and every receipted event was in the replay.
 
 ## Review

@@ -36,6 +36,6 @@ A give-up of a voter during an election, and a return together with a bad disk, 
 ## A second place
 
 Found later, by reading. Before it gives up a running node that has dropped the role `storage`, the node reads the manifests, and it tried that once too. It now tries for five seconds, so such a command also fails that much later if the voters stay out of reach.
-`BadDiskTest.soDoesItsQuestionAboutANodeThatHasDroppedTheRoleStorage` fails without that. No real node was seen to fail in this way.
+`BadDiskTest.aQuestionAboutANodeThatHasDroppedTheRoleStorageOutlastsALostConnectionToTheVoters` fails without that. No real node was seen to fail in this way.
 
 A tester who did not write the fix read this second change. With two of three real voters paused, a `give-up` that had to read the manifests failed with 503 after 6 s. A connection that returns during the tries was not staged.

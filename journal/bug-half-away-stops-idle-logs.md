@@ -26,7 +26,7 @@ None.
 
 ## Test
 
-`ResumedWriterTest.norWasOneWhileHalfOfTheMachinesAreDownToo` is expected to fail.
+`ResumedWriterTest.anIdleMemberThatLacksTheVotersAndHalfOfTheMachinesWasNotAway` is expected to fail.
 
 ## With four copies
 

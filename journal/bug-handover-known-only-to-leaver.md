@@ -28,7 +28,7 @@ A leaver writes its note a moment later, and not at all while it cannot reach it
 
 ## Test
 
-In `FormerVotersTest`, `aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashOfAll`, `aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty` and `norDoesOneWhoseLeaverRunsOn`. The last two allow one `give-up`. `anOverruleIsNotPassedOnToTheHeirOfTheVoterThatWasGivenUp` shows where the overrule ends.
+In `FormerVotersTest`, `aHandoverThatOnlyTheLeaverHasNotedIsFinishedAfterACrashOfAll`, `aHandoverOfWhichOnlyTheLeaverKnowsLeavesNoSeatEmpty` and `aHandoverWhoseLeaverRunsOnLeavesNoSeatEmpty`. The last two allow one `give-up`. `anOverruleIsNotPassedOnToTheHeirOfTheVoterThatWasGivenUp` shows where the overrule ends.
 `theLeaverOfSuchAHandoverCanBeGivenItsSeatBack` shows the way on if the heir's new database is lost as well, which takes a second bad disk.
 
 ## Review

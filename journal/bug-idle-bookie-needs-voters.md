@@ -23,7 +23,7 @@ A bookie that reaches half of the machines, but neither the voters nor a writer,
 
 ## Test
 
-`ResumedWriterTest.anIdleMemberThatLacksOnlyTheVotersWasNotAway`. `norDoesOneThatWasCutOffForLong` shows that the guard still works.
+`ResumedWriterTest.anIdleMemberThatLacksOnlyTheVotersWasNotAway`. `aMemberThatWasCutOffForLongTakesNoMoreOfItsLedger` shows that the guard still works.
 
 ## Review
 

@@ -52,7 +52,7 @@ No change was made to the product. A fix needs two parts: a voter must remember 
 The first alone would leave one failed term of about seven seconds, which can still make a result partial. Both change when elections end after any fault, and a remembered verdict is wrong once one of the others has failed too.
 As the bug shows in one episode of six, it takes dozens of episodes on real nodes to tell a fix from luck, and there was no time for those before the release.
 
-`LeaderFitnessTest.soItDoesAfterATermThatItCouldNotBegin` shows the third step, and is expected to fail. With one second of lost probes in place of six, it passes. No test shows the first two steps.
+`LeaderFitnessTest.aVoterLeavesTheElectionToOthersAfterATermThatItCouldNotBegin` shows the third step, and is expected to fail. With one second of lost probes in place of six, it passes. No test shows the first two steps.
 
 ## The second fix: the others decide
 
@@ -79,4 +79,4 @@ With 30% loss the new leader came only after 1.7 to 2.6 s, so the aim of 2 s is 
 
 Among five voters, a leader that was killed, lost its large packets, could not be called or was cut off cost 0.9, 1.5, 1.0 and 1.1 s. It owned no group, and the delay was about that of the election, presumably because the readers asked for `latest`.
 
-`LeaderFitnessTest.soItDoesAfterATermThatItCouldNotBegin` now passes, and `aVoterWhoseProbesAreLostIsLeftOutBeforeItsFollowersLeaveIt` is new.
+`LeaderFitnessTest.aVoterLeavesTheElectionToOthersAfterATermThatItCouldNotBegin` now passes, and `aVoterWhoseProbesAreLostIsLeftOutBeforeItsFollowersLeaveIt` is new.

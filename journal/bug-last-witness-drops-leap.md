@@ -11,7 +11,7 @@ The groups have sealed ahead, so as in that bug, events are redated ahead, and t
 ## Cause
 
 One voter remembers a later time, another has kept an earlier one, and the clocks side with the earlier. Just that is left too by a leap that failed after one voter had noted it, and by a clock source that ran fast on a voter that was cut off.
-Believing the memory would let one machine move the time ahead, which nothing undoes. `MissedLeapScenariosTest.andOtherClocksDoNot` forbids it.
+Believing the memory would let one machine move the time ahead, which nothing undoes. `MissedLeapScenariosTest.ifTheThirdVoterIsGivenUpClocksThatDoNotBearTheMemoryOutKeepNoLeap` forbids it.
 
 ## Fix
 
@@ -44,7 +44,7 @@ Until the witness has joined, other nodes that start take the earlier time, and 
 
 ## Test
 
-`MissedLeapScenariosTest.aLeapOutlivesOneOfItsTwoWitnessesThoughTheClocksAreRightAgain` was expected to fail, and passes unchanged. `soItDoesIfThatOneReturnsWithAnEmptyDisk`, `orWithAnOldOneWhileAClockDisagrees` and `orIfTheVoterThatMissedItCrashesToo` fail without the fix too.
+`MissedLeapScenariosTest.aLeapOutlivesOneOfItsTwoWitnessesThoughTheClocksAreRightAgain` was expected to fail, and passes unchanged. `aLeapOutlivesAWitnessThatReturnsWithAnEmptyDisk`, `aLeapOutlivesAWitnessThatReturnsWithAnOldDiskWhileAClockDisagrees` and `aLeapOutlivesAWitnessThoughTheVoterThatMissedItCrashesToo` fail without the fix too.
 `theDiskOfADrillThatHasLeaptMovesNothing` and `norDoesALeapThatWasRefusedAfterOneVoterHadNotedIt` check what must not move the time, and `TimeFileTest` covers the file.
 `aLeapOutlivesOneWitnessThoughTheOtherCrashesBeforeItsNextWrite`, `aLeapOutlivesOneWitnessThoughTheOtherHasNoHistory` and `aLeapOutlivesAnOldDiskThoughAllCrashLongAfterIt` are expected to fail.
 

@@ -21,7 +21,7 @@ Clocks that all creep together, by under a second between two polls, now count a
 
 ## Test
 
-`LeapScenariosTest.butNotWhenTheyCreep` fails without the fix. `theMinutesBeginAgainWhenTheClocksMoveAgain` checks that a larger step still restarts the wait.
+`LeapScenariosTest.theMinutesDoNotBeginAgainWhenTheClocksCreep` fails without the fix. `theMinutesBeginAgainWhenTheClocksMoveAgain` checks that a larger step still restarts the wait.
 
 ## Review
 

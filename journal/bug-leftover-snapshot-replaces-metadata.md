@@ -45,7 +45,7 @@ If leftovers are in the folders of more than one voter, the voters wait until th
 
 ## Test
 
-`LeftoverFilesTest.anotherClustersSnapshotDoesNotPassAsOurs` and `norDoesThatOfADrill` fail without the first attempt. `DatabaseTest.soIsOneWhoseEntriesAreAllNewerThanTheLogs` was expected to fail after it.
+`LeftoverFilesTest.anotherClustersSnapshotDoesNotPassAsOurs` and `theSnapshotOfADrillDoesNotPassAsOurs` fail without the first attempt. `DatabaseTest.aSnapshotWhoseEntriesAreAllNewerThanTheLogsIsForeign` was expected to fail after it.
 The tests that follow it in that class have a foreign log, crashes before a listed file is made, a list that cannot be written, and a lost one.
 
 ## Review

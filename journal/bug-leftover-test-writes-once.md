@@ -6,7 +6,7 @@ Found by one who repeated the newest tests on crowded cores.
 
 ## How it showed
 
-`LeftoverFilesTest.norDoesOurOwnUnderALaterName` failed with `CONNECTIONLOSS` before it had reached its subject.
+`LeftoverFilesTest.ourOwnSnapshotDoesNotPassUnderALaterName` failed with `CONNECTIONLOSS` before it had reached its subject.
 
 ## Cause
 

@@ -28,7 +28,7 @@ No step back could then undo its return unnoticed, so a takeover need not wait f
 
 ## Test
 
-`ManifestTailTest.aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` and `norDoesANewLog` are expected to fail. `itDoesNotAfterARollingRestart` passes.
+`ManifestTailTest.aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` and `aNewLogDoesNotWaitForTwoOtherMachines` are expected to fail. `itDoesNotAfterARollingRestart` passes.
 
 ## Review
 
@@ -39,5 +39,5 @@ Someone else only read the argument. The two runs do look alike, but the second 
 The second run of the argument can no longer happen, since [a writer now waits for its former members](former-members.md). So a takeover hears only the open segment's members, and
 `aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` passes unchanged.
 
-A log without segments has no members to ask. It still waits while two storage machines that have run are away, and `norDoesANewLog` is still expected to fail. Majorities would not do there,
+A log without segments has no members to ask. It still waits while two storage machines that have run are away, and `aNewLogDoesNotWaitForTwoOtherMachines` is still expected to fail. Majorities would not do there,
 because the metadata may have forgotten machines too. Logs begin when the cluster is founded, so this concerns its first seconds, and no event can be lost by it.

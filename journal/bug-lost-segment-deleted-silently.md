@@ -27,7 +27,7 @@ A node that returns only after the segment before the lost one has expired canno
 
 ## Test
 
-`ManifestTailTest.thoseThatKnowOfItReportItsLossWhenTheyReturn`. `aSegmentThatWasDroppedAsEmptyIsNotReported` shows that an ordinary takeover raises no alarm.
+`ManifestTailTest.nodesThatKnowOfALostSegmentReportItWhenTheyReturn`. `aSegmentThatWasDroppedAsEmptyIsNotReported` shows that an ordinary takeover raises no alarm.
 
 ## Review
 

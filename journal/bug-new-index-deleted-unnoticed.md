@@ -27,7 +27,7 @@ None.
 
 ## Test
 
-`DeletedFilesTest.soDoesOneWhoseIndexIsDeletedAsSoonAsItIsMade`, in the package `bookie`, failed in both runs without the fix. With the fix it does not matter when its deletion comes.
+`DeletedFilesTest.aStoreWhoseIndexIsDeletedAsSoonAsItIsMadeKeepsItsEntries`, in the package `bookie`, failed in both runs without the fix. With the fix it does not matter when its deletion comes.
 
 ## Review
 

@@ -27,7 +27,7 @@ One more read after a claim that is lost, and one more vote after a read of a ma
 
 ## Test
 
-In `OldMetadataTest`, `aNodeThatHadSeenTheLostSegmentListsItAgainToo` and `aNodeThatRanThroughARestoreWritesNoOldManifestBack`. In `FormerVotersTest`, `aNodeThatRemembersWhatTheMetadataHasLostStops` and `soDoesOneThatOnlyWatches`.
+In `OldMetadataTest`, `aNodeThatHadSeenTheLostSegmentListsItAgainToo` and `aNodeThatRanThroughARestoreWritesNoOldManifestBack`. In `FormerVotersTest`, `aNodeThatRemembersWhatTheMetadataHasLostStops` and `aNodeThatOnlyWatchesStopsIfItRemembersWhatTheMetadataHasLost`.
 
 ## Review
 

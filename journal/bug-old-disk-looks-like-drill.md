@@ -44,7 +44,7 @@ Until the operator has decided, the metadata has no quorum. [The table of confli
 ## Test
 
 `GuardTest.aVoterThatWasAwayForThatLongIsNoSecondBadDisk` fails without the fix. In one run on real voters, with 265 epochs, all three waited without the fix and lost nothing with it. That run takes minutes, so it is no test.
-`BranchTest.orOneFromBeforeAGiveUp` and `GuardTest.norIsOneThatHasForgottenHowTheThirdWasLetIn` are expected to fail.
+`BranchTest.aVoterThatWasGivenUpHelpsToMendADiskFromBeforeThat` and `GuardTest.aVoterThatHasForgottenHowTheThirdWasLetInIsNoSecondBadDisk` are expected to fail.
 
 ## Review
 

@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`FailoverScenariosTest.thoseHeirsMakeTheOldestPartsFirst`.
+`FailoverScenariosTest.theHeirsOfAPublisherThatHungMakeTheOldestPartsFirst`.
 
 ## Review
 

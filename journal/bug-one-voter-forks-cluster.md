@@ -23,7 +23,7 @@ A cluster of one voter cannot be grown to three by editing its files. The docume
 
 ## Test
 
-`SeatCountTest`: `aVoterThatListsOnlyItselfDoesNotLeadAlone`, `norDoesItIfItHasLostItsListOfSeats` and `aSingleVoterWaitsAndStaysSingleWhenAllAreConfiguredForThree`.
+`SeatCountTest`: `aVoterThatListsOnlyItselfDoesNotLeadAlone`, `aVoterThatListsOnlyItselfAndHasLostItsListOfSeatsDoesNotLeadAlone` and `aSingleVoterWaitsAndStaysSingleWhenAllAreConfiguredForThree`.
 
 ## Review
 

@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`DatabaseTest.aLogThatLiesInsideAnotherUndoesTheWritesAfterIt` and `soItDoesIfOnlySomeOfThemFollowAgain` fail without the fix. `butNotIfAllOfThemDo` is the harmless overlap.
+`DatabaseTest.aLogThatLiesInsideAnotherUndoesTheWritesAfterIt` and `aLogInsideAnotherUndoesTheWritesAfterItIfOnlySomeOfThemFollowAgain` fail without the fix. `aLogInsideAnotherUndoesNoWritesIfAllOfThemFollowAgain` is the harmless overlap.
 
 ## Review
 

@@ -21,7 +21,7 @@ None.
 
 ## Test
 
-`ResultsTest.aRangeIsCutFurtherIfItsFirstResultExpiresWhileItIsAskedFor` failed before the fix, and `soItIsIfALaterPageExpiresWhileItIsMeasured` before that addition. The tester's case meets the race too seldom to prove anything.
+`ResultsTest.aRangeIsCutFurtherIfItsFirstResultExpiresWhileItIsAskedFor` failed before the fix, and `aRangeIsCutFurtherIfALaterPageExpiresWhileItIsMeasured` before that addition. The tester's case meets the race too seldom to prove anything.
 
 ## Review
 

@@ -43,8 +43,8 @@ The protocol of the bookies has changed: the key of an append gives four of its 
 ## Test
 
 In `ResumedWriterTest`, `theMembersKnowOfARollOverBeforeTheManifestDoes` has a real writer roll over without sending its tail, and sends the resumed writer's entry by hand.
-`norToOneThatItClosedJustBeforeItWentDown` has a real resumed writer, and makes the roll-over by hand, which now includes the announcement.
-`itAnnouncesNoRollOverOfASegmentThatIsClosed` covers the read of the manifest, `aRollOverWaitsForItsPendingEntriesToReachTheNewLedger` the wait for pending entries, and `norThroughAMemberThatHasTheTailButNothingOfTheOldLedger` the second case.
+`aResumedWriterAddsNothingToASegmentThatItClosedJustBeforeItWentDown` has a real resumed writer, and makes the roll-over by hand, which now includes the announcement.
+`itAnnouncesNoRollOverOfASegmentThatIsClosed` covers the read of the manifest, `aRollOverWaitsForItsPendingEntriesToReachTheNewLedger` the wait for pending entries, and `aResumedWriterAddsNothingThroughAMemberThatHasTheTailButNothingOfTheOldLedger` the second case.
 
 ## Review
 
@@ -55,5 +55,5 @@ No event was lost while segments rolled over every two seconds, under 145 random
 
 The change to the key did not raise `Version.FORMAT`. Builds from before and after it therefore joined one cluster and refused each other's appends, so a rolling upgrade between them stalled.
 
-`norToOneThatItClosedJustBeforeItWentDown` now sends the announcement itself, so it alone would not notice a writer that announces nothing. `theMembersKnowOfARollOverBeforeTheManifestDoes` would, and together they are as strict as before.
+`aResumedWriterAddsNothingToASegmentThatItClosedJustBeforeItWentDown` now sends the announcement itself, so it alone would not notice a writer that announces nothing. `theMembersKnowOfARollOverBeforeTheManifestDoes` would, and together they are as strict as before.
 `SimulatedBookie` counts no roll-overs, and so behaves as it did.

@@ -47,7 +47,7 @@ A bookie that was paused or cut off for 30 s seems down until it has reached the
 ## Test
 
 In `ResumedWriterTest`: `itWritesOverNoEntry`, `itDoesNotCloseItsSegmentBelowWhatAMemberHasRecorded` and `itsOwnBookieIsLeftWithNoWrongBytes`.
-`aMemberThatWasAwayForLongTakesNoMoreOfItsLedger` and `suchAMemberStillVouchesAndTakesNewLedgers` cover the second member. They build the state by hand. `itAcknowledgesNothingBesideAMemberThatMissedAllSinceTheSnapshot` shows what remains, and is expected to fail.
+`aMemberThatWasAwayForLongTakesNoMoreOfItsLedger` and `aMemberThatWasAwayStillVouchesAndTakesNewLedgers` cover the second member. They build the state by hand. `itAcknowledgesNothingBesideAMemberThatMissedAllSinceTheSnapshot` shows what remains, and is expected to fail.
 
 With real nodes and CRIU, three runs of three then kept every receipt. In two of them the resumed node still owned its group, and its writer was fenced at once.
 

@@ -29,7 +29,7 @@ The check also needs a quorum of voters, which is [an open bug](bug-lost-range-n
 
 ## Test
 
-In `GivenUpScenariosTest`, `windowsThatHaveComeBackAreNoLongerCalledLost` and `aBlockThatWasStoredDuringTheLossIsFoldedAnew` fail without any fix. `aWindowThatHasComeBackAmidALongLossIsNoLongerCalledLost` and `norIsOneWhoseSummaryAloneWasLost` fail with the first one.
+In `GivenUpScenariosTest`, `windowsThatHaveComeBackAreNoLongerCalledLost` and `aBlockThatWasStoredDuringTheLossIsFoldedAnew` fail without any fix. `aWindowThatHasComeBackAmidALongLossIsNoLongerCalledLost` and `aWindowWhoseSummaryAloneWasLostIsNotCalledLost` fail with the first one.
 For those two, the simulation's staged loss had to be corrected: it reported a row of lost entries that ran across the one that had come back. The real store does not, as `DamagedCopiesTest.aRowOfTombstonesEndsWhereAMemberHasAnEntry` shows.
 `LossChecksTest` compares the check with reading each window, over random losses and returns, and counts its reads.
 

@@ -27,7 +27,7 @@ A file that appears between the check and the reading is still loaded.
 
 ## Test
 
-`DatabaseTest.aSnapshotThatAppearsWhileTheVoterRunsIsNotLoadedAfterCuttingBack` and `norIsSuchALogAtTheEndOfATerm` fail without the fix. `aStrayCopyOfALogIsNamedAndHarmsNothingOnceItIsRemoved` has the stray copy.
+`DatabaseTest.aSnapshotThatAppearsWhileTheVoterRunsIsNotLoadedAfterCuttingBack` and `aLogThatAppearsWhileTheVoterRunsIsNotLoadedAtTheEndOfATerm` fail without the fix. `aStrayCopyOfALogIsNamedAndHarmsNothingOnceItIsRemoved` has the stray copy.
 
 ## Review
 

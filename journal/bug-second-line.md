@@ -60,9 +60,9 @@ Both costs now also fall on a new cluster, whose logs all begin with their first
 ## Test
 
 `OldMetadataTest` puts the metadata back directly, with the nodes stopped and with them running. `aStepBackThatIsShorterThanTheLastMarkIsNoticedToo` and `ManifestTailTest` put it back by less than a mark.
-In `ManifestTailTest`, `aSegmentIsKeptThoughAllThatKnowOfItAreDown` and `soIsItInACrowd` show the wait, and `soIsTheFirstSegmentOfALog` and `soIsTheFirstSegmentInACrowd` show it for a first segment.
+In `ManifestTailTest`, `aSegmentIsKeptThoughAllThatKnowOfItAreDown` and `aSegmentIsKeptInACrowdThoughAllThatKnowOfItAreDown` show the wait, and `theFirstSegmentOfALogIsKeptThoughAllThatKnowOfItAreDown` and `aFirstSegmentIsKeptInACrowdThoughAllThatKnowOfItAreDown` show it for a first segment.
 The former used to demand a takeover while d and e stayed down, which no fix could give. It now demands that the log waits for them, and loses nothing once they are back.
-`soIsOneOnNodesThatTheMetadataHasForgottenToo` and `soIsOneThatBeganWhileTheFormerMembersRanButWereCutOff` show what remains, and are expected to fail.
+`aSegmentIsKeptOnNodesThatTheMetadataHasForgottenToo` and `soIsOneThatBeganWhileTheFormerMembersRanButWereCutOff` show what remains, and are expected to fail.
 
 ## Review
 
@@ -74,12 +74,12 @@ A third engineer read the change that lets `aSegmentIsKeptThoughAllThatKnowOfItA
 
 A tester who did not write the fix tried the wait before a first segment on real nodes. A new cluster of 34 nodes, of which 20 stored, served nine seconds after its shard owners were started.
 A new cluster of five that had lost two storage machines waited and named them, and went on after one `give-up`. The lost first segment itself was only read.
-`soIsTheFirstSegmentOfALog` used to demand entries that only stopped nodes held. It now demands a refusal and then every entry, which gives up nothing that a promise needs.
+`theFirstSegmentOfALogIsKeptThoughAllThatKnowOfItAreDown` used to demand entries that only stopped nodes held. It now demands a refusal and then every entry, which gives up nothing that a promise needs.
 
 ## The fix after all
 
 The argument above was wrong in its first case, and a choice in its second: the writer can wait. [A new segment now counts only once its former members know of it](former-members.md).
 
 The two tests that were expected to fail demanded entries that only stopped nodes held, or began with the very acknowledgement that is now refused. They now demand that the log waits or refuses, and that nothing acknowledged is lost:
-`soIsOneOnNodesThatTheMetadataHasForgottenToo` and `aWriterAcknowledgesNothingElsewhereWhileItsFormerMembersAreCutOff`. `soIsAFirstSegmentOnNodesThatTheMetadataHasForgottenToo` and
+`aSegmentIsKeptOnNodesThatTheMetadataHasForgottenToo` and `aWriterAcknowledgesNothingElsewhereWhileItsFormerMembersAreCutOff`. `aFirstSegmentIsKeptOnNodesThatTheMetadataHasForgottenToo` and
 `aTakeoverFirstTellsThoseWhomAnEmptySegmentsWriterHasNotTold` cover the edges. The other tests now drive the log to d and e by filling the former members' disks, where they used to stop them.

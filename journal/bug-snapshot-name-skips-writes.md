@@ -21,7 +21,7 @@ That of the inventory. A single voter with such a file now waits and names it, w
 
 ## Test
 
-`LeftoverFilesTest.norDoesOurOwnUnderALaterName` fails without the fix. `DatabaseTest` has a snapshot under another name, and one in the place of another.
+`LeftoverFilesTest.ourOwnSnapshotDoesNotPassUnderALaterName` fails without the fix. `DatabaseTest` has a snapshot under another name, and one in the place of another.
 
 ## Review
 

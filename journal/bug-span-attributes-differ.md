@@ -43,7 +43,7 @@ Leaving the attributes out of a span's fingerprint would not have helped, since 
 
 `SpanAttributeScenariosTest` retries spans across a rolling change, with crashes and stale views. `OpenTelemetryIT.spansCountOnceThoughAllNodesRestartWithOtherAttributes` and `OddFileIT` use real nodes.
 `TracesTest.anExportKeepsItsNameWhenTheAttributesAreChanged` holds the reader to the schedule.
-`SpanAttributeScenariosTest.aSpanCountsOnceThoughTheMetadataIsRestoredFromBeforeTheChange` and `soItDoesIfTheNodesFilesAreRestoredToo` each counted a span twice before the log decided.
+`SpanAttributeScenariosTest.aSpanCountsOnceThoughTheMetadataIsRestoredFromBeforeTheChange` and `aSpanCountsOnceThoughTheMetadataAndTheNodesFilesAreRestoredFromBeforeTheChange` each counted a span twice before the log decided.
 `theMetadataOverrulesALogThatHasLostADecision` covers the other direction.
 
 ## Review

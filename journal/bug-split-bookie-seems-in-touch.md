@@ -26,7 +26,7 @@ A bookie on the larger side of a split is in touch, and may yet have missed a wr
 
 ## Test
 
-In `ResumedWriterTest`: `norDoesOneOnTheSmallerSideOfASplitInACrowd` and `norDoesOneOnEitherSideOfAnEvenSplit`. `anIdleMemberOfACrowdThatLacksOnlyTheVotersWasNotAway` shows that logs still go on without the voters.
+In `ResumedWriterTest`: `aMemberOnTheSmallerSideOfASplitInACrowdTakesNoMoreOfItsLedger` and `aMemberOnEitherSideOfAnEvenSplitTakesNoMoreOfItsLedger`. `anIdleMemberOfACrowdThatLacksOnlyTheVotersWasNotAway` shows that logs still go on without the voters.
 
 ## Review
 
@@ -34,4 +34,4 @@ A tester who did not write the fix took the voters' quorum away from real nodes 
 
 The cost for exactly half of the machines is real, and breaks P43. Two of four storage machines were killed, which were also two of the three voters. Results then stopped until they returned, where before the fix they stayed on time.
 
-The refusal on the smaller side of a split was only read. In `norDoesOneThatWasCutOffForLong` only the wait for the cut has changed, and the test is as strict as before.
+The refusal on the smaller side of a split was only read. In `aMemberThatWasCutOffForLongTakesNoMoreOfItsLedger` only the wait for the cut has changed, and the test is as strict as before.

@@ -26,7 +26,7 @@ Each stop looks up a few files, and each new file of the journal takes a listing
 
 ## Test
 
-`DeletedFilesTest.aStoreThatIsClosedBeforeItHasNoticedKeepsThemToo` fails without the fix, and `evenIfItsJournalHasBegunAnotherFileSince` without its second part. On real nodes the case was run three times in a row with the fix. The cluster came back each time, and a replay of 6,940 events lacked none that had a receipt.
+`DeletedFilesTest.aStoreThatIsClosedBeforeItHasNoticedKeepsItsEntries` fails without the fix, and `aStoreThatIsClosedUnawareKeepsItsEntriesThoughItsJournalHasBegunAnotherFile` without its second part. On real nodes the case was run three times in a row with the fix. The cluster came back each time, and a replay of 6,940 events lacked none that had a receipt.
 
 ## Review
 

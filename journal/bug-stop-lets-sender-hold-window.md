@@ -35,7 +35,7 @@ One small entry for each quiet group at a clean stop. Its kind is not new.
 
 ## Test
 
-`QuietSendersScenariosTest.aCleanStopDoesNotTurnTheirSilenceIntoAnOutage` took 10.0 s without the fix. `butTheNextOwnerStillWaitsForWhatAPauseBeforeTheStopHeldUp` fails if the entry is written whatever has happened, and `norIfARetryComesJustBeforeTheStop` if a retry counts. On real nodes, the first case then took 3.0 s, in one run.
+`QuietSendersScenariosTest.aCleanStopDoesNotTurnTheirSilenceIntoAnOutage` took 10.0 s without the fix. `theNextOwnerStillWaitsForWhatAPauseBeforeTheStopHeldUp` fails if the entry is written whatever has happened, and `aRetryJustBeforeACleanStopDoesNotTurnTheirSilenceIntoAnOutage` if a retry counts. On real nodes, the first case then took 3.0 s, in one run.
 
 ## Review
 

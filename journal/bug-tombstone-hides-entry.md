@@ -33,7 +33,7 @@ A node notices a return at its next round of repair, so up to a second later.
 
 ## Test
 
-In `DamagedCopiesTest`: `whatANodeBringsBackAfterItWasGivenUpIsNeitherHiddenNorOverwritten`, `aTombstoneIsReplacedOnceItsEntryHasReturned`, `soItIsIfTheNodeHasBeenReplacedAsAMember` and `aRowOfTombstonesEndsWhereAMemberHasAnEntry`. Also `TombstoneTest`.
+In `DamagedCopiesTest`: `whatANodeBringsBackAfterItWasGivenUpIsNeitherHiddenNorOverwritten`, `aTombstoneIsReplacedOnceItsEntryHasReturned`, `aTombstoneIsReplacedThoughItsNodeHasBeenReplacedAsAMember` and `aRowOfTombstonesEndsWhereAMemberHasAnEntry`. Also `TombstoneTest`.
 
 ## Review
 

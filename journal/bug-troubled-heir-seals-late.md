@@ -29,7 +29,7 @@ A result can [still take over 11 s](bug-heir-waits-out-own-stall.md) while sende
 
 ## Test
 
-In `StutterScenariosTest`: `anHeirThatStalledEarlierInTheWindowSealsInTimeToo`, `soDoesOneThatStalledForLong` and `norDoesACommonStallEarlierInTheWindow`.
+In `StutterScenariosTest`: `anHeirThatStalledEarlierInTheWindowSealsInTimeToo`, `anHeirThatStalledForLongSealsInTime` and `aCommonStallEarlierInTheWindowCostsNoOwnerItsLogs`.
 
 The new rule also covers the short stalls with which `FailoverRulesTest` showed that results which have caught up end any trouble. It now shows that with stalls of three seconds. The old scenarios still run.
 

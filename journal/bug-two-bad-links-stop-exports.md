@@ -22,7 +22,7 @@ The owner of group 0 gets up to three equal requests where it got one, and only 
 
 ## Test
 
-In `SpanAttributeScenariosTest`, `soDoesOneThatIsCutOffFromItsFirstRelayToo`, `itsFirstExportIsNotRefusedForThat` and `aNodeThatReachesOnlyItsLastRelayFindsIt` all failed before the fix. The links were cut only in the simulation.
+In `SpanAttributeScenariosTest`, `aNodeThatIsCutOffFromTheDecidingGroupAndItsFirstRelayStillTakesExports`, `itsFirstExportIsNotRefusedForThat` and `aNodeThatReachesOnlyItsLastRelayFindsIt` all failed before the fix. The links were cut only in the simulation.
 
 ## Review
 

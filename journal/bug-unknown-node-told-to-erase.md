@@ -24,7 +24,7 @@ One more read at a node's start.
 
 ## Test
 
-`FormerVotersTest.aNodeThatOlderMetadataHasNeverSeenIsNotTakenForRemoved` and `norIsOneThatJoinedAgainAfterTheRemovalWhichOlderMetadataShows`.
+`FormerVotersTest.aNodeThatOlderMetadataHasNeverSeenIsNotTakenForRemoved` and `aNodeThatJoinedAgainAfterTheRemovalWhichOlderMetadataShowsIsNotTakenForRemoved`.
 
 ## Review
 

@@ -23,7 +23,7 @@ Three more requests to the metadata store for each removal, and one small entry 
 
 ## Test
 
-`FormerVotersTest.norIsOneThatWasKilledThereBeforeItHadRegistered`.
+`FormerVotersTest.aNodeThatWasKilledBeforeItRegisteredInOlderMetadataIsNotTakenForRemoved`.
 
 ## Review
 

@@ -27,7 +27,7 @@ A node asks each voter once a second for as long as a voter's entry has an addre
 
 ## Test
 
-In `FormerVotersTest`, `aNodeLearnsAnAddressThatWasChangedInTheConfigurationsOfAllVoters` fails without the fix. `soDoesOneThatHasJoined` has a node that uses the other two voters, and `aNodeThatHasAnotherNameForAVoterKeepsIt` shows what must not change.
+In `FormerVotersTest`, `aNodeLearnsAnAddressThatWasChangedInTheConfigurationsOfAllVoters` fails without the fix. `aNodeThatHasJoinedLearnsAnAddressThatWasChangedInTheVotersConfigurations` has a node that uses the other two voters, and `aNodeThatHasAnotherNameForAVoterKeepsIt` shows what must not change.
 With the fix, that search passed for all 120 seeds from 91000.
 
 ## Review

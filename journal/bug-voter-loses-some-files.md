@@ -22,7 +22,7 @@ One or two more listings of a small folder twice a second. A file that is delete
 
 ## Test
 
-`DeletedFilesTest.deletedSnapshotsAreReplaced` and `soIsTheOpenLog` delete the files on all voters at once. Both fail without the fix.
+`DeletedFilesTest.deletedSnapshotsAreReplaced` and `aDeletedOpenLogIsReplaced` delete the files on all voters at once. Both fail without the fix.
 
 ## Review
 

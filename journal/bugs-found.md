@@ -716,7 +716,7 @@ that was then acknowledged. A crash before the next checkpoint lost it, on every
 **Cause.** A write that failed in the middle of a new log's header left a file that ZooKeeper cannot read. The voter counted its files as damaged, and
 if two voters did so at once, the cluster waited for an operator.
 **Fix.** Such a log holds no write, and is deleted like an empty one.
-**Test.** `DatabaseTest.norWasALogWhoseHeaderIsCutShort`.
+**Test.** `DatabaseTest.aLogWhoseHeaderIsCutShortWasNeverFinished`.
 **Why it was missed.** The tests tore records, but not the header.
 
 ## A writer that failed between two chunks of a large result stopped the publisher's node

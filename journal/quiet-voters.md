@@ -41,5 +41,5 @@ At that price 0.1 cores allow 150 for each node, which is ten rounds of heartbea
 
 ## A race that showed
 
-`BranchTest.norARealVoterIfADrillListsOnlyThreeOfFive` failed once, because founders that were stopped at once had not yet saved their seats. That took up to 600 ms after they first served.
+`BranchTest.aHandoverInADrillThatListsOnlyThreeOfFiveMisleadsNoRealVoter` failed once, because founders that were stopped at once had not yet saved their seats. That took up to 600 ms after they first served.
 Closing a session used to sleep for 100 ms, which presumably hid it until [sessions moved to Netty](forgotten-bytes.md). A voter now saves its seats as it stops.

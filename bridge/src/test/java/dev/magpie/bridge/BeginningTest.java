@@ -124,7 +124,7 @@ class BeginningTest {
   }
 
   @Test
-  void orAtItsStartIfTheGroupBeganAtTheTopicsStart() throws Exception {
+  void anUnopenedPartitionBeginsAtItsStartIfTheGroupBeganAtTheTopicsStart() throws Exception {
     beginningOf(FIRST, null);
     assertThat(beginningOf(SECOND, 500L)).isZero();
   }
@@ -207,7 +207,7 @@ class BeginningTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norIsOneBesideAnOffsetThatWasReset(boolean anotherBridgeCameFirst) throws Exception {
+  void aPartitionBesideAResetOffsetIsNotBegunBehindDeletedRecords(boolean anotherBridgeCameFirst) throws Exception {
     oldestKept = 60;
     offsets.put(FIRST, new OffsetAndMetadata(70));
     if (anotherBridgeCameFirst) {

@@ -90,7 +90,7 @@ class DeliveryTest {
   }
 
   @Test
-  void norIsAProxysOwnPage() throws Exception {
+  void aProxysOwnPageIsNoReceipt() throws Exception {
     intercepts.add(200);
     assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
     assertThat(savedRegions).containsExactly("eu", "us");

@@ -137,7 +137,7 @@ class VerifyCommandTest {
   }
 
   @Test
-  void topNamesThemToo() throws IOException {
+  void topNamesLostResults() throws IOException {
     streamWithTwoLost();
     documents.put("/v1/windows/latest", documents.get("/v1/windows/2"));
     StringWriter err = new StringWriter();

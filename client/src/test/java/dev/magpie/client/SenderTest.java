@@ -395,7 +395,7 @@ class SenderTest {
   }
 
   @Test
-  void soDoesOneWhoseReceiptsBecomeThatSlowAtOnce() {
+  void aClientGetsItsReceiptsWhenTheySuddenlyTakeTwelveSeconds() {
     World world = new World();
     world.load(1_000);
     world.host.nodes.values().forEach(node -> node.saveMs = 12_000);

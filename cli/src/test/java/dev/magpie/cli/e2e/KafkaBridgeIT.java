@@ -334,7 +334,7 @@ class KafkaBridgeIT {
 
   /** The bridge then has neither a record to commit nor a fetch that fails. */
   @Test
-  void soIsANewTopicThatEndsExactlyWhereTheOldOneDid() throws Exception {
+  void aNewTopicThatEndsExactlyWhereTheOldOneDidIsReadFromItsStart() throws Exception {
     replaceTwentyRecordsWhilePaused(20);
   }
 

@@ -151,7 +151,7 @@ class WaitingIT {
   }
 
   @Test
-  void soCanOneThatComesBackWithoutTheRoleStorage() throws Exception {
+  void afterACrashOfAllANodeThatComesBackWithoutTheRoleStorageCanBeGivenUp() throws Exception {
     try (Rig rig = new Rig(4, 16)) {
       String all = "voter storage shard ingest api";
       rig.assignRoles(all, all, all, "ingest");

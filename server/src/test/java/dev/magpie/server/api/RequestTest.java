@@ -31,7 +31,7 @@ class RequestTest {
   }
 
   @Test
-  void soDoesANameInAPath() {
+  void aNameInAPathMeansWhatItsCallerWrote() {
     assertThat(requestFor("/v1/merchants/café").path()).isEqualTo("/v1/merchants/caf%C3%A9");
   }
 

@@ -89,7 +89,7 @@ class ResultsTest extends ServedApi {
   }
 
   @Test
-  void soItIsIfALaterPageExpiresWhileItIsMeasured() throws Exception {
+  void aRangeIsCutFurtherIfALaterPageExpiresWhileItIsMeasured() throws Exception {
     backend.results =
         window -> {
           if (window == 108) {

@@ -56,7 +56,7 @@ class GiveUpTest {
   }
 
   @Test
-  void soItMayIfThatVoterHasEverMoved() throws IOException {
+  void aDrillMayGiveUpAVoterThatHasEverMoved() throws IOException {
     assertThat(giveUpAfter(1)).isNotCompletedExceptionally();
     assertThat(vouchedAt).containsExactly(DRILL.get(0).peerAddress(), DRILL.get(1).peerAddress());
   }

@@ -54,7 +54,7 @@ class BadLinkScenariosTest {
   }
 
   @Test
-  void soIsOneWhoseSizeTheOwnerMustBeAskedAbout() {
+  void aBatchWhoseSizeTheOwnerMustBeAskedAboutIsSavedAtOnceAcrossACut() {
     cut(node, owner, HOUR_MS);
     assertThat(answerToSecondTry(batchOf(10_000, "eu"))).isEqualTo(SAVED);
   }

@@ -26,14 +26,14 @@ class BusyProcessorsScenariosTest {
   }
 
   @Test
-  void soDoesASenderThatLeavesWhileThereAreNone() {
+  void aSenderThatLeavesWhileThereAreNoPausesLeavesMostResultsPrompt() {
     addSenderWhoseWatermarksLagBy(100);
     sending.set(false);
     assertMostResultsArePromptAfter90Seconds();
   }
 
   @Test
-  void soDoesOneWhoseWatermarksLagWhileThereAreNone() {
+  void aSenderWhoseWatermarksLagWhileThereAreNoPausesLeavesMostResultsPrompt() {
     addSenderWhoseWatermarksLagBy(2 * WINDOW_MS);
     assertMostResultsArePromptAfter90Seconds();
   }

@@ -35,7 +35,7 @@ class ClockRateScenariosTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norDoesItWhileAVoterIsDown(boolean ofThePublisher) {
+  void aFastClockSourceExpiresNothingEarlyWhileAVoterIsDown(boolean ofThePublisher) {
     Host fast = world.ownerOf(ofThePublisher ? Context.RESULTS_LOG : Context.groupLog(0));
     world.hosts.get(fast.index == 2 ? 1 : 2).crash();
     world.scheduler.runFor(5000);
@@ -63,7 +63,7 @@ class ClockRateScenariosTest {
   }
 
   @Test
-  void norDoJumpsAddUpWhileNoPollCanCorrectThem() {
+  void jumpsDoNotAddUpWhileNoPollCanCorrectThem() {
     Host host = world.hosts.get(1);
     Life life = requireNonNull(host.life);
     world.model.allowLead(1200);
@@ -93,7 +93,7 @@ class ClockRateScenariosTest {
   /** It gains up to a second or so between two polls, and no more in all. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
-  void norDoesItIfAFourthMachineCanDecide(int fast) {
+  void aFastClockSourceDoesNotMoveTheTimeIfAFourthMachineCanDecide(int fast) {
     loseAVoterAmongFourMachines(1);
     runAtDoubleSpeed(world.hosts.get(fast));
 
@@ -105,7 +105,7 @@ class ClockRateScenariosTest {
   /** Whether polls to the absent voter fail at once or late, and so their order, is by chance. */
   @ParameterizedTest
   @ValueSource(ints = {11, 20})
-  void norDoesItWhenPollsEndOutOfOrder(int seed) {
+  void aFastClockSourceDoesNotMoveTheTimeWhenPollsEndOutOfOrder(int seed) {
     loseAVoterAmongFourMachines(seed);
     runAtDoubleSpeed(world.hosts.get(0));
 
@@ -116,7 +116,7 @@ class ClockRateScenariosTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
-  void norDoesAFourthMachineHoldTheTimeBackWithOneThatRunsSlow(int right) {
+  void aFourthMachineDoesNotHoldTheTimeBackWithAClockSourceThatRunsSlow(int right) {
     loseAVoterAmongFourMachines(1);
     // To the nodes this is the same as a slow clock source on the remaining machine.
     runAtExactlyDoubleSpeed(world.hosts.get(1), 10_000);

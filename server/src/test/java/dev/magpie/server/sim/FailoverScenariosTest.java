@@ -522,7 +522,7 @@ class FailoverScenariosTest {
 
   /** They are asked for several windows at once, and one pass over a log can make them all. */
   @RepeatedTest(SEEDS)
-  void thoseHeirsMakeTheOldestPartsFirst() {
+  void theHeirsOfAPublisherThatHungMakeTheOldestPartsFirst() {
     Simulation world = cluster(3, 1000);
     world.ownerOf(Context.RESULTS_LOG).computeHangs = true;
     assertCompleteFor(world, 10_000, 7500);

@@ -117,7 +117,7 @@ class GivenUpScenariosTest {
 
   @Tag("slow")
   @Test
-  void norIsOneWhoseSummaryAloneWasLost() {
+  void aWindowWhoseSummaryAloneWasLostIsNotCalledLost() {
     world.scheduler.runFor(64_000);
     loseAllSoFarOf(Context.SUMMARIES_LOG);
     world.logs.givenUpBelow.put(Context.BLOCKS_LOG, Long.MAX_VALUE);

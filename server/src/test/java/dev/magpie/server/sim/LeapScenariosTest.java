@@ -98,7 +98,7 @@ class LeapScenariosTest {
 
   /** Neither step is over a second, but their sum is. */
   @RepeatedTest(1)
-  void butNotWhenTheyCreep() {
+  void theMinutesDoNotBeginAgainWhenTheClocksCreep() {
     Simulation world = cluster(3);
     world.model.allowLead(MINUTE_MS + 1400);
     for (long errorMs : new long[] {MINUTE_MS, MINUTE_MS + 700, MINUTE_MS + 1400}) {

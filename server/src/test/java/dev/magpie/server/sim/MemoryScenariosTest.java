@@ -126,7 +126,7 @@ class MemoryScenariosTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void suchALogIsServedAgainOnceItsWindowIsPublishedWithoutIt(long seed) {
+  void aLogThatWasTooLargeIsServedAgainOnceItsWindowIsPublishedWithoutIt(long seed) {
     Simulation world =
         cluster(seed, Plan.of(3, 10_000, 8000), node -> node == 2 ? 400 * MB : 8 * MB);
     fillAndCrash(world, world.hosts.get(2));

@@ -28,7 +28,7 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  void norDoesOneThatWasCutOff() {
+  void aVoterThatWasCutOffDuringALeapDoesNotTakeTheTimeBack() {
     world.cutFromPeers(absent, 12_000);
     leapAndRestartTheOthers();
 
@@ -36,7 +36,7 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  void norIfTheClocksAreRightAgain() {
+  void aVoterThatMissedALeapDoesNotTakeTheTimeBackIfTheClocksAreRightAgain() {
     world.cutFromPeers(absent, 12_000);
     leapAndRestartTheOthers();
     world.clocks.setError(0);
@@ -45,7 +45,7 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  void norIfTheOthersReturnOneAfterTheOther() {
+  void aVoterThatMissedALeapDoesNotTakeTheTimeBackIfTheOthersReturnOneAfterTheOther() {
     world.cutFromPeers(absent, 12_000);
     leapAndCrashTheOthers(world);
     world.start(world.hosts.get(0));
@@ -56,12 +56,12 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  void norIfOneOfThemHasLostItsMemory() {
+  void aVoterThatMissedALeapDoesNotTakeTheTimeBackIfAnotherHasLostItsMemory() {
     assertTheLeapIsKeptIfOneRemembers(null);
   }
 
   @Test
-  void norIfItsMemoryIsOld() {
+  void aVoterThatMissedALeapDoesNotTakeTheTimeBackIfAnothersMemoryIsOld() {
     assertTheLeapIsKeptIfOneRemembers(world.scheduler.timeOfDayMs());
   }
 
@@ -132,7 +132,7 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  void norIsItBesideOnlyMostClocks() {
+  void oneVotersMemoryIsNoLeapBesideOnlyMostClocks() {
     Host alone = world.hosts.get(0);
     world.clocks.setError(LEAP_MS);
     absent.commonErrorMs = 0;
@@ -154,7 +154,7 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  void andOtherClocksDoNot() {
+  void ifTheThirdVoterIsGivenUpClocksThatDoNotBearTheMemoryOutKeepNoLeap() {
     Host alone = world.hosts.get(0);
     world.hosts.subList(0, 2).forEach(Host::crash);
     alone.rememberedMs = world.scheduler.timeOfDayMs() + LEAP_MS;
@@ -174,7 +174,7 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  void soItDoesIfThatOneReturnsWithAnEmptyDisk() {
+  void aLeapOutlivesAWitnessThatReturnsWithAnEmptyDisk() {
     world.cutFromPeers(absent, 12_000);
     leapAndCrashTheOthers(world);
     world.clocks.setError(0);
@@ -186,7 +186,7 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  void orWithAnOldOneWhileAClockDisagrees() {
+  void aLeapOutlivesAWitnessThatReturnsWithAnOldDiskWhileAClockDisagrees() {
     Host restored = world.hosts.get(1);
     long oldMs = requireNonNull(restored.rememberedMs);
     world.cutFromPeers(absent, 12_000);
@@ -200,7 +200,7 @@ class MissedLeapScenariosTest {
   }
 
   @Test
-  void orIfTheVoterThatMissedItCrashesToo() {
+  void aLeapOutlivesAWitnessThoughTheVoterThatMissedItCrashesToo() {
     assertTheLeapIsKeptByOneDiskIfAllCrashAfter(0);
   }
 

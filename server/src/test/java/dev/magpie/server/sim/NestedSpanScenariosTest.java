@@ -66,7 +66,7 @@ class NestedSpanScenariosTest {
   /** Each row is one group here, whose heap is half full. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  void soDoesEachThatIsFoundByItsTrace(long seed) {
+  void eachRequestThatIsFoundByItsTraceCountsOnceThroughRandomFaults(long seed) {
     Simulation world = started(seed, Layout.of(1000, 4, 4), 32 << 20);
     Event event = new Event(world.scheduler.timeOfDayMs(), "m", "eu", 1);
     for (int i = 0; i < 256; i++) {

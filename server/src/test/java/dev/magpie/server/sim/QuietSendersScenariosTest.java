@@ -79,7 +79,7 @@ class QuietSendersScenariosTest {
   }
 
   @Test
-  void norIfARetryComesJustBeforeTheStop() {
+  void aRetryJustBeforeACleanStopDoesNotTurnTheirSilenceIntoAnOutage() {
     Source sender = newPunctualSender();
     runUntilWindowEnd(-2200);
     sender.repeatTheLastBatch();
@@ -105,7 +105,7 @@ class QuietSendersScenariosTest {
 
   /** Nobody can take the log meanwhile, and the owner is told to stop while it stands still. */
   @Test
-  void butTheNextOwnerStillWaitsForWhatAPauseBeforeTheStopHeldUp() {
+  void theNextOwnerStillWaitsForWhatAPauseBeforeTheStopHeldUp() {
     Source sender = newPunctualSender();
     runUntilWindowEnd(-5000);
     world.hosts.forEach(host -> host.paused.lastFor(4000));

@@ -66,7 +66,7 @@ class RegionScenariosTest {
   }
 
   @Test
-  void soIsOneThatMayDifferAndDoesNot() {
+  void aBatchThatMayDifferAndDoesNotIsSavedWholeAfterItsRegionIsRetired() {
     Batch batch = savedInOneGroup(Regions.RETIRING, Regions.RETIRING);
     world.regions.retired.lastFor(60_000);
 
@@ -86,7 +86,7 @@ class RegionScenariosTest {
   /** The first group takes the second try's digest, though its region was never let in. */
   @Test
   @Tag("slow")
-  void norDoesItOnceTheGroupThatAnsweredForThatRegionHasForgottenTheSession() {
+  void aTryThatDiffersLetsNoEventIntoARetiredRegionWhoseGroupHasForgottenTheSession() {
     world.regions.retired.lastFor(Scenario.HOUR_MS);
     BatchId id = new BatchId(SOURCE, "session", 0);
     int second = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE) + 1);

@@ -22,7 +22,7 @@ class RollCallScenariosTest {
   /** Half of the questions to a dead node are lost, so in some runs many in a row are. */
   @Test
   @Tag("slow")
-  void soTheyDoIfManyQuestionsInARowAreLost() {
+  void sendersThatDiedWithARelayHoldAWindowOnlyBrieflyThoughManyQuestionsInARowAreLost() {
     for (int seed = 2; seed <= 20; seed++) {
       assertDeadRelayHoldsNoWindowForLong(seed);
     }

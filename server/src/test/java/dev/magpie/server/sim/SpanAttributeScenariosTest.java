@@ -125,7 +125,7 @@ class SpanAttributeScenariosTest {
 
   /** After this restore nothing seems to have changed. By then a checkpoint holds the decision. */
   @Test
-  void soItDoesIfTheNodesFilesAreRestoredToo() {
+  void aSpanCountsOnceThoughTheMetadataAndTheNodesFilesAreRestoredFromBeforeTheChange() {
     Simulation world = started(1);
     send(world, newExport(world.scheduler.timeOfDayMs()));
     world.scheduler.runFor(2000);
@@ -196,7 +196,7 @@ class SpanAttributeScenariosTest {
   }
 
   @Test
-  void soDoesOneThatIsCutOffFromItsFirstRelayToo() {
+  void aNodeThatIsCutOffFromTheDecidingGroupAndItsFirstRelayStillTakesExports() {
     Simulation world = started(1, 5);
     Host decider = world.ownerOf(Context.groupLog(0));
     List<Host> others = world.hosts.stream().filter(host -> !host.equals(decider)).toList();

@@ -110,7 +110,7 @@ class StutterScenariosTest {
 
   /** By its length alone, senders could still be catching up with it. */
   @RepeatedTest(1)
-  void norDoesLongTroubleThatResultsHaveGotOver() {
+  void longTroubleThatResultsHaveGotOverDoesNotLiftTheBound() {
     assertTheBoundHoldsAfterACommonStallOf(3000);
   }
 
@@ -143,12 +143,12 @@ class StutterScenariosTest {
   }
 
   @RepeatedTest(1)
-  void norDoesALongCommonStallThatResultsHaveGotOver() {
+  void aLongCommonStallThatResultsHaveGotOverCostsNoOwnerItsLogs() {
     assertOnlyASilentNodeLosesLogsAfterACommonStall(withPunctualSenders(1000), 3000, 1900);
   }
 
   @RepeatedTest(1)
-  void norDoesACommonStallEarlierInTheWindow() {
+  void aCommonStallEarlierInTheWindowCostsNoOwnerItsLogs() {
     Simulation steady = withPunctualSenders(10_000);
     steady.scheduler.runFor(Math.floorMod(5500 - steady.scheduler.timeOfDayMs(), 10_000));
     assertOnlyASilentNodeLosesLogsAfterACommonStall(steady, 1100, 2900);
@@ -175,7 +175,7 @@ class StutterScenariosTest {
 
   /** When it takes the log, senders may still be catching up with that stall. */
   @RepeatedTest(1)
-  void soDoesOneThatStalledForLong() {
+  void anHeirThatStalledForLongSealsInTime() {
     assertAnHeirSealsInTimeAfterItsOwnStall(3000);
   }
 

@@ -53,7 +53,7 @@ class NestingMarksTest {
   /** A Collector may also drop all but server spans. */
   @ParameterizedTest
   @ValueSource(strings = {"api-1", ""})
-  void theyCountOnceWithoutTheSpansBetweenThem(String source) {
+  void twoNestedSpansCountOnceWithoutTheSpansBetweenThem(String source) {
     this.source = source;
     String outer = server(1, CALLER, 0, 100);
     String inner = server(3, 2, 2, 40);

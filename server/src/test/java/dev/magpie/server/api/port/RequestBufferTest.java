@@ -27,7 +27,7 @@ class RequestBufferTest {
   @ExpectedToFail(
       value = "Requests that are arriving never give their room back to a lighter caller",
       withExceptions = AssertionError.class)
-  void soDoThree() {
+  void threeFloodsLeaveRoomForALighterCaller() {
     flood(3);
     assertThat(receives("light", LIGHT_BYTES)).isTrue();
   }

@@ -102,7 +102,7 @@ class BranchTest {
   }
 
   @Test
-  void norIsThatOfADrillWithTwoVotersOnOtherMachines() throws Exception {
+  void theDiskOfADrillWithTwoVotersOnOtherMachinesIsNotFollowed() throws Exception {
     cluster.found().write("v0", 5);
     cluster.awaitAttendance("v2");
     cluster.stopAll();
@@ -131,7 +131,7 @@ class BranchTest {
   /** This drill runs on the cluster's own machines. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norIsThatOfADrillWithTwoVoters(boolean realVotersHadBegunAnElection) throws Throwable {
+  void theDiskOfADrillWithTwoVotersIsNotFollowed(boolean realVotersHadBegunAnElection) throws Throwable {
     giveV2TheDiskOfADrillBesideAStoppedCluster(
         () -> {
           cluster.start("v1", "v2");
@@ -158,7 +158,7 @@ class BranchTest {
 
   /** It has written, but has not yet noted whom it has seen. */
   @Test
-  void norIsThatOfADrillWhichRanForAMoment() throws Throwable {
+  void theDiskOfADrillWhichRanForAMomentIsNotFollowed() throws Throwable {
     giveV2TheDiskOfADrillBesideAStoppedCluster(
         () -> {
           cluster.restart(ALL);
@@ -193,12 +193,12 @@ class BranchTest {
     cluster.assertNothingLost(ALL);
   }
 
-  /** The files are those of {@link #norIsThatOfADrillWithTwoVoters}, but here v2 is right. */
+  /** The files are those of {@link #theDiskOfADrillWithTwoVotersIsNotFollowed}, but here v2 is right. */
   @Test
   @ExpectedToFail(
       value = "The disk of v2 might be from a drill with two voters",
       withExceptions = AssertionError.class)
-  void orOneFromBeforeAGiveUp() throws Exception {
+  void aVoterThatWasGivenUpHelpsToMendADiskFromBeforeThat() throws Exception {
     cluster.found().stopAll();
     Path old = cluster.backUp("v1");
     cluster.start("v1", "v2");
@@ -261,7 +261,7 @@ class BranchTest {
 
   /** The real v0 had passed its seat on before the copy was made, and has run ever since. */
   @Test
-  void norDoesItMisleadARetiredFounder() throws Exception {
+  void aHandoverInADrillDoesNotMisleadARetiredFounder() throws Exception {
     String[] seated = {"v1", "v2", "x"};
     cluster.found().handOver("v0", "x");
     for (String voter : seated) {
@@ -280,7 +280,7 @@ class BranchTest {
 
   /** The copy's disks have the real address of x, whose seat stays its own in the drill. */
   @Test
-  void norARealHeirThatADrillOfFiveVotersLeavesOut() throws Exception {
+  void aHandoverInADrillOfFiveVotersDoesNotMisleadARealHeirThatItLeavesOut() throws Exception {
     String[] copied = {"z", "v2", "v3", "v4"};
     cluster = new VoterCluster(dir.resolve("real"), 5);
     cluster.found().handOver("v0", "x");
@@ -303,7 +303,7 @@ class BranchTest {
 
   /** No address in its configurations is left over for v3 and v4, and no seat has moved before. */
   @Test
-  void norARealVoterIfADrillListsOnlyThreeOfFive() throws Exception {
+  void aHandoverInADrillThatListsOnlyThreeOfFiveMisleadsNoRealVoter() throws Exception {
     cluster = new VoterCluster(dir.resolve("real"), 5);
     cluster.found().stopAll();
     try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
@@ -329,7 +329,7 @@ class BranchTest {
   }
 
   @Test
-  void norAreItsSeatsTaken() throws Throwable {
+  void aRealVoterDoesNotTakeItsSeatsFromTheDiskOfADrill() throws Throwable {
     giveV2TheDiskOfADrillInWhichXReplacedV0();
 
     cluster.start(ALL);
@@ -342,7 +342,7 @@ class BranchTest {
 
   /** The real x has an empty disk, and believes the drill's that it is an heir. */
   @Test
-  void andTheClusterGoesOnOnceThatDiskIsErased() throws Throwable {
+  void theClusterGoesOnOnceTheDiskOfADrillIsErased() throws Throwable {
     giveV2TheDiskOfADrillInWhichXReplacedV0();
     Rig.delete(cluster.dataDir("x"));
     cluster.start("v2", "x");
@@ -415,7 +415,7 @@ class BranchTest {
   }
 
   @Test
-  void norDoesAVoterWhoseDatabaseAloneWasErased() throws Exception {
+  void aVoterWhoseDatabaseAloneWasErasedDoesNotPassOnTheSeatsOfADrill() throws Exception {
     Path seats = diskFromADrill(true).resolve("voters");
     cluster.stop("v2");
     Rig.delete(cluster.dataDir("v2"));
@@ -442,7 +442,7 @@ class BranchTest {
   }
 
   @Test
-  void norDoesANodeTakeThemFromAVoterThatIsKeptOut() throws Exception {
+  void aNodeDoesNotTakeTheSeatsOfADrillFromAVoterThatIsKeptOut() throws Exception {
     Path drill = diskFromADrill(true);
     cluster.stop("v2");
     Rig.copy(drill, cluster.dataDir("v2"));
@@ -516,7 +516,7 @@ class BranchTest {
 
   /** An empty voter may replace a live one, but this one keeps company with a copy of v2. */
   @Test
-  void norDoesOneInWhichAVoterStartsEmpty() throws Exception {
+  void aDrillInWhichAVoterStartsEmptyDoesNotTakeTheSeatsOfTheRunningCluster() throws Exception {
     String[] seated = {"v1", "v2", "x"};
     cluster.found().handOver("v0", "x");
     for (String voter : seated) {
@@ -542,7 +542,7 @@ class BranchTest {
   /** The copy of v1 has the real x on its disk, and would look like v1 at a new address. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norDoesOneTakeTheSeatOfAVoterThatIsDown(boolean startsEmpty) throws Exception {
+  void aDrillDoesNotTakeTheSeatOfAVoterThatIsDown(boolean startsEmpty) throws Exception {
     String[] seated = {"v1", "v2", "x"};
     cluster.found().handOver("v0", "x");
     for (String voter : seated) {
@@ -578,7 +578,7 @@ class BranchTest {
 
   /** The real configurations still list that machine, and x is the only real voter that is up. */
   @Test
-  void norDoesOneThatUsesTheMachineOfARetiredFounder() throws Exception {
+  void aDrillOnTheMachineOfARetiredFounderDoesNotTakeTheSeatsOfTheRunningCluster() throws Exception {
     String[] seated = {"v1", "v2", "x"};
     cluster.found().handOver("v0", "x");
     for (String voter : seated) {
@@ -621,7 +621,7 @@ class BranchTest {
   }
 
   @Test
-  void norDoesANodeOfADrillUseTheRealMetadata() throws Exception {
+  void aNodeOfADrillDoesNotUseTheRealMetadata() throws Exception {
     cluster.found().handOver("v0", "x");
     cluster.start("n");
     cluster.node("n").join();

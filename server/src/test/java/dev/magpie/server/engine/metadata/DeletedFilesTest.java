@@ -45,7 +45,7 @@ class DeletedFilesTest {
   }
 
   @Test
-  void soIsTheOpenLog(@TempDir Path dir) throws Exception {
+  void aDeletedOpenLogIsReplaced(@TempDir Path dir) throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       // It then has an older log too.
       cluster.restart(ALL);
@@ -54,7 +54,7 @@ class DeletedFilesTest {
   }
 
   @Test
-  void soAreAllLogs(@TempDir Path dir) throws Exception {
+  void theLogsAreReplacedWhenAllAreDeleted(@TempDir Path dir) throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.write("v0", 5);
       cluster.assertNothingLost(ALL);
@@ -91,7 +91,7 @@ class DeletedFilesTest {
 
   /** The files of x are written in this run of it, and those of v1 were found at its start. */
   @Test
-  void soItDoesTheFilesThatNameItsSeatAndItsCluster(@TempDir Path dir) throws Exception {
+  void aVoterReplacesTheDeletedFilesThatNameItsSeatAndItsCluster(@TempDir Path dir) throws Exception {
     String[] seated = {"v1", "v2", "x"};
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       // It has joined before with another disk, so it has a first start to note.

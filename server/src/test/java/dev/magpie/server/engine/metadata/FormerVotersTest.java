@@ -120,7 +120,7 @@ class FormerVotersTest {
   }
 
   @Test
-  void norDoesOneWhoseLeaverRunsOn() throws Exception {
+  void aHandoverWhoseLeaverRunsOnLeavesNoSeatEmpty() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       stopAllButTheLeaverV2BeforeItsHeirHasADatabase(cluster);
       cluster.start("v0", "x");
@@ -196,7 +196,7 @@ class FormerVotersTest {
   /** It uses the other two voters, so it has no cause to search. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soDoesOneThatHasJoined(boolean movedVoterJoins) throws Exception {
+  void aNodeThatHasJoinedLearnsAnAddressThatWasChangedInTheVotersConfigurations(boolean movedVoterJoins) throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.start("x");
       Metadata member = cluster.node("x").join();
@@ -259,7 +259,7 @@ class FormerVotersTest {
   @ExpectedToFail(
       value = "A voter that reaches none of the others does not look where they say that they are",
       withExceptions = AssertionError.class)
-  void soItDoesIfBothOthersHaveMoved() throws Exception {
+  void aVoterThatWasDownLearnsTheNewAddressesOfBothOthers() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.stop(FOUNDERS);
       cluster.moveTo("v0", Rig.endpoint("v0"));
@@ -468,7 +468,7 @@ class FormerVotersTest {
   }
 
   @Test
-  void norIsOneThatWasKilledThereBeforeItHadRegistered() throws Exception {
+  void aNodeThatWasKilledBeforeItRegisteredInOlderMetadataIsNotTakenForRemoved() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
       cluster.start("n");
       cluster.node("n").join();
@@ -502,7 +502,7 @@ class FormerVotersTest {
   /** It would ignore each new owner, drain or region until the versions had caught up. */
   @ParameterizedTest
   @ValueSource(strings = {"owner", "guidance", "regions"})
-  void soDoesOneThatOnlyWatches(String lost) throws Exception {
+  void aNodeThatOnlyWatchesStopsIfItRemembersWhatTheMetadataHasLost(String lost) throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
       cluster.start("n");
       Metadata watcher = cluster.node("n").join();
@@ -533,7 +533,7 @@ class FormerVotersTest {
 
   /** The node was removed, and joined again with an empty disk, which has held copies since. */
   @Test
-  void norIsOneThatJoinedAgainAfterTheRemovalWhichOlderMetadataShows() throws Exception {
+  void aNodeThatJoinedAgainAfterTheRemovalWhichOlderMetadataShowsIsNotTakenForRemoved() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
       cluster.start("n");
       cluster.node("n").join();
@@ -652,7 +652,7 @@ class FormerVotersTest {
   @ExpectedToFail(
       value = "A foreign note is not forgotten once its seats are mixed with a real handover",
       withExceptions = AssertionError.class)
-  void norDoesItIfTheNewClusterHasPassedOnAnotherSeat() throws Exception {
+  void anEarlierClustersNoteKeepsNoVoterOutIfTheNewClusterHasPassedOnAnotherSeat() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       Path spare = foundAnewAfterAHandover(cluster);
       cluster.handOver("v1", "y");
@@ -676,7 +676,7 @@ class FormerVotersTest {
       value =
           "A foreign note is found out only by joining, which needs the voter that it keeps out",
       withExceptions = AssertionError.class)
-  void norIfTheOtherVotersWaitForThatOne() throws Exception {
+  void anEarlierClustersNoteDoesNotKeepOutAVoterThatTheOthersWaitFor() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       Path spare = foundAnewAfterAHandover(cluster);
       cluster.stop("v0", "v1");

@@ -29,7 +29,7 @@ class LeftoverFilesTest {
   }
 
   @Test
-  void norDoesThatOfADrill() throws Exception {
+  void theSnapshotOfADrillDoesNotPassAsOurs() throws Exception {
     try (VoterCluster real = new VoterCluster(dir.resolve("real"), 3).found();
         VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
       real.stopAll();
@@ -43,7 +43,7 @@ class LeftoverFilesTest {
   }
 
   @Test
-  void norDoesOurOwnUnderALaterName() throws Exception {
+  void ourOwnSnapshotDoesNotPassUnderALaterName() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       sendASnapshotToV0(cluster);
       cluster.write("v0", 40);

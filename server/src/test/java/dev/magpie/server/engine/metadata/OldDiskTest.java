@@ -250,7 +250,7 @@ class OldDiskTest {
 
   /** A voter that has started again from nothing holds no copy, though it answers. */
   @Test
-  void norDoesDamageThatStrikesOneAfterAnother() throws Exception {
+  void damageThatStrikesOneAfterAnotherMakesNobodyDropItsFiles() throws Exception {
     Rig rig = rig(3);
     saveWithout(rig, 0, 2);
     Rig.delete(rig.dataDir(0).resolve("voter"));

@@ -58,7 +58,7 @@ class ResumedLeaderTest {
 
   @ParameterizedTest
   @ValueSource(ints = {FEWER, MORE})
-  void norDoesItKeepThemIfItReturnsAfterAnElection(int strays) throws Exception {
+  void aResumedLeaderDoesNotKeepItsWritesIfItReturnsAfterAnElection(int strays) throws Exception {
     takeSnapshotAmong(5);
     commitAndResume(strays);
     cluster.restart(followers.toArray(String[]::new));

@@ -29,7 +29,7 @@ class SeatCountTest {
   }
 
   @Test
-  void norDoesItIfItHasLostItsListOfSeats() throws Exception {
+  void aVoterThatListsOnlyItselfAndHasLostItsListOfSeatsDoesNotLeadAlone() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.stopAll();
       Files.deleteIfExists(cluster.dataDir("v0").resolve("voters"));

@@ -130,7 +130,7 @@ class BadDiskTest extends StorageFixture {
   }
 
   @Test
-  void soDoesItsQuestionAboutANodeThatHasDroppedTheRoleStorage() throws Exception {
+  void aQuestionAboutANodeThatHasDroppedTheRoleStorageOutlastsALostConnectionToTheVoters() throws Exception {
     cluster.start("a", "b", "c");
     try (Client writing = cluster.client()) {
       written.append(writeToThree(writing, 1), 10);

@@ -106,7 +106,7 @@ class DamagedCopiesTest extends StorageFixture {
   }
 
   @Test
-  void soItIsIfTheNodeHasBeenReplacedAsAMember() throws Exception {
+  void aTombstoneIsReplacedThoughItsNodeHasBeenReplacedAsAMember() throws Exception {
     cluster.add("d");
     giveUpAllEntries();
     Client client = cluster.client();
@@ -146,7 +146,7 @@ class DamagedCopiesTest extends StorageFixture {
   }
 
   @Test
-  void soDoesDamageOnTheOnlyTwoCopies() throws Exception {
+  void damageOnTheOnlyTwoCopiesFailsATakeover() throws Exception {
     writeAndStop("a", "b");
     rot("a");
     rot("b");

@@ -46,7 +46,7 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   @Test
-  void soIsItInACrowd() throws Exception {
+  void aSegmentIsKeptInACrowdThoughAllThatKnowOfItAreDown() throws Exception {
     loseASegmentThatOnlyDAndEHold();
     cluster.bystanders = Crowd.SMALL;
     cluster.start("a", "b", "c", "d", "e");
@@ -54,7 +54,7 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   @Test
-  void soIsOneOnNodesThatTheMetadataHasForgottenToo() throws Exception {
+  void aSegmentIsKeptOnNodesThatTheMetadataHasForgottenToo() throws Exception {
     loseASegmentThatOnlyDAndEHold();
     cluster.forgotten.addAll(List.of("d", "e"));
     cluster.start(ALL);
@@ -66,13 +66,13 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   @Test
-  void soIsTheFirstSegmentOfALog() throws Exception {
+  void theFirstSegmentOfALogIsKeptThoughAllThatKnowOfItAreDown() throws Exception {
     loseTheFirstSegment();
     assertThatTheLogWaitsForDAndEAndLosesNothing();
   }
 
   @Test
-  void soIsAFirstSegmentOnNodesThatTheMetadataHasForgottenToo() throws Exception {
+  void aFirstSegmentIsKeptOnNodesThatTheMetadataHasForgottenToo() throws Exception {
     loseTheFirstSegment();
     cluster.forgotten.addAll(List.of("d", "e"));
     cluster.start(ALL);
@@ -84,7 +84,7 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   @Test
-  void soIsTheFirstSegmentInACrowd() throws Exception {
+  void aFirstSegmentIsKeptInACrowdThoughAllThatKnowOfItAreDown() throws Exception {
     loseTheFirstSegment();
     cluster.bystanders = Crowd.SMALL;
     cluster.start("a", "b", "c", "d", "e");
@@ -164,7 +164,7 @@ class ManifestTailTest extends OldMetadataFixture {
   @ExpectedToFail(
       value = "a, b and c are as they would be had d and e taken a segment that the metadata lost",
       withExceptions = AssertionError.class)
-  void norDoesANewLog() throws Exception {
+  void aNewLogDoesNotWaitForTwoOtherMachines() throws Exception {
     cluster.start("a", "b", "c", "d", "e");
     cluster.stop("d", "e");
 
@@ -190,7 +190,7 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   @Test
-  void thoseThatKnowOfItReportItsLossWhenTheyReturn() throws Exception {
+  void nodesThatKnowOfALostSegmentReportItWhenTheyReturn() throws Exception {
     loseASegmentThatOnlyDAndEHold();
     // More than one bad disk: all former members have lost the tail.
     for (String node : ALL) {

@@ -123,7 +123,7 @@ class RestoreTest extends OldMetadataFixture {
   }
 
   @Test
-  void soIsThatOfOneWhichRestartedForHalfADay() throws Exception {
+  void theMetadataOfADrillWhichRestartedForHalfADayIsNoticed() throws Exception {
     assertCObjectsToADrillThatIsAheadBy(16_500);
   }
 

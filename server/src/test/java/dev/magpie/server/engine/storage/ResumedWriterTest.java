@@ -88,7 +88,7 @@ class ResumedWriterTest extends OldMetadataFixture {
 
   /** Its machine went down once the manifest had the new segment, and before it sent the tail. */
   @Test
-  void norToOneThatItClosedJustBeforeItWentDown() throws Exception {
+  void aResumedWriterAddsNothingToASegmentThatItClosedJustBeforeItWentDown() throws Exception {
     LogWriter writer = writeTen(cluster.client());
     announceARollOver(writer);
     rollOverAtTen(cluster.client().store, ALL);
@@ -191,7 +191,7 @@ class ResumedWriterTest extends OldMetadataFixture {
    * Member c had none of the old ledger. The tail skips a, which stands for the resumed machine.
    */
   @Test
-  void norThroughAMemberThatHasTheTailButNothingOfTheOldLedger() throws Exception {
+  void aResumedWriterAddsNothingThroughAMemberThatHasTheTailButNothingOfTheOldLedger() throws Exception {
     // Or its repair might fetch the old ledger before the tail comes.
     cluster.node("c").documents().out = true;
     Client client = cluster.client();
@@ -305,7 +305,7 @@ class ResumedWriterTest extends OldMetadataFixture {
   }
 
   @Test
-  void norDoesOneThatWasCutOffForLong() throws Exception {
+  void aMemberThatWasCutOffForLongTakesNoMoreOfItsLedger() throws Exception {
     Client client = cluster.client();
     long ledger = writeTen(client).mark().segment();
     List.of("a", "b").forEach(node -> cluster.node("c").client().to(node).reset(1));
@@ -318,12 +318,12 @@ class ResumedWriterTest extends OldMetadataFixture {
 
   /** Without the voters, the sessions of the other side seem to last for ever. */
   @Test
-  void norDoesOneOnTheSmallerSideOfASplitInACrowd() throws Exception {
+  void aMemberOnTheSmallerSideOfASplitInACrowdTakesNoMoreOfItsLedger() throws Exception {
     assertThatCIsOutOfTouchBesideDAlone(Crowd.SMALL, "e", "f", "g", "h", "i", "j");
   }
 
   @Test
-  void norDoesOneOnEitherSideOfAnEvenSplit() throws Exception {
+  void aMemberOnEitherSideOfAnEvenSplitTakesNoMoreOfItsLedger() throws Exception {
     assertThatCIsOutOfTouchBesideDAlone(0);
   }
 
@@ -352,7 +352,7 @@ class ResumedWriterTest extends OldMetadataFixture {
   @ExpectedToFail(
       value = "The other half may only be cut off",
       withExceptions = AssertionError.class)
-  void norWasOneWhileHalfOfTheMachinesAreDownToo() throws Exception {
+  void anIdleMemberThatLacksTheVotersAndHalfOfTheMachinesWasNotAway() throws Exception {
     cluster.stop(ALL);
     cluster.start("a", "b", "c", "d");
     Client client = cluster.client();
@@ -365,7 +365,7 @@ class ResumedWriterTest extends OldMetadataFixture {
 
   /** It still knows what it never had, so one other member is enough for a takeover. */
   @Test
-  void suchAMemberStillVouchesAndTakesNewLedgers() throws Exception {
+  void aMemberThatWasAwayStillVouchesAndTakesNewLedgers() throws Exception {
     cluster.stop("b");
     Client client = cluster.client();
     written.append(client.takeOver(LOG, 1), 10);

@@ -38,7 +38,7 @@ class WrongBookieTest extends StorageFixture {
   }
 
   @Test
-  void soDoesARestore() throws Exception {
+  void aRestoreThatReachesAnotherNodeHangsUp() throws Exception {
     Client client = cluster.client();
     writeToThree(client, 1);
     Segment open = client.manifest(LOG).segments().get(0);

@@ -80,7 +80,7 @@ class DatabaseTest {
   }
 
   @Test
-  void soDoesALogThatEndsTooSoonWhenItIsLoadedAgain() throws IOException {
+  void aLogThatEndsTooSoonWhenItIsLoadedAgainStopsTheVoter() throws IOException {
     zeroFrom(11, 15);
     database.clear();
     assertThatIOException().isThrownBy(database::loadDataBase);
@@ -88,7 +88,7 @@ class DatabaseTest {
   }
 
   @Test
-  void andTheLossOfAWriteThatWasAcknowledgedButNotYetApplied() throws IOException {
+  void theLossOfAWriteThatWasAcknowledgedButNotYetAppliedStopsTheVoter() throws IOException {
     log(21);
     zeroFrom(11, 21);
     assertThatIOException().isThrownBy(database::fastForwardDataBase);
@@ -104,7 +104,7 @@ class DatabaseTest {
   }
 
   @Test
-  void norWasALogWhoseHeaderIsCutShort() throws IOException {
+  void aLogWhoseHeaderIsCutShortWasNeverFinished() throws IOException {
     Files.write(logFrom(21), Arrays.copyOf(Files.readAllBytes(logFrom(11)), 8));
     reopen();
     assertThat(database.getDataTreeLastProcessedZxid()).isEqualTo(zxidOf(20));
@@ -112,13 +112,13 @@ class DatabaseTest {
   }
 
   @Test
-  void anEarlierOneIsDamage() throws IOException {
+  void anEarlierWriteThatLacksASectorIsDamage() throws IOException {
     loseASectorOf(19);
     assertThatIOException().isThrownBy(this::reopen);
   }
 
   @Test
-  void andSoIsAFlippedBitInTheLast() throws IOException {
+  void aFlippedBitInTheLastWriteIsDamage() throws IOException {
     byte[] bytes = Files.readAllBytes(logFrom(11));
     bytes[placeOf(20, bytes) + 100] ^= 1;
     Files.write(logFrom(11), bytes);
@@ -258,13 +258,13 @@ class DatabaseTest {
   }
 
   @Test
-  void soItDoesIfOnlySomeOfThemFollowAgain() throws IOException {
+  void aLogInsideAnotherUndoesTheWritesAfterItIfOnlySomeOfThemFollowAgain() throws IOException {
     logAgain(13, 14, 19, 20);
     assertThat(database.hasHoles()).isTrue();
   }
 
   @Test
-  void butNotIfAllOfThemDo() throws IOException {
+  void aLogInsideAnotherUndoesNoWritesIfAllOfThemFollowAgain() throws IOException {
     logAgain(18, 19, 20, 21);
     assertThat(database.hasHoles()).isFalse();
   }
@@ -297,19 +297,19 @@ class DatabaseTest {
   }
 
   @Test
-  void soIsASnapshotWhoseEntriesOtherWritesHaveMade() throws IOException {
+  void aSnapshotWhoseEntriesOtherWritesHaveMadeIsForeign() throws IOException {
     leaveASnapshotOfADrillWithTheWrites(15, 30);
     assertThat(database.hasForeignFiles(null)).isTrue();
   }
 
   @Test
-  void soIsOneWhoseEntriesAreAllNewerThanTheLogs() throws IOException {
+  void aSnapshotWhoseEntriesAreAllNewerThanTheLogsIsForeign() throws IOException {
     leaveASnapshotOfADrillWithTheWrites(25, 30);
     assertThat(database.unlistedFiles()).containsExactly("snapshot.200000014");
   }
 
   @Test
-  void andALogThatBeginsWhereOursEnd() throws IOException {
+  void anUnlistedLogThatBeginsWhereOursEndIsForeign() throws IOException {
     byte[] backedUp = Files.readAllBytes(inventory());
     database.rollLog();
     log(21);
@@ -319,9 +319,9 @@ class DatabaseTest {
   }
 
   @Test
-  void evenIfThisVoterWasAboutToBeginALogOfThatName() throws IOException {
+  void aLogIsForeignEvenIfThisVoterWasAboutToBeginOneOfThatName() throws IOException {
     database.files().inventory().addLog("log.20000000b", 1);
-    andALogThatBeginsWhereOursEnd();
+    anUnlistedLogThatBeginsWhereOursEndIsForeign();
   }
 
   @Test
@@ -335,7 +335,7 @@ class DatabaseTest {
   }
 
   @Test
-  void norIsOneInThePlaceOfAnother() throws IOException {
+  void aSnapshotInThePlaceOfAnotherIsNotTheVoters() throws IOException {
     Path earlier = snapshot();
     apply(21);
     Files.write(snapshot(), Files.readAllBytes(earlier));
@@ -355,7 +355,7 @@ class DatabaseTest {
   }
 
   @Test
-  void norIsSuchALogAtTheEndOfATerm() throws IOException {
+  void aLogThatAppearsWhileTheVoterRunsIsNotLoadedAtTheEndOfATerm() throws IOException {
     byte[] backedUp = Files.readAllBytes(inventory());
     database.rollLog();
     log(21);
@@ -397,7 +397,7 @@ class DatabaseTest {
   }
 
   @Test
-  void norDoesALogThatFollowsACut() throws IOException {
+  void aLogThatFollowsACutRaisesNoAlarm() throws IOException {
     database.truncateLog(zxidOf(15));
     log(16);
     reopen();
@@ -405,7 +405,7 @@ class DatabaseTest {
   }
 
   @Test
-  void norAPurgedLogThatReturns() throws IOException {
+  void aPurgedLogThatReturnsRaisesNoAlarm() throws IOException {
     byte[] purged = Files.readAllBytes(logFrom(1));
     for (int number = 21; number <= 24; number++) {
       database.purge();
@@ -421,7 +421,7 @@ class DatabaseTest {
 
   /** As one from before the voter's disk was replaced, in a backup that only ever adds files. */
   @Test
-  void norAnUnlistedLogThatEndsBeforeTheSnapshot() throws IOException {
+  void anUnlistedLogThatEndsBeforeTheSnapshotRaisesNoAlarm() throws IOException {
     database.rollLog();
     byte[] old = Files.readAllBytes(logFrom(11));
     Files.delete(logFrom(11));
@@ -433,7 +433,7 @@ class DatabaseTest {
   }
 
   @Test
-  void norALostInventory() throws IOException {
+  void aLostInventoryRaisesNoAlarm() throws IOException {
     Files.delete(inventory());
     reopen();
     assertThat(database.unlistedFiles()).isEmpty();

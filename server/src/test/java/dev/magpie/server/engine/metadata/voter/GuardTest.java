@@ -410,7 +410,7 @@ class GuardTest {
   @ExpectedToFail(
       value = "We have forgotten the admission of voter 3, so its chain might be that of a copy",
       withExceptions = AssertionError.class)
-  void norIsOneThatHasForgottenHowTheThirdWasLetIn() throws Exception {
+  void aVoterThatHasForgottenHowTheThirdWasLetInIsNoSecondBadDisk() throws Exception {
     ours = historyUpTo(300, 0);
     Standing ahead =
         third(

@@ -23,14 +23,14 @@ class HistoryTest {
   }
 
   @Test
-  void norIsAnEpochThatCameToNothing() {
+  void anEpochThatCameToNothingIsNoConflict() {
     History failed = entered(AT_TEN, 2, REAL, makeZxid(1, 15));
 
     assertThat(failed.conflictsWith(served(AT_TEN, 3, REAL, makeZxid(1, 10)))).isFalse();
   }
 
   @Test
-  void aCopyThatWentOnFromTheMiddleOfAnEpochIsOne() {
+  void aCopyThatWentOnFromTheMiddleOfAnEpochIsAConflict() {
     History copy = served(AT_TEN, 2, COPY, makeZxid(1, 10));
 
     assertThat(copy.conflictsWith(AT_TEN)).isFalse();
@@ -38,7 +38,7 @@ class HistoryTest {
   }
 
   @Test
-  void soIsACopyThatUsedTheSameEpochOrSkippedIt() {
+  void aCopyThatUsedTheSameEpochOrSkippedItIsAConflict() {
     History real = served(AT_TEN, 2, REAL, makeZxid(1, 10));
 
     assertThat(real.conflictsWith(served(AT_TEN, 2, COPY, makeZxid(1, 10)))).isTrue();

@@ -61,7 +61,7 @@ class LeaderFitnessTest {
 
   /** A term in which the leader cannot reach its followers takes five seconds to fail. */
   @Test
-  void soItDoesAfterATermThatItCouldNotBegin() throws IOException {
+  void aVoterLeavesTheElectionToOthersAfterATermThatItCouldNotBegin() throws IOException {
     assertThat(standsAsideAfterLosingProbesFor(60)).isTrue();
   }
 

@@ -71,7 +71,7 @@ class LogVersionsTest {
   }
 
   @Test
-  void butNotWhatItHasSeenCommitted() {
+  void theLeaderDoesNotYieldWhatItHasSeenCommitted() {
     LogVersions leader = side(1, 'a', 20, at(7), SIXTH).hear(side(2, 'b', 9, at(5), SIXTH));
 
     assertThat(leader.isOutvoted()).isFalse();
@@ -79,7 +79,7 @@ class LogVersionsTest {
   }
 
   @Test
-  void norToTheSameEpochOfACopy() {
+  void theLeaderDoesNotYieldToTheSameEpochOfACopy() {
     Side copy = side(2, 'b', 9, 0, new Epoch(6, 43, 0, 1));
 
     assertThat(side(1, 'a', 20, at(5), SIXTH).hear(copy).isOutvoted()).isFalse();

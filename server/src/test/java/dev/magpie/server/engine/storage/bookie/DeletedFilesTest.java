@@ -64,7 +64,7 @@ class DeletedFilesTest {
   @ParameterizedTest
   @EnumSource(names = {"DIRECT", "BOOKKEEPER"})
   @Tag("slow")
-  void aStoreThatIsClosedBeforeItHasNoticedKeepsThemToo(StorageEngine engine, @TempDir Path folder)
+  void aStoreThatIsClosedBeforeItHasNoticedKeepsItsEntries(StorageEngine engine, @TempDir Path folder)
       throws Exception {
     try (TestBookie bookie = new TestBookie(folder, engine)) {
       assertThat(bookie.add(LEDGER, 0, SIZE).get()).isTrue();
@@ -80,7 +80,7 @@ class DeletedFilesTest {
   @ParameterizedTest
   @EnumSource(names = {"DIRECT", "BOOKKEEPER"})
   @Tag("slow")
-  void evenIfItsJournalHasBegunAnotherFileSince(StorageEngine engine, @TempDir Path folder)
+  void aStoreThatIsClosedUnawareKeepsItsEntriesThoughItsJournalHasBegunAnotherFile(StorageEngine engine, @TempDir Path folder)
       throws Exception {
     int size = 300_000;
     try (TestBookie bookie = new TestBookie(folder, engine)) {
@@ -103,7 +103,7 @@ class DeletedFilesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   @Tag("slow")
-  void soDoesOneWhoseNextEntryMakesTheDeletedFileAnew(int file, @TempDir Path folder)
+  void aStoreWhoseNextEntryMakesTheDeletedFileAnewKeepsItsEntries(int file, @TempDir Path folder)
       throws Exception {
     try (TestBookie bookie = new TestBookie(folder)) {
       assertThat(bookie.add(LEDGER, 0, SIZE).get()).isTrue();
@@ -121,7 +121,7 @@ class DeletedFilesTest {
   @Test
   @Tag("slow")
   @Timeout(120)
-  void soDoesOneWhoseIndexIsDeletedAsSoonAsItIsMade(@TempDir Path folder) throws Exception {
+  void aStoreWhoseIndexIsDeletedAsSoonAsItIsMadeKeepsItsEntries(@TempDir Path folder) throws Exception {
     try (TestBookie bookie = new TestBookie(folder)) {
       Path index = new LedgerFiles(bookie.disk.ledgers(), LEDGER).paths().get(1);
       assertThat(bookie.add(LEDGER, 0, 3 << 20).get()).isTrue();

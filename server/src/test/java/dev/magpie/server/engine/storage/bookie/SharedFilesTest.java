@@ -71,7 +71,7 @@ class SharedFilesTest {
   }
 
   @Test
-  void soDoesANodeWhoseStoreCannotOpen() throws Exception {
+  void aNodeWhoseStoreCannotOpenDeletesOnlyTheFilesThatNoLedgerUses() throws Exception {
     Path first = writeOneLedgerAfterTheOther();
     try (TestBookie bookie = new TestBookie(folder)) {
       assertThat(bookie.add(KEPT, ENTRIES, SIZE).get()).isTrue();

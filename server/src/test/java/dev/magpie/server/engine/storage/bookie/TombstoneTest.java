@@ -51,7 +51,7 @@ class TombstoneTest {
   /** A bookie takes such a tombstone if the entry has rotted in its ledger's file. */
   @ParameterizedTest
   @ValueSource(ints = {100, 10_000})
-  void norDoesAReplayPreferATombstoneThatFollowsItsEntry(int size, @TempDir Path folder)
+  void aReplayDoesNotPreferATombstoneThatFollowsItsEntry(int size, @TempDir Path folder)
       throws Exception {
     try (TestBookie bookie = new TestBookie(folder)) {
       bookie.run.close();
