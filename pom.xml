@@ -23,10 +23,10 @@
     <module>lab/disk</module>
     <module>server</module>
     <module>lab</module>
-    <module>bridge</module>
-    <module>bridge/broker</module>
+    <module>integrations/kafka</module>
+    <module>integrations/kafka/broker</module>
     <module>cli</module>
-    <module>compare</module>
+    <module>lab/compare</module>
   </modules>
 
   <properties>

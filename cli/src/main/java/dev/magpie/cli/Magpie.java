@@ -103,7 +103,7 @@ public final class Magpie {
     try {
       System.exit(magpie.execute(Arguments.asTyped(args)));
     } catch (IllegalArgumentException | Error beyondPicocli) {
-      System.exit(Failures.ofRun(beyondPicocli, magpie));
+      System.exit(FailureMessages.ofRun(beyondPicocli, magpie));
     }
   }
 
@@ -136,9 +136,9 @@ public final class Magpie {
         .setExpandAtFiles(false)
         .registerConverter(URI.class, Magpie::url)
         .setExecutionStrategy(Magpie::run)
-        .setParameterExceptionHandler((mistake, args) -> Failures.ofUsage(mistake))
+        .setParameterExceptionHandler((mistake, args) -> FailureMessages.ofUsage(mistake))
         .setExecutionExceptionHandler(
-            (failure, command, parsed) -> Failures.ofRun(failure, command));
+            (failure, command, parsed) -> FailureMessages.ofRun(failure, command));
   }
 
   /** A command whose output is not whole has failed, although it was left to finish its work. */
@@ -147,7 +147,7 @@ public final class Magpie {
     List<CommandLine> commands = parsed.asCommandLineList();
     CommandLine command = commands.get(commands.size() - 1);
     return status == 0 && command.getOut().checkError()
-        ? Failures.ofRun(StandardOutput.failureOf(command.getOut()), command)
+        ? FailureMessages.ofRun(StandardOutput.failureOf(command.getOut()), command)
         : status;
   }
 

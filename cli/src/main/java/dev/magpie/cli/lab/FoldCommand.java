@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.cli.options.LayoutOptions;
 import dev.magpie.cli.terminal.TextTable;
-import dev.magpie.lab.csv.Progress;
+import dev.magpie.lab.csv.FileProgress;
 import dev.magpie.lab.offline.FileFold;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
@@ -48,7 +48,7 @@ public final class FoldCommand implements Callable<Integer> {
     // System.out would hide a full disk or a closed pipe.
     OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
     FileFold.run(
-        new Progress(notes).open(file),
+        new FileProgress(notes).open(file),
         layout,
         settings,
         result -> {

@@ -2,7 +2,7 @@ package dev.magpie.cli.lab;
 
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.lab.csv.EventCsv;
-import dev.magpie.lab.csv.Progress;
+import dev.magpie.lab.csv.FileProgress;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.shapes.Measurement;
 import dev.magpie.lab.shapes.Sample;
@@ -173,7 +173,7 @@ public final class ShapesCommand implements Callable<Integer> {
 
   private Sample read(Path csv) throws IOException {
     try (EventCsv.Reader rows =
-        new EventCsv.Reader(new Progress(ShapesCommand::note).open(csv), ShapesCommand::note)) {
+        new EventCsv.Reader(new FileProgress(ShapesCommand::note).open(csv), ShapesCommand::note)) {
       Sample sample = Sample.read(rows, events == null ? FILE_EVENTS : events);
       if (rows.next() != null) {
         note("using only the first " + sample.size() + " events; --events sets the limit");

@@ -26,7 +26,7 @@ public final class LiveView {
   /** Of each kind. The other tables are left out before any of these is. */
   private static final int FEW_FINDINGS = 3;
 
-  private final Findings findings = new Findings();
+  private final FindingsView findings = new FindingsView();
   private final Set<String> regions;
 
   public LiveView(Collection<String> registered) {

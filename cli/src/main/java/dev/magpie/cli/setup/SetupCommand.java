@@ -8,7 +8,7 @@ import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.TextFiles;
-import dev.magpie.server.config.Inventory;
+import dev.magpie.server.config.HostList;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.contracts.cluster.FixedSettings;
@@ -72,21 +72,21 @@ public final class SetupCommand implements Callable<Integer> {
     }
     // A longer list must not change the voters of a cluster that exists.
     Path voters = out.resolve("voters");
-    Inventory inventory =
-        Inventory.parse(
+    HostList inventory =
+        HostList.parse(
             TextFiles.read(list),
             Files.exists(voters) ? Files.readAllLines(voters) : List.of(),
             earlierSettings());
-    Map<String, List<Inventory.Node>> hosts =
+    Map<String, List<HostList.Node>> hosts =
         inventory.nodes().stream()
             .collect(
                 Collectors.groupingBy(
                     node -> node.config().machine(), LinkedHashMap::new, Collectors.toList()));
     TextTable table = new TextTable("HOST", "NODE", "URL");
-    for (Map.Entry<String, List<Inventory.Node>> host : hosts.entrySet()) {
+    for (Map.Entry<String, List<HostList.Node>> host : hosts.entrySet()) {
       Path folder = out.resolve("hosts").resolve(host.getKey());
       List<String> ids = new ArrayList<>();
-      for (Inventory.Node node : host.getValue()) {
+      for (HostList.Node node : host.getValue()) {
         writeNode(inventory, node, Files.createDirectories(folder.resolve(node.config().id())));
         ids.add(node.config().id());
         table.add(host.getKey(), node.config().id(), node.config().url());
@@ -116,7 +116,7 @@ public final class SetupCommand implements Callable<Integer> {
         Map.of(
             "nodes",
             inventory.nodes().stream()
-                .map(Inventory.Node::config)
+                .map(HostList.Node::config)
                 .map(node -> new Placed(node.machine(), node.id(), node.url()))
                 .toList()),
         table.toString());
@@ -136,7 +136,7 @@ public final class SetupCommand implements Callable<Integer> {
     }
     try (Stream<Path> files = Files.walk(hosts, 3)) {
       Optional<Path> any = files.filter(file -> file.endsWith("node.toml")).sorted().findFirst();
-      return any.isEmpty() ? null : Inventory.fixedIn(TextFiles.read(any.get()));
+      return any.isEmpty() ? null : HostList.fixedIn(TextFiles.read(any.get()));
     }
   }
 
@@ -160,7 +160,7 @@ public final class SetupCommand implements Callable<Integer> {
     }
   }
 
-  private void writeNode(Inventory inventory, Inventory.Node node, Path folder) throws IOException {
+  private void writeNode(HostList inventory, HostList.Node node, Path folder) throws IOException {
     NodeConfig config = node.config();
     Files.writeString(folder.resolve("node.toml"), config.toToml());
     Files.write(folder.resolve("jvm.options"), node.javaOptions());
@@ -201,7 +201,7 @@ public final class SetupCommand implements Callable<Integer> {
     }
   }
 
-  private static String template(String name, Inventory inventory) throws IOException {
+  private static String template(String name, HostList inventory) throws IOException {
     try (InputStream in = requireNonNull(SetupCommand.class.getResourceAsStream(name))) {
       return new String(in.readAllBytes(), UTF_8)
           .replace("@INSTALL_DIR@", inventory.installDir().toString())

@@ -29,7 +29,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A real Kafka broker, in a process and on a class path of its own. */
 final class Broker implements AutoCloseable {
-  private static final Path JARS = Path.of("../bridge/broker/target/lib");
+  private static final Path JARS = Path.of("../integrations/kafka/broker/target/lib");
   private static final String CONFIG =
       """
       process.roles=broker,controller

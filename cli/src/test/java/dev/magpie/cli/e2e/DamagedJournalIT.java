@@ -191,7 +191,8 @@ class DamagedJournalIT {
 
   private static Path fileOf(Path marker) {
     String name = marker.getFileName().toString().replace(".needed", ".data");
-    return marker.resolveSibling("../../shared/" + name);
+    Path store = marker.getRoot().resolve(marker.subpath(0, marker.getNameCount() - 3));
+    return store.resolve("shared").resolve(name);
   }
 
   private static String tagOf(Path marker) {

@@ -41,7 +41,7 @@ import java.util.function.UnaryOperator;
 final class Rig implements AutoCloseable {
   final Layout layout;
   final LocalCluster cluster;
-  final Receipts receipts;
+  final PromisedEvents receipts;
 
   private final TemporaryCluster temporary;
   private final Map<Long, String> resultsSeen = new ConcurrentHashMap<>();
@@ -61,7 +61,7 @@ final class Rig implements AutoCloseable {
     cluster = temporary.cluster();
     // These nodes live for seconds, too briefly for the optimising compiler to pay.
     cluster.setJavaOptions(List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
-    receipts = new Receipts(layout);
+    receipts = new PromisedEvents(layout);
   }
 
   Rig(int nodes, int spread) throws IOException {

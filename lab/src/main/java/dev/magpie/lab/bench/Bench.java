@@ -8,8 +8,8 @@ import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.ResultFeed;
 import dev.magpie.client.http.ResultFeed.Arrival;
 import dev.magpie.lab.load.AckTimes;
-import dev.magpie.lab.load.Fleet;
 import dev.magpie.lab.load.Pacer;
+import dev.magpie.lab.load.SourceClients;
 import dev.magpie.lab.load.Target;
 import dev.magpie.lab.verify.ExactTally;
 import dev.magpie.lab.verify.ReplayVerifier;
@@ -55,13 +55,13 @@ public final class Bench {
 
   public BenchReport run(BenchPlan plan, @Nullable NodeFaults faults) throws InterruptedException {
     AckTimes times = new AckTimes(plan.load().batchInterval());
-    Stalls stalls = new Stalls(plan.load().batchInterval());
+    ReceiptStalls stalls = new ReceiptStalls(plan.load().batchInterval());
     int tallyThreads = (int) (1 + plan.load().rate() / TALLY_RATE_PER_THREAD);
     ExecutorService background = Executors.newCachedThreadPool();
     try (ResultFeed feed = ResultFeed.live(target.readerUrls());
         ReceiptTally tally = new ReceiptTally(layout, tallyThreads);
-        Fleet fleet =
-            new Fleet(
+        SourceClients fleet =
+            new SourceClients(
                 target.ingestUrls(),
                 target.clusterId(),
                 plan.load().mix().sources(),

@@ -1,7 +1,7 @@
 package dev.magpie.lab.bench;
 
-import dev.magpie.lab.load.Fleet;
 import dev.magpie.lab.load.Pacer;
+import dev.magpie.lab.load.SourceClients;
 import dev.magpie.lab.load.Target;
 import dev.magpie.lab.load.WallClock;
 import java.io.IOException;
@@ -48,7 +48,7 @@ final class CostMeter implements Callable<CostMeter.Cost> {
 
   private final List<NodeMeter> nodes;
   private final Supplier<List<ProcessHandle>> localNodes;
-  private final Fleet fleet;
+  private final SourceClients fleet;
   private final Pacer pacer;
   private final Schedule schedule;
   private final long retentionMs;
@@ -60,7 +60,7 @@ final class CostMeter implements Callable<CostMeter.Cost> {
   CostMeter(
       Target target,
       Supplier<List<ProcessHandle>> localNodes,
-      Fleet fleet,
+      SourceClients fleet,
       Pacer pacer,
       Schedule schedule) {
     nodes = target.nodes().stream().map(NodeMeter::new).toList();

@@ -99,7 +99,7 @@ public final class EventCsv {
     private InputStream rest;
     private long linesBefore;
     private @Nullable Iterator<CsvRecord> records;
-    private Columns columns = Columns.WITHOUT_HEADER;
+    private FieldPositions columns = FieldPositions.WITHOUT_HEADER;
     private boolean warnedOfUnit;
 
     public Reader(InputStream in, Consumer<String> warnings) throws IOException {
@@ -125,7 +125,7 @@ public final class EventCsv {
       return UTF_8
           .newDecoder()
           .onMalformedInput(CodingErrorAction.REPLACE)
-          .replaceWith(Cells.UNDECODED);
+          .replaceWith(FieldParsers.UNDECODED);
     }
 
     /** After its CR, LF or both. */
@@ -158,9 +158,9 @@ public final class EventCsv {
     private void skipPlainHeader() throws IOException {
       String line = new String(firstLine, UTF_8);
       List<String> fields = dialect.firstFieldsOf(line);
-      if (line.endsWith("\n") && Columns.lackingIn(fields).isEmpty()) {
+      if (line.endsWith("\n") && FieldPositions.lackingIn(fields).isEmpty()) {
         try {
-          columns = Columns.of(fields);
+          columns = FieldPositions.of(fields);
         } catch (IllegalArgumentException bad) {
           throw new IllegalArgumentException(at(1) + bad.getMessage(), bad);
         }
@@ -226,17 +226,17 @@ public final class EventCsv {
     /** Null for an empty row, and for a header, of which joined files have several. */
     private @Nullable Row take(CsvRecord record) {
       List<String> fields = record.getFields();
-      if (Columns.filledWidth(fields) == 0) {
+      if (FieldPositions.filledWidth(fields) == 0) {
         return null;
       }
       Row row;
       try {
         row = columns.read(fields);
       } catch (Refusal | IllegalArgumentException notAnEvent) {
-        if (!Columns.lackingIn(fields).isEmpty()) {
+        if (!FieldPositions.lackingIn(fields).isEmpty()) {
           throw notAnEvent;
         }
-        columns = Columns.of(fields);
+        columns = FieldPositions.of(fields);
         return null;
       }
       if (StrayQuotes.swallowRows(fields, columns, dialect)) {

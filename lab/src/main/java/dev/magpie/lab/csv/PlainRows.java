@@ -38,7 +38,7 @@ final class PlainRows {
   private boolean exhausted;
   private long lines;
 
-  PlainRows(InputStream in, Dialect dialect, Columns columns) {
+  PlainRows(InputStream in, Dialect dialect, FieldPositions columns) {
     this.in = in;
     this.separator = (byte) dialect.separator();
     this.quote = (byte) dialect.quote();

@@ -8,7 +8,7 @@ final class StrayQuotes {
   private StrayQuotes() {}
 
   /** Whether this record would be several events without the quotes around one of its fields. */
-  static boolean swallowRows(List<String> fields, Columns columns, Dialect dialect) {
+  static boolean swallowRows(List<String> fields, FieldPositions columns, Dialect dialect) {
     for (int i = 0; i < fields.size(); i++) {
       String field = fields.get(i);
       if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
@@ -19,7 +19,8 @@ final class StrayQuotes {
     return false;
   }
 
-  private static boolean holdsRows(List<String> fields, int at, Columns columns, Dialect dialect) {
+  private static boolean holdsRows(
+      List<String> fields, int at, FieldPositions columns, Dialect dialect) {
     List<List<String>> lines =
         Stream.of(fields.get(at).split("[\r\n]+", -1)).map(dialect::firstFieldsOf).toList();
     List<String> first = joined(fields.subList(0, at), lines.get(0));

@@ -24,7 +24,7 @@ record TableStart(Dialect dialect, int linesBefore) {
       String rest = String.join("", lines.subList(i, lines.size()));
       for (Dialect dialect : Dialect.ALL) {
         List<String> fields = dialect.firstFieldsOf(lines.get(i).isBlank() ? "" : rest);
-        List<String> lacking = Columns.lackingIn(fields);
+        List<String> lacking = FieldPositions.lackingIn(fields);
         if (firstRow < 0 && looksLikeData(fields)) {
           firstRow = i;
         }
@@ -36,7 +36,7 @@ record TableStart(Dialect dialect, int linesBefore) {
                       .formatted(firstRow + 1, i + 1));
         } else if (lacking.isEmpty()) {
           return new TableStart(dialect.quotingAs(fields), i);
-        } else if (Columns.WITHOUT_HEADER.isEvent(fields) && incomplete == null) {
+        } else if (FieldPositions.WITHOUT_HEADER.isEvent(fields) && incomplete == null) {
           return new TableStart(dialect, 0);
         } else if (lacking.size() < EventCsv.COLUMNS.size() - 1 && incomplete == null) {
           incomplete =
@@ -50,7 +50,7 @@ record TableStart(Dialect dialect, int linesBefore) {
       throw new IllegalArgumentException(incomplete);
     }
     // No row can be read. The likeliest dialect tells best what is wrong with the first.
-    Cells.decoded("the file", head.contains("\0") ? Cells.UNDECODED : head);
+    FieldParsers.decoded("the file", head.contains("\0") ? FieldParsers.UNDECODED : head);
     Comparator<Dialect> byFields = Comparator.comparing(each -> each.firstFieldsOf(head).size());
     return new TableStart(Dialect.ALL.stream().max(byFields).orElseThrow(), 0);
   }
@@ -58,6 +58,6 @@ record TableStart(Dialect dialect, int linesBefore) {
   /** As a row does that was cut at either end, or belongs to a joined file with other columns. */
   private static boolean looksLikeData(List<String> fields) {
     return fields.stream().anyMatch(field -> field.matches("-?\\d[\\d.]*([eE]\\+?\\d+)?"))
-        || (Columns.filledWidth(fields) > 1 && Timestamps.beginsWithDate(fields.get(0)));
+        || (FieldPositions.filledWidth(fields) > 1 && Timestamps.beginsWithDate(fields.get(0)));
   }
 }

@@ -24,7 +24,7 @@ public final class Load {
 
   private final Layout layout;
   private final AckTimes times;
-  private final Fleet fleet;
+  private final SourceClients fleet;
   private final Consumer<String> progress;
   private long startMs;
   private long reportedMs;
@@ -33,7 +33,8 @@ public final class Load {
   private Load(Target target, int sources, Duration batchInterval, Consumer<String> progress) {
     layout = target.settings().layout();
     times = new AckTimes(batchInterval);
-    fleet = new Fleet(target.ingestUrls(), target.clusterId(), sources, batchInterval, times);
+    fleet =
+        new SourceClients(target.ingestUrls(), target.clusterId(), sources, batchInterval, times);
     this.progress = progress;
   }
 
@@ -47,7 +48,7 @@ public final class Load {
     Load load =
         new Load(
             target, plan.mix().sources() / plan.part().count(), plan.batchInterval(), progress);
-    try (Fleet fleet = load.fleet;
+    try (SourceClients fleet = load.fleet;
         Pacer pacer = new Pacer(plan, fleet, load.layout.windowMs())) {
       long startMs = load.begin(System.currentTimeMillis() / Pacer.TICK_MS * Pacer.TICK_MS);
       load.times.limitTo(startMs + warmupMs, Long.MAX_VALUE);
@@ -68,7 +69,7 @@ public final class Load {
       throws IOException, InterruptedException {
     try (EventFile file = EventFile.survey(csv, part, progress)) {
       Load load = new Load(target, file.shares().size(), batchInterval, progress);
-      try (Fleet fleet = load.fleet) {
+      try (SourceClients fleet = load.fleet) {
         Map<String, MagpieClient> clients = new HashMap<>();
         for (Map.Entry<String, Double> source : file.shares().entrySet()) {
           clients.put(source.getKey(), fleet.add(source.getKey(), source.getValue()));

@@ -121,7 +121,7 @@ public final class Pacer implements AutoCloseable {
   private volatile boolean stopped;
 
   /** Adds the plan's sources to the fleet, and waits for them to connect. */
-  public Pacer(LoadPlan plan, Fleet fleet, long windowMs) throws InterruptedException {
+  public Pacer(LoadPlan plan, SourceClients fleet, long windowMs) throws InterruptedException {
     traffic = new Traffic(plan.mix(), plan.seed());
     surges = plan.surges();
     incidents = plan.incidents().stream().map(incident -> incident.in(traffic)).toList();

@@ -1,7 +1,7 @@
 package dev.magpie.lab.offline;
 
 import dev.magpie.lab.csv.EventCsv;
-import dev.magpie.lab.csv.Progress;
+import dev.magpie.lab.csv.FileProgress;
 import dev.magpie.lab.csv.RowBytes;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Layout;
@@ -38,7 +38,7 @@ public final class FileFold {
   private final FoldSettings settings;
   private final Sink results;
   private final Consumer<String> notes;
-  private final Progress progress;
+  private final FileProgress progress;
   private final Baseline baseline;
   private final NameCache names = new NameCache();
   private long readEvents;
@@ -50,7 +50,7 @@ public final class FileFold {
     this.settings = settings;
     this.results = results;
     this.notes = notes;
-    this.progress = new Progress(notes);
+    this.progress = new FileProgress(notes);
     this.baseline = new Baseline(layout, Map.of());
   }
 

@@ -39,7 +39,8 @@ class PlainRowsTest {
   void plainRowsNeedNoGeneralParserHoweverManyBuffersTheyFill() throws IOException {
     byte[] file = "1799000000123,api-1,\"Zürich\",eu,8265\r\n".repeat(30_000).getBytes(UTF_8);
     PlainRows rows =
-        new PlainRows(new ByteArrayInputStream(file), Dialect.ALL.get(0), Columns.WITHOUT_HEADER);
+        new PlainRows(
+            new ByteArrayInputStream(file), Dialect.ALL.get(0), FieldPositions.WITHOUT_HEADER);
     while (rows.next(new RowBytes())) {}
 
     assertThat(rows.lines()).isEqualTo(29_999);

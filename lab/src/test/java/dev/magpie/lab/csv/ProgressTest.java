@@ -12,7 +12,7 @@ final class ProgressTest {
   @Test
   void aShortFilePassesInSilenceHoweverLongItTakes() throws InterruptedException {
     List<String> notes = new ArrayList<>();
-    Progress progress = new Progress(notes::add);
+    FileProgress progress = new FileProgress(notes::add);
     while (notes.isEmpty()) {
       Thread.sleep(10);
       progress.report(3, () -> "short");

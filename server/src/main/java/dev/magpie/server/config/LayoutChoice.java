@@ -45,7 +45,7 @@ final class LayoutChoice {
         !file.has(MAX_MACHINES) || groupsFor(machines) <= earlier.groups(),
         "%s = %d needs %d groups, but the cluster has %d. %s"
             .formatted(
-                MAX_MACHINES, machines, groupsFor(machines), earlier.groups(), Inventory.FIXED));
+                MAX_MACHINES, machines, groupsFor(machines), earlier.groups(), HostList.FIXED));
     return with(file, earlier.groups(), earlier.shards(), earlier.spread());
   }
 

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One node's part in {@code magpie migrate}. It runs its voter and its storage, and takes no
- * events. The voter in the first seat does the copying, and the others wait for the charter to say
- * that it is done.
+ * events. The voter in the first seat does the copying, and the others wait for the definition to
+ * say that it is done.
  */
 final class Migration {
   /** Only a node that runs the migration answers. */

@@ -72,7 +72,7 @@ final class StatusSurvey {
       int copies,
       boolean selfReady) {
     Context context = core.context();
-    return canvass(context)
+    return scatterGather(context)
         .ask(List.copyOf(context.directory().view().members().keySet()))
         .thenApply(
             reports ->
@@ -86,12 +86,12 @@ final class StatusSurvey {
         .serve(
             ReportQuery.class,
             query ->
-                canvass(context)
+                scatterGather(context)
                     .answer(context.self(), own.get(), query.others())
                     .thenApply(Reports::new));
   }
 
-  private static ScatterGather<Report> canvass(Context context) {
+  private static ScatterGather<Report> scatterGather(Context context) {
     return new ScatterGather<>(context.peers(), context.directory(), TIMEOUT_MS, ReportQuery::new);
   }
 

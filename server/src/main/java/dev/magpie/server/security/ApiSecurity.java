@@ -38,18 +38,19 @@ public record ApiSecurity(SslContext tls, Tokens tokens, AuditLog audit) impleme
           ApplicationProtocolNames.HTTP_2);
 
   public static ApiSecurity open(SecurityFiles files) throws IOException {
-    Credentials shown = Credentials.read(files.apiCertificate(), files.apiKey());
+    CertifiedKey shown = CertifiedKey.read(files.apiCertificate(), files.apiKey());
     if (!shown.chain().get(0).equals(Pem.certificates(files.certificate()).get(0))) {
       requireNoNode(shown, files);
     }
     SslContextBuilder server = shown.asServer().applicationProtocolConfig(PROTOCOLS);
-    SslContext tls = Credentials.resumable(server.protocols("TLSv1.3", "TLSv1.2").ciphers(CIPHERS));
+    SslContext tls =
+        CertifiedKey.resumable(server.protocols("TLSv1.3", "TLSv1.2").ciphers(CIPHERS));
     AuditLog audit = new AuditLog();
     return new ApiSecurity(tls, new Tokens(files.tokens(), audit), audit);
   }
 
   /** Its key is often shared with balancers, and its authority signs for other servers too. */
-  private static void requireNoNode(Credentials shown, SecurityFiles files) throws IOException {
+  private static void requireNoNode(CertifiedKey shown, SecurityFiles files) throws IOException {
     X509TrustManager nodes = (X509TrustManager) Pem.trust(files.ca()).getTrustManagers()[0];
     try {
       nodes.checkServerTrusted(shown.chain().toArray(X509Certificate[]::new), "UNKNOWN");

@@ -42,11 +42,11 @@ public final class NodeTls {
   private long nextWarningNanos = System.nanoTime();
 
   public NodeTls(SecurityFiles files) throws IOException {
-    Credentials self = Credentials.read(files.certificate(), files.key());
+    CertifiedKey self = CertifiedKey.read(files.certificate(), files.key());
     TrustManagerFactory trust = Pem.trust(files.ca());
     requireNode(self, trust, files);
     server =
-        Credentials.resumable(
+        CertifiedKey.resumable(
             self.asServer().trustManager(trust).clientAuth(ClientAuth.REQUIRE).protocols(PROTOCOL));
     SslContextBuilder caller =
         SslContextBuilder.forClient()
@@ -54,7 +54,7 @@ public final class NodeTls {
             .trustManager(trust)
             .endpointIdentificationAlgorithm(null)
             .protocols(PROTOCOL);
-    client = caller.sslProvider(Credentials.ENGINE).build();
+    client = caller.sslProvider(CertifiedKey.ENGINE).build();
     forSockets = ((JdkSslContext) caller.sslProvider(SslProvider.JDK).build()).context();
   }
 
@@ -93,7 +93,7 @@ public final class NodeTls {
 
   /** Or the node would start, and every other would hang up on it without saying why. */
   private static void requireNode(
-      Credentials self, TrustManagerFactory trust, SecurityFiles files) {
+      CertifiedKey self, TrustManagerFactory trust, SecurityFiles files) {
     X509TrustManager judge = (X509TrustManager) trust.getTrustManagers()[0];
     X509Certificate[] chain = self.chain().toArray(X509Certificate[]::new);
     try {

@@ -66,7 +66,7 @@ class InventoryTest {
 
   @Test
   void fiveMachinesOrMoreGetFiveVotersThatOutliveAnyOneZone() {
-    Inventory inventory = Inventory.parse(zone("a", 4) + zone("b", 2) + zone("c", 2));
+    HostList inventory = HostList.parse(zone("a", 4) + zone("b", 2) + zone("c", 2));
 
     assertThat(inventory.voters()).containsExactly("a1", "a2", "b1", "b2", "c1");
     assertThat(inventory.voterWarnings()).isEmpty();
@@ -74,21 +74,21 @@ class InventoryTest {
 
   @Test
   void votersThatBearLessComeWithAWarning() {
-    assertThat(Inventory.parse(zone("a", 4)).voterWarnings())
+    assertThat(HostList.parse(zone("a", 4)).voterWarnings())
         .singleElement()
         .asString()
         .contains("three voters");
-    assertThat(Inventory.parse(zone("a", 4) + zone("b", 1)).voterWarnings())
+    assertThat(HostList.parse(zone("a", 4) + zone("b", 1)).voterWarnings())
         .containsExactly("The voters have no quorum without the zone a.");
   }
 
   @Test
   void aChangedListKeepsTheVotersThatWereChosenOrIsRefused() {
-    List<String> chosen = Inventory.parse(zone("b", 3)).voters();
+    List<String> chosen = HostList.parse(zone("b", 3)).voters();
 
-    assertThat(Inventory.parse(zone("a", 3) + zone("b", 3), chosen, null).voters())
+    assertThat(HostList.parse(zone("a", 3) + zone("b", 3), chosen, null).voters())
         .isEqualTo(chosen);
-    assertThatThrownBy(() -> Inventory.parse(zone("a", 3) + zone("b", 2), chosen, null))
+    assertThatThrownBy(() -> HostList.parse(zone("a", 3) + zone("b", 2), chosen, null))
         .hasMessageContaining("the voter b3 is no longer listed");
   }
 
@@ -99,6 +99,6 @@ class InventoryTest {
   }
 
   private static List<NodeConfig> configs(String toml) {
-    return Inventory.parse(toml).nodes().stream().map(Inventory.Node::config).toList();
+    return HostList.parse(toml).nodes().stream().map(HostList.Node::config).toList();
   }
 }

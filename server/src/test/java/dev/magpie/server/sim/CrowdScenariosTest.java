@@ -23,11 +23,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Large clusters: what a node has to say and hear, and how results reach all. */
 @Tag("slow")
 class CrowdScenariosTest {
-  /** Long enough for what is rarest, the canvass of the owners' loads. */
+  /** Long enough for what is rarest, the survey of the owners' loads. */
   private static final long MEASURED_MS = 10_000;
 
   /**
-   * The publisher's: 16 each in the fold, the canvass, two levels of relays, standbys and voters.
+   * The publisher's: 16 each in the fold, the survey, two levels of relays, standbys and voters.
    */
   private static final long MOST_PARTNERS = 6 * 16;
 

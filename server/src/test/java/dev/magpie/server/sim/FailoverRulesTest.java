@@ -312,7 +312,7 @@ class FailoverRulesTest {
             "a publisher needs a session",
             "Failover.aPublisherThatHasLostItsSession",
             DETECTOR,
-            "contracts.log.equals(Context.RESULTS_LOG)",
+            "log.equals(Context.RESULTS_LOG)",
             "false"),
         new Rule(
             "overdue work for the compute threads is a stall",

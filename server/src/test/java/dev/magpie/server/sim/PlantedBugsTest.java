@@ -180,7 +180,7 @@ class PlantedBugsTest {
             new Edit(
                 SERVER + "contracts/time/ClusterClock.java",
                 "slew(poll);",
-                "contracts.time.leapBy(Math.max(0, time.aheadMs(poll.replies().get(0).clock())));")),
+                "time.leapBy(Math.max(0, time.aheadMs(poll.replies().get(0).clock())));")),
         new Bug(
             "leaping as soon as all clocks agree",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
@@ -214,13 +214,13 @@ class PlantedBugsTest {
             "believing a restarted bookie",
             List.of(DURABLE),
             new Edit(
-                STORAGE + "fleet/Poll.java",
+                STORAGE + "fleet/EntryPoll.java",
                 "return count(Knows.NEVER_HAD_IT) >= needed",
                 "return count(Knows.NEVER_HAD_IT) + count(Knows.MAY_HAVE_LOST_IT) >= needed")),
         new Bug(
             "ending a log on the word of one member",
             List.of(DURABLE),
-            new Edit(STORAGE + "fleet/Poll.java", "- quorum + 1;", "- quorum;")),
+            new Edit(STORAGE + "fleet/EntryPoll.java", "- quorum + 1;", "- quorum;")),
         new Bug(
             "acknowledging on two of four copies",
             List.of(DURABLE),
@@ -369,7 +369,7 @@ class PlantedBugsTest {
       throws Exception {
     Edit hasty =
         new Edit(
-            STORAGE + "fleet/Poll.java",
+            STORAGE + "fleet/EntryPoll.java",
             "return count(Knows.NEVER_HAD_IT) >= needed",
             "return " + tooFew + " || count(Knows.NEVER_HAD_IT) >= needed");
     Method scenario =

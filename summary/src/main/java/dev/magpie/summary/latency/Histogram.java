@@ -22,7 +22,7 @@ final class Histogram {
 
   /** The caller has checked that the total fits a long. */
   static Histogram merge(List<Histogram> parts) {
-    CellCounts sum = Scratch.get().cells;
+    CellCounts sum = ThreadScratch.get().cells;
     for (Histogram part : parts) {
       part.addTo(sum);
     }
@@ -87,7 +87,7 @@ final class Histogram {
    */
   void writeTo(WireWriter out) {
     out.writeVarint(cells.length);
-    long[] numbers = Scratch.get().longs(2 * cells.length);
+    long[] numbers = ThreadScratch.get().longs(2 * cells.length);
     int previous = -1;
     long trend = 0;
     for (int i = 0; i < cells.length; i++) {

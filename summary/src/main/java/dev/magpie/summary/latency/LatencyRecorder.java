@@ -86,7 +86,7 @@ public final class LatencyRecorder {
       return LatencySummary.empty(settings);
     }
     RankRecorder.Batch batch = countPending();
-    Histogram all = Scratch.get().cells.drain();
+    Histogram all = ThreadScratch.get().cells.drain();
     return new LatencySummary(
         settings,
         count(),
@@ -142,7 +142,7 @@ public final class LatencyRecorder {
       return;
     }
     RankRecorder.Batch batch = countPending();
-    histogram = Scratch.get().cells.drain();
+    histogram = ThreadScratch.get().cells.drain();
     if (settings.keepsRanks()) {
       ranks = ranks();
       ranks.add(batch);
@@ -157,7 +157,7 @@ public final class LatencyRecorder {
    * returns lies in the thread's working memory too, and must be used at once.
    */
   private RankRecorder.Batch countPending() {
-    Scratch scratch = Scratch.get();
+    ThreadScratch scratch = ThreadScratch.get();
     histogram.addTo(scratch.cells);
     if (pending >= MIN_UNSORTED && highBits == null) {
       FineCells cells = scratch.fineCells;

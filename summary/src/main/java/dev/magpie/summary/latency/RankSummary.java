@@ -41,7 +41,7 @@ final class RankSummary {
   static final class Builder {
     private final long count;
     private final int error;
-    private long[] out = Scratch.get().longs(0);
+    private long[] out = ThreadScratch.get().longs(0);
     private int at = -STRIDE;
     private long ceiling = -1;
 
@@ -97,7 +97,7 @@ final class RankSummary {
     long[] a = steps;
     long count = count() + size;
     int joinError = count <= EXACT_COUNT ? 0 : target;
-    long[] out = Scratch.get().longs(0);
+    long[] out = ThreadScratch.get().longs(0);
     int last = a.length - STRIDE;
     int at = 0;
     // Just below the steps written so far, this summary is at step i, and `next` is the largest
@@ -157,7 +157,7 @@ final class RankSummary {
     long[] b = other.steps;
     long count = count() + other.count();
     int joinError = count <= EXACT_COUNT ? 0 : target;
-    long[] out = Scratch.get().longs(Math.addExact(a.length, b.length));
+    long[] out = ThreadScratch.get().longs(Math.addExact(a.length, b.length));
     int i = 0;
     int j = 0;
     int at = -STRIDE;
@@ -257,7 +257,7 @@ final class RankSummary {
     out.writeVarint(size());
     out.writeVarint(steps[START]);
     int count = steps.length - 2 * STRIDE;
-    long[] numbers = Scratch.get().longs(count);
+    long[] numbers = ThreadScratch.get().longs(count);
     for (int at = 0; at < count; at += STRIDE) {
       long least = steps[at + STRIDE + LEAST];
       numbers[at + START] = steps[at + START] - steps[at + STRIDE + START] - 1;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Judges the records of one run. Where it cannot tell it says so; it never passes by default. */
 public final class Checker {
   /** The figures and verdicts, and what the report draws. */
-  public record Judgement(RunFigures figures, Timeline timeline) {}
+  public record Judgement(RunFigures figures, RunTimeline timeline) {}
 
   private final Findings findings = new Findings();
   private final ReceiptCheck receipts = new ReceiptCheck(findings);
@@ -123,8 +123,8 @@ public final class Checker {
     eventCheck.finish(first, last, ended && allParts);
     reads.finish(first, last);
     faults.sort(Comparator.comparing(Fact.Fault::atMs));
-    Timeline timeline =
-        new Timeline(
+    RunTimeline timeline =
+        new RunTimeline(
             began.settings(),
             began.atMs(),
             endMs,
@@ -154,8 +154,8 @@ public final class Checker {
   }
 
   /** A window is published by the time that a later one is shown, even if it was read later. */
-  private List<Timeline.Window> windows(Layout layout, long first) {
-    List<Timeline.Window> windows = new ArrayList<>();
+  private List<RunTimeline.Window> windows(Layout layout, long first) {
+    List<RunTimeline.Window> windows = new ArrayList<>();
     long shownMs = Long.MAX_VALUE;
     for (Fact.Read read : reads.firstReads().tailMap(first, true).descendingMap().values()) {
       Fact.Shown shown = Objects.requireNonNull(read.shown());
@@ -166,13 +166,13 @@ public final class Checker {
             Promise.IN_ORDER, "window " + shown.window() + " was shown before it began");
       }
       windows.add(
-          new Timeline.Window(shown.window(), windowEndMs, shownMs, shown.missingShards() == 0));
+          new RunTimeline.Window(shown.window(), windowEndMs, shownMs, shown.missingShards() == 0));
     }
     Collections.reverse(windows);
     return windows;
   }
 
-  private RunFigures figuresOf(long seed, Timeline timeline) {
+  private RunFigures figuresOf(long seed, RunTimeline timeline) {
     Histogram freshness = Timings.histogram();
     timeline.windows().forEach(window -> freshness.recordValue(Math.max(0, window.freshnessMs())));
     Histogram ackTimes = Timings.histogram();

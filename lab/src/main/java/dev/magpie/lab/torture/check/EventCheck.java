@@ -1,7 +1,7 @@
 package dev.magpie.lab.torture.check;
 
 import dev.magpie.lab.torture.history.Cell;
-import dev.magpie.lab.torture.history.Cells;
+import dev.magpie.lab.torture.history.CellSums;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.protocol.Batch;
@@ -228,7 +228,7 @@ final class EventCheck {
       if (layout.groupOf(layout.shardOf(batch.id().source(), event.merchant())) == key.group
           && open.place(layout.windowOf(event.timeMs())) == key.window) {
         account.events--;
-        account.fingerprint -= Cells.hashOf(batch, event);
+        account.fingerprint -= CellSums.hashOf(batch, event);
         doubled |= unanswered.found.get(event.index());
         unanswered.found.set(event.index());
       }

@@ -11,10 +11,10 @@ final class ProgressCheck {
   // For the fold, the append and the reader, after the deadline has passed.
   private static final long SLACK_MS = 3_000;
 
-  private final Timeline timeline;
+  private final RunTimeline timeline;
   private final Findings findings;
 
-  ProgressCheck(Timeline timeline, Findings findings) {
+  ProgressCheck(RunTimeline timeline, Findings findings) {
     this.timeline = timeline;
     this.findings = findings;
   }
@@ -23,7 +23,7 @@ final class ProgressCheck {
     if (abandonedBatches > 0) {
       broken("saving did not resume: " + abandonedBatches + " batches had no answer at the end");
     }
-    Optional<Timeline.Window> last =
+    Optional<RunTimeline.Window> last =
         timeline.windows().stream().filter(window -> window.window() >= lastWindow).findFirst();
     if (last.isEmpty()) {
       broken("publishing did not resume: window " + lastWindow + " was never shown");
@@ -47,7 +47,7 @@ final class ProgressCheck {
 
   private void checkCarriedOn(Fact.Fault fault) {
     long limitMs = Math.min(timeline.settings().partialAfterMs(), 8_000) + SLACK_MS;
-    for (Timeline.Window window : endingBetween(fault.atMs(), fault.endMs())) {
+    for (RunTimeline.Window window : endingBetween(fault.atMs(), fault.endMs())) {
       if (!window.complete() || window.freshnessMs() > limitMs) {
         broken("the close stalled under '" + fault.what() + "': " + describe(window));
       }
@@ -62,12 +62,12 @@ final class ProgressCheck {
   private void checkAdmittedGaps(Fact.Fault fault) {
     long deadlineMs = timeline.settings().partialAfterMs();
     boolean never = deadlineMs == Durations.FOREVER_MS;
-    List<Timeline.Window> due =
+    List<RunTimeline.Window> due =
         endingBetween(fault.atMs(), fault.endMs() - SLACK_MS - (never ? 0 : deadlineMs));
     if (due.isEmpty()) {
       findings.cannotTell(Promise.RESUMES, "no window was due under '" + fault.what() + "'");
     }
-    for (Timeline.Window window : due) {
+    for (RunTimeline.Window window : due) {
       if (never ? window.shownMs() < fault.endMs() : window.complete()) {
         findings.cannotTell(Promise.RESUMES, "'" + fault.what() + "' left all shards reachable");
       } else if (!never && window.freshnessMs() > deadlineMs + SLACK_MS) {
@@ -76,13 +76,13 @@ final class ProgressCheck {
     }
   }
 
-  private List<Timeline.Window> endingBetween(long fromMs, long toMs) {
+  private List<RunTimeline.Window> endingBetween(long fromMs, long toMs) {
     return timeline.windows().stream()
         .filter(window -> fromMs <= window.endMs() && window.endMs() <= toMs)
         .toList();
   }
 
-  private static String describe(Timeline.Window window) {
+  private static String describe(RunTimeline.Window window) {
     String status = window.complete() ? " was complete after " : " was partial after ";
     return "window " + window.window() + status + window.freshnessMs() + " ms";
   }

@@ -23,7 +23,7 @@ public final class ReportSvg {
   private static final String RED = "#c0262d";
 
   private final RunFigures figures;
-  private final Timeline timeline;
+  private final RunTimeline timeline;
   private final StringBuilder svg = new StringBuilder();
   private double top = 30;
 
@@ -122,7 +122,7 @@ public final class ReportSvg {
   private void freshness() {
     heading("Freshness: from a window's end to its result (red: partial)");
     double most = logPanel(figures.freshnessMs().max(), 100);
-    for (Timeline.Window window : timeline.windows()) {
+    for (RunTimeline.Window window : timeline.windows()) {
       dot(
           x(window.endMs()),
           logY(window.freshnessMs(), 100, most),

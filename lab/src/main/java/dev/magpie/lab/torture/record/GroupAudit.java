@@ -1,6 +1,6 @@
 package dev.magpie.lab.torture.record;
 
-import dev.magpie.lab.torture.history.Cells;
+import dev.magpie.lab.torture.history.CellSums;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.verify.ExactTally;
 import dev.magpie.lab.verify.GroupTally;
@@ -17,7 +17,7 @@ public final class GroupAudit implements Consumer<SavedBatch> {
   private final int group;
   private final long window;
   private final GroupTally tally;
-  private final Cells cells = new Cells();
+  private final CellSums cells = new CellSums();
 
   public GroupAudit(Layout layout, int group, WindowResult result) {
     this.layout = layout;
@@ -38,7 +38,7 @@ public final class GroupAudit implements Consumer<SavedBatch> {
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
       if (tally.add(saved, event)) {
         events++;
-        fingerprint += Cells.hashOf(batch, event);
+        fingerprint += CellSums.hashOf(batch, event);
       }
     }
     if (events > 0) {

@@ -1,7 +1,7 @@
 package dev.magpie.lab.torture.record;
 
 import dev.magpie.client.http.NodeApi;
-import dev.magpie.lab.torture.history.Cells;
+import dev.magpie.lab.torture.history.CellSums;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.lab.traffic.Traffic;
@@ -186,7 +186,7 @@ final class HttpSenders {
         Receipt receipt =
             Json.MAPPER.readValue(
                 node.send("POST", "/v1/events", Json.toBytes(body)), Receipt.class);
-        hash = Cells.hashOf(Json.toBytes(receipt));
+        hash = CellSums.hashOf(Json.toBytes(receipt));
         if (awaited) {
           receipts.acknowledged(batch, receipt);
           acknowledged.add(batch);

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.client.http.ResultStream;
-import dev.magpie.lab.torture.history.Cells;
+import dev.magpie.lab.torture.history.CellSums;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.protocol.ClusterStatus;
@@ -58,7 +58,7 @@ final class Readers {
   static Fact.Shown shown(String json) {
     byte[] bytes = json.strip().getBytes(UTF_8);
     WindowResult result = Json.read(bytes, WindowResult.class);
-    return new Fact.Shown(result.window(), Cells.hashOf(bytes), result.missingShards().size());
+    return new Fact.Shown(result.window(), CellSums.hashOf(bytes), result.missingShards().size());
   }
 
   synchronized long newest() {

@@ -5,7 +5,7 @@ import dev.magpie.client.Outcome;
 import dev.magpie.client.SentBatch;
 import dev.magpie.lab.load.AckTimes;
 import dev.magpie.lab.load.Timings;
-import dev.magpie.lab.torture.history.Cells;
+import dev.magpie.lab.torture.history.CellSums;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
 import dev.magpie.protocol.Batch;
@@ -35,7 +35,7 @@ public final class Receipts implements BatchListener {
   private final Layout layout;
   private final Duration batchInterval;
   private final Notebook notebook;
-  private final TreeMap<Long, Cells> unwritten = new TreeMap<>();
+  private final TreeMap<Long, CellSums> unwritten = new TreeMap<>();
   private final Histogram lastSecond = Timings.histogram();
   private final Histogram wholeRun = Timings.histogram();
   private long redated;
@@ -82,13 +82,13 @@ public final class Receipts implements BatchListener {
               layout.groupOf(rowStart + column));
       Share share = shares.computeIfAbsent(place, first -> new Share());
       share.events++;
-      share.fingerprint += Cells.hashOf(batch, event);
+      share.fingerprint += CellSums.hashOf(batch, event);
     }
     synchronized (this) {
       shares.forEach(
           (place, share) ->
               unwritten
-                  .computeIfAbsent(place.window, first -> new Cells())
+                  .computeIfAbsent(place.window, first -> new CellSums())
                   .add(batch.id(), place.group, null, share.events, share.fingerprint));
     }
   }
@@ -100,7 +100,7 @@ public final class Receipts implements BatchListener {
 
   /** Writes the cells of the windows before this one. */
   public void writeBefore(long window) {
-    Map<Long, Cells> due;
+    Map<Long, CellSums> due;
     synchronized (this) {
       due = new TreeMap<>(unwritten.headMap(window));
       unwritten.headMap(window).clear();

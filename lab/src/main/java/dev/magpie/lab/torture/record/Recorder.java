@@ -2,9 +2,9 @@ package dev.magpie.lab.torture.record;
 
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
-import dev.magpie.lab.load.Fleet;
 import dev.magpie.lab.load.LoadPlan;
 import dev.magpie.lab.load.Pacer;
+import dev.magpie.lab.load.SourceClients;
 import dev.magpie.lab.load.Target;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
@@ -36,7 +36,7 @@ public final class Recorder implements AutoCloseable {
   private final Receipts receipts;
   private final Readers readers;
   private final Auditor auditor;
-  private final Fleet fleet;
+  private final SourceClients fleet;
   private final Pacer pacer;
   private final HttpSenders httpSenders;
   private final WrongClocks wrongClocks;
@@ -53,7 +53,7 @@ public final class Recorder implements AutoCloseable {
     receipts = new Receipts(layout, plan.batchInterval(), notebook);
     List<URI> seedNodes = shuffled(target.ingestUrls(), seed).stream().limit(SEED_NODES).toList();
     fleet =
-        new Fleet(
+        new SourceClients(
             seedNodes,
             target.clusterId(),
             plan.mix().sources() / plan.part().count(),

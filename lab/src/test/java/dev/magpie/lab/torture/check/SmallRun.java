@@ -1,7 +1,7 @@
 package dev.magpie.lab.torture.check;
 
 import dev.magpie.lab.load.Part;
-import dev.magpie.lab.torture.history.Cells;
+import dev.magpie.lab.torture.history.CellSums;
 import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.record.GroupAudit;
 import dev.magpie.lab.torture.record.Notebook;
@@ -157,7 +157,7 @@ final class SmallRun {
 
   private static Fact.Shown shownOf(WindowResult result) {
     return new Fact.Shown(
-        result.window(), Cells.hashOf(Json.toBytes(result)), result.missingShards().size());
+        result.window(), CellSums.hashOf(Json.toBytes(result)), result.missingShards().size());
   }
 
   /** Exact, for whatever the logs hold. */

@@ -71,7 +71,7 @@ final class Gate implements HeldBytes.Holder {
   private final CompletableFuture<Void> ended;
   private final Port port;
   private final @Nullable Tokens tokens;
-  private final Runnable leaveLobby;
+  private final Runnable leaveLimiter;
   private HeldBytes.Holder undecoded = () -> 0;
   private final Set<Scope> used = EnumSet.noneOf(Scope.class);
   private Tokens.@Nullable Pass pass;
@@ -84,13 +84,13 @@ final class Gate implements HeldBytes.Holder {
     this.port = port;
     if (port.security == null) {
       tokens = null;
-      leaveLobby = () -> {};
+      leaveLimiter = () -> {};
     } else {
       TlsOnly first = new TlsOnly(port.security.tls(), handshakes);
       undecoded = first;
       channel.pipeline().addFirst(first);
       tokens = port.security.tokens();
-      leaveLobby = port.strangers.enter(channel);
+      leaveLimiter = port.strangers.enter(channel);
     }
   }
 
@@ -102,7 +102,7 @@ final class Gate implements HeldBytes.Holder {
       takeShare(scope, Caller.of(checked.grant().token(), channel.remoteAddress()));
       pass = checked;
       refused = false;
-      leaveLobby.run();
+      leaveLimiter.run();
     }
   }
 

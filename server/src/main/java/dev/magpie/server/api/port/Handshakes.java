@@ -23,7 +23,7 @@ final class Handshakes {
   private static final long MIN_TURN_NANOS = 5_000_000;
 
   private final EventExecutor loop;
-  // By order of arrival. The lobby bounds their number, and for how long they wait.
+  // By order of arrival. HandshakeLimiter bounds their number, and how long they wait.
   private final TreeMap<Long, Runnable> waiting = new TreeMap<>();
   private long arrivals;
   private boolean turnDue;

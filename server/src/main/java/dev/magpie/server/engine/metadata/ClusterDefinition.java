@@ -24,7 +24,7 @@ record ClusterDefinition(
     StorageKind storage,
     long regionHashKey) {
 
-  /** All that the charters of every format have in common. */
+  /** All that the definitions of every format have in common. */
   record Head(int format) {}
 
   static ClusterDefinition read(byte[] json) throws JoinRefused {
@@ -36,7 +36,7 @@ record ClusterDefinition(
     return Json.read(json, Head.class).format();
   }
 
-  /** The same charter in another format. */
+  /** The same definition in another format. */
   static byte[] inFormat(int format, Document stored) {
     return Json.toBytes(Json.read(stored.bytes(), ObjectNode.class).put("format", format));
   }

@@ -19,10 +19,10 @@ import org.apache.zookeeper.data.Stat;
 
 /** The metadata that Magpie 0.3 kept in an external ZooKeeper. Its calls block. */
 final class ExternalZooKeeper implements AutoCloseable {
-  // The last format that could be kept there. A node of it refuses a charter of any other.
+  // The last format that could be kept there. A node of it refuses a definition of any other.
   private static final int FORMAT = 8;
   private static final int FENCED = FORMAT + 1;
-  private static final String CHARTER = "/" + Metadata.CHARTER;
+  private static final String DEFINITION = "/" + Metadata.DEFINITION;
   private static final int CONNECT_MS = 15_000;
   // The session of a node that was killed outlasts it.
   private static final long SESSIONS_END_MS = 30_000;
@@ -45,32 +45,34 @@ final class ExternalZooKeeper implements AutoCloseable {
     }
   }
 
-  static String clusterIdIn(byte[] charter) {
-    return Json.read(charter, ObjectNode.class).path("cluster_id").asText();
+  static String clusterIdIn(byte[] definition) {
+    return Json.read(definition, ObjectNode.class).path("cluster_id").asText();
   }
 
   String clusterId() throws IOException {
-    if (call(() -> curator.checkExists().forPath(CHARTER)) == null) {
+    if (call(() -> curator.checkExists().forPath(DEFINITION)) == null) {
       throw new IOException("the ZooKeeper at " + address + " holds no cluster under that path");
     }
-    return clusterIdIn(call(() -> curator.getData().forPath(CHARTER)));
+    return clusterIdIn(call(() -> curator.getData().forPath(DEFINITION)));
   }
 
   /**
    * Keeps the old release from starting here again, since whatever it saved would be left behind.
-   * That is the only change to the source. Gives the charter as it was.
+   * That is the only change to the source. Gives the definition as it was.
    */
   byte[] fence() throws JoinRefused, IOException, InterruptedException {
     awaitNoNodes();
-    ObjectNode charter =
-        Json.read(call(() -> curator.getData().forPath(CHARTER)), ObjectNode.class);
-    int format = charter.path("format").asInt();
+    ObjectNode definition =
+        Json.read(call(() -> curator.getData().forPath(DEFINITION)), ObjectNode.class);
+    int format = definition.path("format").asInt();
     if (format != FORMAT && format != FENCED) {
       throw new JoinRefused("that cluster has format " + format + ", and only 0.3's can be moved");
     }
-    call(() -> curator.setData().forPath(CHARTER, Json.toBytes(charter.put("format", FENCED))));
+    call(
+        () ->
+            curator.setData().forPath(DEFINITION, Json.toBytes(definition.put("format", FENCED))));
     awaitNoNodes();
-    return Json.toBytes(charter.put("format", FORMAT));
+    return Json.toBytes(definition.put("format", FORMAT));
   }
 
   void awaitNoNodes() throws IOException, InterruptedException {
@@ -89,13 +91,13 @@ final class ExternalZooKeeper implements AutoCloseable {
   }
 
   /**
-   * All but the charter, by their paths below the root, and each folder before its content. Call it
-   * after {@link #fence}, whose write has brought this session up to date.
+   * All but the definition, by their paths below the root, and each folder before its content. Call
+   * it after {@link #fence}, whose write has brought this session up to date.
    */
   Map<String, Document> entries() throws IOException {
     Map<String, Document> entries = new LinkedHashMap<>();
     collect("", entries);
-    entries.remove(Metadata.CHARTER);
+    entries.remove(Metadata.DEFINITION);
     // It was written only to read ZooKeeper's clock.
     entries.remove("clock");
     return entries;

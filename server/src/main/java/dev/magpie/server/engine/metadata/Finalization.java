@@ -17,9 +17,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Raises the cluster's format to the newest that its members know, if all are up and agree on it.
  *
- * <p>A node may be going back to the earlier release at that very moment. So the charter changes
- * only if no member has started since it was asked, and a node reads the charter again after it has
- * recorded its start.
+ * <p>A node may be going back to the earlier release at that very moment. So the definition changes
+ * only if no member has started since it was asked, and a node reads the definition again after it
+ * has recorded its start.
  */
 final class Finalization {
   private Finalization() {}
@@ -27,28 +27,28 @@ final class Finalization {
   /** Gives the format that is then in force, or fails with a {@link Refusal}. */
   static CompletableFuture<Integer> run(Store store) {
     return store
-        .readLatest(Metadata.CHARTER)
+        .readLatest(Metadata.DEFINITION)
         .thenCompose(
-            charter ->
+            definition ->
                 store
                     .children(StoredDirectory.MEMBERS)
-                    .thenCompose(members -> raise(store, charter, members)));
+                    .thenCompose(members -> raise(store, definition, members)));
   }
 
   private static CompletableFuture<Integer> raise(
-      Store store, Document charter, List<String> members) {
+      Store store, Document definition, List<String> members) {
     return store
         .readAll(Presence.STARTS, members)
         .thenCompose(
             starts ->
                 store
                     .readAll(StoredDirectory.PRESENT, members)
-                    .thenCompose(runs -> raise(store, charter, agreedFormat(runs), starts)));
+                    .thenCompose(runs -> raise(store, definition, agreedFormat(runs), starts)));
   }
 
   private static CompletableFuture<Integer> raise(
-      Store store, Document charter, int format, Map<String, Document> starts) {
-    int inForce = ClusterDefinition.formatOf(charter.bytes());
+      Store store, Document definition, int format, Map<String, Document> starts) {
+    int inForce = ClusterDefinition.formatOf(definition.bytes());
     if (format <= inForce) {
       return completedFuture(inForce);
     }
@@ -57,9 +57,9 @@ final class Finalization {
     return store
         .writeIf(
             unchanged,
-            Metadata.CHARTER,
-            ClusterDefinition.inFormat(format, charter),
-            charter.version())
+            Metadata.DEFINITION,
+            ClusterDefinition.inFormat(format, definition),
+            definition.version())
         .thenApply(
             written -> {
               if (!written) {

@@ -37,10 +37,10 @@ public final class Metadata implements AutoCloseable {
   public static final String MEMBERS_PATH = StoreSession.OWN_ROOT + "/" + StoredDirectory.MEMBERS;
 
   private static final Logger LOG = LoggerFactory.getLogger(Metadata.class);
-  static final String CHARTER = "charter";
+  static final String DEFINITION = "charter";
 
   /** Where a voter finds the cluster's id in its own database. */
-  public static final String CHARTER_PATH = StoreSession.OWN_ROOT + "/" + CHARTER;
+  public static final String DEFINITION_PATH = StoreSession.OWN_ROOT + "/" + DEFINITION;
 
   private static final long RETRY_MS = 100;
   private static final long TEND_MS = 250;
@@ -52,7 +52,7 @@ public final class Metadata implements AutoCloseable {
 
   private final NodeConfig config;
   private final Store store;
-  private final ClusterDefinition charter;
+  private final ClusterDefinition definition;
   private final KeptFile identityFile;
   private final FirstStart firstStart;
   private final Presence presence;
@@ -76,20 +76,20 @@ public final class Metadata implements AutoCloseable {
       NodeConfig config,
       Peers peers,
       Store store,
-      ClusterDefinition charter,
+      ClusterDefinition definition,
       KeptFile identityFile,
       FirstStart firstStart) {
     this.config = config;
     this.store = store;
-    this.charter = charter;
+    this.definition = definition;
     this.identityFile = identityFile;
     this.firstStart = firstStart;
-    clustersFormat = charter.format();
+    clustersFormat = definition.format();
     presence = new Presence(store, peers, config.self());
     directory = new StoredDirectory(store, config.id(), presence);
     store.wentBack().thenRun(() -> evicted.complete(new JoinRefused(WENT_BACK)));
     regions =
-        new StoredRegions(store, this::regionLimit, this::windowLifeMs, charter.regionHashKey());
+        new StoredRegions(store, this::regionLimit, this::windowLifeMs, definition.regionHashKey());
     documents = new StoredDocuments(store);
     watcher =
         new ViewWatcher(
@@ -100,8 +100,8 @@ public final class Metadata implements AutoCloseable {
                 regions::heard,
                 StoredDirectory.GUIDANCE,
                 directory::heardOfGuidance,
-                CHARTER,
-                this::heardOfCharter));
+                DEFINITION,
+                this::heardOfDefinition));
   }
 
   /**
@@ -149,16 +149,16 @@ public final class Metadata implements AutoCloseable {
     UpgradeFromFormat8 upgrade = new UpgradeFromFormat8(peers);
     Store store = new Store(new StoreSession(config, voters));
     try {
-      ClusterDefinition found = persist(() -> charter(store, config, identity, firstWindow));
+      ClusterDefinition found = persist(() -> definition(store, config, identity, firstWindow));
       if (!migrating) {
         found.storage().requireEmbedded();
       }
       found.admit(config.settings(), StorageKind.of(config));
-      ClusterDefinition charter = persist(() -> upgrade.raiseCluster(store, found, voters));
-      Metadata metadata = new Metadata(config, peers, store, charter, identityFile, firstStart);
+      ClusterDefinition definition = persist(() -> upgrade.raiseCluster(store, found, voters));
+      Metadata metadata = new Metadata(config, peers, store, definition, identityFile, firstStart);
       metadata.stamped = identity.isPresent();
-      metadata.format = identity.map(Identity::format).orElse(charter.format());
-      store.admitSessionsBy(CHARTER, metadata::isOurCharter);
+      metadata.format = identity.map(Identity::format).orElse(definition.format());
+      store.admitSessionsBy(DEFINITION, metadata::isOurDefinition);
       metadata.enter(voters, seats);
       return metadata;
     } catch (JoinRefused | InterruptedException | RuntimeException e) {
@@ -167,22 +167,24 @@ public final class Metadata implements AutoCloseable {
     }
   }
 
-  /** Null if this entry is not a charter of our format. */
-  public static @Nullable String clusterIdIn(byte[] charter) {
+  /** Null if this entry is not a definition of our format. */
+  public static @Nullable String clusterIdIn(byte[] definition) {
     try {
-      return ClusterDefinition.read(charter).clusterId();
+      return ClusterDefinition.read(definition).clusterId();
     } catch (JoinRefused | RuntimeException ofAnotherFormat) {
       return null;
     }
   }
 
-  /** Whether this is the charter of a single node with one copy, which cannot become a cluster. */
-  public static boolean keepsOneCopy(byte[] charter) throws JoinRefused {
-    return ClusterDefinition.read(charter).storage().copies() == 1;
+  /**
+   * Whether this is the definition of a single node with one copy, which cannot become a cluster.
+   */
+  public static boolean keepsOneCopy(byte[] definition) throws JoinRefused {
+    return ClusterDefinition.read(definition).storage().copies() == 1;
   }
 
   public String clusterId() {
-    return charter.clusterId();
+    return definition.clusterId();
   }
 
   /**
@@ -199,7 +201,7 @@ public final class Metadata implements AutoCloseable {
   }
 
   public long firstWindow() {
-    return charter.firstWindow();
+    return definition.firstWindow();
   }
 
   public Directory directory() {
@@ -247,12 +249,12 @@ public final class Metadata implements AutoCloseable {
     store.session().close();
   }
 
-  private static ClusterDefinition charter(
+  private static ClusterDefinition definition(
       Store store, NodeConfig config, Optional<Identity> identity, LongSupplier firstWindow)
       throws JoinRefused, ExecutionException, InterruptedException {
-    Document stored = store.readLatest(CHARTER).get();
+    Document stored = store.readLatest(DEFINITION).get();
     if (!stored.exists() && identity.isEmpty()) {
-      // The charter comes last: whoever finds it can count on the folders.
+      // The definition comes last: whoever finds it can count on the folders.
       for (String folder :
           List.of(
               StoredDirectory.MEMBERS,
@@ -264,18 +266,18 @@ public final class Metadata implements AutoCloseable {
       ClusterDefinition proposal =
           ClusterDefinition.found(
               config.settings(), StorageKind.of(config), firstWindow.getAsLong());
-      store.write(CHARTER, Json.toBytes(proposal), Documents.ABSENT).get();
-      stored = store.read(CHARTER).get();
+      store.write(DEFINITION, Json.toBytes(proposal), Documents.ABSENT).get();
+      stored = store.read(DEFINITION).get();
     }
     if (identity.isPresent()) {
       requireCluster(config, identity.get().clusterId(), stored);
     } else if (!stored.exists()) {
-      throw new JoinRefused("the metadata store took no charter");
+      throw new JoinRefused("the metadata store took no definition of the cluster");
     }
     return ClusterDefinition.read(stored.bytes());
   }
 
-  private boolean isOurCharter(Document stored) {
+  private boolean isOurDefinition(Document stored) {
     try {
       requireCluster(config, clusterId(), stored);
       return true;
@@ -285,8 +287,8 @@ public final class Metadata implements AutoCloseable {
     }
   }
 
-  private void heardOfCharter(Document stored) {
-    if (isOurCharter(stored)) {
+  private void heardOfDefinition(Document stored) {
+    if (isOurDefinition(stored)) {
       clustersFormat = ClusterDefinition.formatOf(stored.bytes());
     }
   }
@@ -315,7 +317,7 @@ public final class Metadata implements AutoCloseable {
     persist(() -> presence.hold(stamped));
     // An upgrade may have been finalized before this start was recorded.
     clustersFormat =
-        persist(() -> ClusterDefinition.read(store.read(CHARTER).get().bytes())).format();
+        persist(() -> ClusterDefinition.read(store.read(DEFINITION).get().bytes())).format();
     // On older metadata the starts are counted anew.
     stamped &= presence.start() >= first;
     persist(

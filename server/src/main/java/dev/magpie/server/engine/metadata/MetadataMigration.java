@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What {@code magpie migrate} does to the voters' metadata. Each of its two parts ends with a write
- * of the charter, before which no node can join. All calls wait for a quorum.
+ * of the definition, before which no node can join. All calls wait for a quorum.
  */
 public final class MetadataMigration implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataMigration.class);
@@ -36,21 +36,21 @@ public final class MetadataMigration implements AutoCloseable {
   }
 
   public boolean hasCluster() throws JoinRefused, InterruptedException {
-    return charter().exists();
+    return definition().exists();
   }
 
   /** Whether the cluster's logs are still those in an external BookKeeper. */
   public boolean namesBookKeeper() throws JoinRefused, InterruptedException {
-    return Json.read(charter().bytes(), ObjectNode.class).path("storage").hasNonNull(BOOKKEEPER);
+    return Json.read(definition().bytes(), ObjectNode.class).path("storage").hasNonNull(BOOKKEEPER);
   }
 
   /** Call once all logs are in the cluster's own storage. */
   public void forgetBookKeeper() throws JoinRefused, InterruptedException {
     while (namesBookKeeper()) {
-      Document old = charter();
+      Document old = definition();
       ObjectNode fields = Json.read(old.bytes(), ObjectNode.class);
       fields.withObjectProperty("storage").remove(BOOKKEEPER);
-      persist(() -> store.write(Metadata.CHARTER, Json.toBytes(fields), old.version()).get());
+      persist(() -> store.write(Metadata.DEFINITION, Json.toBytes(fields), old.version()).get());
     }
   }
 
@@ -65,17 +65,17 @@ public final class MetadataMigration implements AutoCloseable {
       Optional<String> ours = Identity.of(config.dataDir()).map(Identity::clusterId);
       requireCluster(clusterId, ours, config.dataDir() + " belongs to");
       if (!hasCluster()) {
-        byte[] charter = source.fence();
+        byte[] definition = source.fence();
         Map<String, Document> entries = source.entries();
         persist(() -> store.makeFolder(StoredDocuments.FOLDER).get());
         for (Map.Entry<String, Document> entry : entries.entrySet()) {
           persist(() -> copy(entry.getKey(), entry.getValue()));
         }
         source.awaitNoNodes();
-        persist(() -> copy(Metadata.CHARTER, new Document(charter, 0)));
+        persist(() -> copy(Metadata.DEFINITION, new Document(definition, 0)));
         LOG.info("Copied {} entries of cluster {} to the voters", entries.size() + 1, clusterId);
       }
-      String held = ExternalZooKeeper.clusterIdIn(charter().bytes());
+      String held = ExternalZooKeeper.clusterIdIn(definition().bytes());
       requireCluster(clusterId, Optional.of(held), "the voters hold");
     }
   }
@@ -115,8 +115,8 @@ public final class MetadataMigration implements AutoCloseable {
     return true;
   }
 
-  private Document charter() throws JoinRefused, InterruptedException {
-    return persist(() -> store.readLatest(Metadata.CHARTER).get());
+  private Document definition() throws JoinRefused, InterruptedException {
+    return persist(() -> store.readLatest(Metadata.DEFINITION).get());
   }
 
   @Override

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Where a cluster's logs are kept, and whether they have more than one copy. That never changes.
  *
  * @param copies 1, or 3 for any greater number
- * @param bookkeeperRoot set in the charter of a cluster that Magpie 0.3 ran on an external
+ * @param bookkeeperRoot set in the definition of a cluster that Magpie 0.3 ran on an external
  *     BookKeeper, until {@code magpie migrate} has moved its logs
  */
 record StorageKind(int copies, @Nullable String bookkeeperRoot) {

@@ -69,17 +69,19 @@ public final class UpgradeFromFormat8 {
     LOG.info("{} is now in format {}", config.dataDir(), TO);
   }
 
-  /** Returns the charter once it is no longer of format 8. Any node may be the one to raise it. */
+  /**
+   * Returns the definition once it is no longer of format 8. Any node may be the one to raise it.
+   */
   ClusterDefinition raiseCluster(
       Store store, ClusterDefinition known, Supplier<List<Endpoint>> voters)
       throws JoinRefused, ExecutionException, InterruptedException {
-    ClusterDefinition charter = known;
-    while (appliesTo(charter.format())) {
+    ClusterDefinition definition = known;
+    while (appliesTo(definition.format())) {
       // A node of format 9 announces itself only afterwards, so these are all old.
       List<String> present = store.children(StoredDirectory.PRESENT).get();
-      Document stored = store.readLatest(Metadata.CHARTER).get();
-      charter = ClusterDefinition.read(stored.bytes());
-      if (!appliesTo(charter.format())) {
+      Document stored = store.readLatest(Metadata.DEFINITION).get();
+      definition = ClusterDefinition.read(stored.bytes());
+      if (!appliesTo(definition.format())) {
         break;
       }
       List<Endpoint> all = voters.get();
@@ -89,12 +91,12 @@ public final class UpgradeFromFormat8 {
       } else if (answering(all, Objects::isNull).size() <= all.size() / 2) {
         waitFor("most voters to be upgraded");
       } else if (store
-          .write(Metadata.CHARTER, ClusterDefinition.inFormat(TO, stored), stored.version())
+          .write(Metadata.DEFINITION, ClusterDefinition.inFormat(TO, stored), stored.version())
           .get()) {
         LOG.info("The cluster is now in format {}", TO);
       }
     }
-    return charter;
+    return definition;
   }
 
   private static boolean isOfAnOldNode(@Nullable Throwable failure) {

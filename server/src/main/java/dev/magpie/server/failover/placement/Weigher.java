@@ -61,7 +61,7 @@ public final class Weigher {
   private final Context context;
   private final Loop loop;
   private final int groups;
-  private final ScatterGather<Counts> canvass;
+  private final ScatterGather<Counts> scatterGather;
   private final Handicaps handicaps = new Handicaps();
   private final Map<Integer, Reading> readings = new HashMap<>();
   private final Map<Integer, Double> rates = new HashMap<>();
@@ -72,7 +72,8 @@ public final class Weigher {
     this.context = context;
     this.loop = loop;
     this.groups = context.layout().groups();
-    this.canvass = new ScatterGather<>(context.peers(), context.directory(), ASK_MS, Count::new);
+    this.scatterGather =
+        new ScatterGather<>(context.peers(), context.directory(), ASK_MS, Count::new);
   }
 
   /**
@@ -94,7 +95,7 @@ public final class Weigher {
                       IntStream.range(0, weigher.groups).mapToLong(events).boxed().toList(),
                       processors.busy());
               return weigher
-                  .canvass
+                  .scatterGather
                   .answer(context.self(), own, count.others())
                   .thenApply(AllCounts::new);
             });
@@ -121,7 +122,7 @@ public final class Weigher {
     }
     List<String> owners = view.owners().values().stream().map(Ownership::owner).distinct().toList();
     loop.after(
-        canvass.ask(owners),
+        scatterGather.ask(owners),
         replies -> {
           for (int group = 0; group < groups; group++) {
             Ownership ownership = view.owners().get(Context.groupLog(group));

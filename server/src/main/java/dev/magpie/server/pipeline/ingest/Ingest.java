@@ -49,7 +49,7 @@ public final class Ingest {
   private final Groups groups;
   private final RegionRegistry regions;
   private final OwnerRoutes routes;
-  private final List<BatchForwarder> couriers;
+  private final List<BatchForwarder> forwarders;
   private final SizeCheck sizes;
   private volatile IngestNodes ingestNodes;
 
@@ -61,7 +61,7 @@ public final class Ingest {
     this.routes = new OwnerRoutes(context, loops.get(0));
     this.sizes = new SizeCheck(context, routes);
     this.ingestNodes = IngestNodes.of(context.directory().view());
-    this.couriers =
+    this.forwarders =
         IntStream.range(0, layout.groups())
             .mapToObj(
                 group ->
@@ -461,16 +461,16 @@ public final class Ingest {
   }
 
   private CompletableFuture<OpenWindows> savePiece(Piece piece) {
-    BatchForwarder courier = couriers.get(piece.group());
+    BatchForwarder forwarder = forwarders.get(piece.group());
     if (!groups.runs(piece.group())) {
-      return courier.deliver(piece.batch());
+      return forwarder.deliver(piece.batch());
     }
     return groups
         .save(piece.group(), piece.batch())
         .exceptionallyCompose(
             failure ->
                 Loop.cause(failure) instanceof Refusal refusal && refusal.status() == Refusal.MOVED
-                    ? courier.deliver(piece.batch())
+                    ? forwarder.deliver(piece.batch())
                     : CompletableFuture.failedFuture(failure));
   }
 

@@ -73,7 +73,7 @@ public final class Publisher {
   private final Reservation reservation;
   private final LoggedBaseline usual;
   // Consecutive windows, of which the first is the next to publish.
-  private final Deque<WindowCollector> gatherings = new ArrayDeque<>();
+  private final Deque<WindowCollector> collectors = new ArrayDeque<>();
   // For each group, since when it could have been delivering the next window to publish.
   private final long[] awaitedSinceMs;
   // For each group, when it last showed that it is at work, on that window or a later one.
@@ -223,20 +223,20 @@ public final class Publisher {
   private void advance() {
     long due = layout.windowOf(context.timeMs() + HEAD_START_MS);
     while (nextToGather < due
-        && gatherings.size() < FoldLimits.of(context).windowsAtOnce()
+        && collectors.size() < FoldLimits.of(context).windowsAtOnce()
         && hasRoomFor(due - nextToGather)
         && ration.take()) {
       gatheredMs = loop.nowMs();
       long window = nextToGather++;
       awaitAfresh();
-      gatherings.addLast(
+      collectors.addLast(
           new WindowCollector(
               context, loop, window, groups -> arrived(window, groups), this::progressed));
       if (loop.nowMs() < hedgeFromMs) {
-        gatherings.getLast().leaveToOwners(hedgeFromMs - loop.nowMs());
+        collectors.getLast().leaveToOwners(hedgeFromMs - loop.nowMs());
       }
     }
-    WindowCollector next = gatherings.peekFirst();
+    WindowCollector next = collectors.peekFirst();
     if (next != null && !folding) {
       next.becomeNext();
     }
@@ -245,13 +245,13 @@ public final class Publisher {
         && reservation.covers(next.window())
         && !next.awaitsLargeParts()
         && hasWaitedEnough(next)) {
-      publish(gatherings.removeFirst());
+      publish(collectors.removeFirst());
     }
-    gatherings.forEach(WindowCollector::pursue);
+    collectors.forEach(WindowCollector::pursue);
     // A result is small beside its parts, so a link may carry the one and not the others.
-    boolean unheard = gatherings.stream().anyMatch(WindowCollector::isUnheard);
+    boolean unheard = collectors.stream().anyMatch(WindowCollector::isUnheard);
     term.setHindrance(unheard ? "the owners' parts do not arrive" : null);
-    feed.setWaitingFor(gatherings.stream().limit(1).flatMap(this::explainWait).toList());
+    feed.setWaitingFor(collectors.stream().limit(1).flatMap(this::explainWait).toList());
   }
 
   /** The groups serve, so nothing else shows why results stand still. */
@@ -274,7 +274,7 @@ public final class Publisher {
 
   /** Groups that are silent may be waiting for the very disks that the result would need. */
   private boolean doubtsTheDisks() {
-    WindowCollector next = gatherings.peekFirst();
+    WindowCollector next = collectors.peekFirst();
     return next != null
         && next.missingGroups().stream()
             .anyMatch(group -> isOverdue(group, next, context.partialAfterMs() / 4))
@@ -317,7 +317,7 @@ public final class Publisher {
   }
 
   private boolean owesPartBefore(long window, int group) {
-    return gatherings.stream()
+    return collectors.stream()
         .anyMatch(earlier -> earlier.window() < window && earlier.missingGroups().contains(group));
   }
 
@@ -347,14 +347,14 @@ public final class Publisher {
             || waitedMs - partialAfterMs >= context.maxWaitMs());
   }
 
-  private void publish(WindowCollector gathering) {
-    long window = gathering.window();
-    List<WindowPart> parts = gathering.parts();
-    if (!gathering.missingGroups().isEmpty()) {
-      LOG.warn("Publishing window {} without groups {}", window, gathering.missingGroups());
+  private void publish(WindowCollector collector) {
+    long window = collector.window();
+    List<WindowPart> parts = collector.parts();
+    if (!collector.missingGroups().isEmpty()) {
+      LOG.warn("Publishing window {} without groups {}", window, collector.missingGroups());
     }
-    gathering.missingGroups().stream()
-        .filter(gathering::hasLost)
+    collector.missingGroups().stream()
+        .filter(collector::hasLost)
         .forEach(group -> lossPassedMs[group] = loop.nowMs());
     folding = true;
     term.after(
@@ -364,11 +364,11 @@ public final class Publisher {
             overflow.put(
                 prepared.json(),
                 prepared.summary().inline().length + prepared.baseline().length,
-                ref -> append(gathering, prepared, ref)));
+                ref -> append(collector, prepared, ref)));
   }
 
-  private void append(WindowCollector gathering, Prepared prepared, Overflow.Ref chunks) {
-    long window = gathering.window();
+  private void append(WindowCollector collector, Prepared prepared, Overflow.Ref chunks) {
+    long window = collector.window();
     byte[] json = prepared.json();
     if (window != context.firstWindow() + term.nextIndex()) {
       throw new IllegalStateException("window " + window + " is out of order");
@@ -376,7 +376,7 @@ public final class Publisher {
     if (!reservation.covers(window)) {
       throw new IllegalStateException("window " + window + " is not reserved");
     }
-    explainIfLate(gathering);
+    explainIfLate(collector);
     ResultEntry.Head head = expiry.head(ration.spell());
     LoggedBaseline.Ref baseline = usual.refFor(window, prepared.baseline(), head.expired());
     feed.learnLimits(window, usual.baseline().limits());
@@ -391,11 +391,11 @@ public final class Publisher {
     tick();
   }
 
-  private void explainIfLate(WindowCollector gathering) {
-    long ageMs = context.timeMs() - layout.endOf(gathering.window());
+  private void explainIfLate(WindowCollector collector) {
+    long ageMs = context.timeMs() - layout.endOf(collector.window());
     // Not for each window of a backlog.
     if (ageMs > context.graceMs() + LATE_MS && ageMs < layout.windowMs()) {
-      LOG.info("Window {} ended {} ms ago. {}", gathering.window(), ageMs, gathering.account());
+      LOG.info("Window {} ended {} ms ago. {}", collector.window(), ageMs, collector.account());
     }
   }
 

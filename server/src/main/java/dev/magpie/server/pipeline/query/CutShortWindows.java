@@ -7,7 +7,7 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.pipeline.publish.ResultFeed;
-import dev.magpie.server.pipeline.rollup.Span;
+import dev.magpie.server.pipeline.rollup.WindowRuns;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.RangeSummary.Run;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class CutShortWindows {
   private long next;
 
   private CutShortWindows(
-      Span span, ResultFeed feed, Loop loop, Executor threads, BooleanSupplier hasEnded) {
+      WindowRuns span, ResultFeed feed, Loop loop, Executor threads, BooleanSupplier hasEnded) {
     this.feed = feed;
     this.loop = loop;
     this.threads = threads;
@@ -42,7 +42,7 @@ final class CutShortWindows {
 
   /** Call it on the loop. It completes there, or never if the query ends before. */
   static CompletableFuture<List<Run>> in(
-      Span span, ResultFeed feed, Loop loop, Executor threads, BooleanSupplier hasEnded) {
+      WindowRuns span, ResultFeed feed, Loop loop, Executor threads, BooleanSupplier hasEnded) {
     CutShortWindows search = new CutShortWindows(span, feed, loop, threads, hasEnded);
     search.take(List.of());
     return search.outcome;

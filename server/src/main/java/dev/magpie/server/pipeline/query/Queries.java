@@ -14,7 +14,7 @@ import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.Results;
 import dev.magpie.server.pipeline.rollup.LatencyQuestion;
-import dev.magpie.server.pipeline.rollup.Span;
+import dev.magpie.server.pipeline.rollup.WindowRuns;
 import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.counter.TopKeys;
 import java.util.List;
@@ -54,7 +54,7 @@ public final class Queries {
   /** Both ends are included. Complete or cancel the future to stop the query on all nodes. */
   public CompletableFuture<QueryAnswer> ask(
       long from, long to, EventFilter filter, LatencyQuestion latencies) {
-    Span.checkStart(from, context.layout());
+    WindowRuns.checkStart(from, context.layout());
     if (!running.tryAcquire()) {
       throw Refusal.overloaded("this node is running " + MAX_RUNNING + " queries already");
     }
@@ -91,7 +91,7 @@ public final class Queries {
 
   private QueryAnswer answerOf(
       QueryRun.Covered covered, QuerySummary root, LatencyQuestion latencies) {
-    Span span = covered.span();
+    WindowRuns span = covered.span();
     List<Rollup.Missing> missing = span.missing(covered.gaps());
     TopKeys merchants = root.topMerchants(WindowResult.TOP);
     TopKeys sources = root.topSources(WindowResult.TOP);
@@ -104,7 +104,7 @@ public final class Queries {
         Rollup.statusOf(missing),
         span.windowsWithout(missing),
         missing,
-        Span.windowsOf(covered.cutShort()),
+        WindowRuns.windowsOf(covered.cutShort()),
         root.events(),
         root.redated(),
         root.sampled(),

@@ -11,7 +11,7 @@ import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.pipeline.publish.ResultFeed;
-import dev.magpie.server.pipeline.rollup.Span;
+import dev.magpie.server.pipeline.rollup.WindowRuns;
 import dev.magpie.server.pipeline.shard.WindowEntries;
 import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.RangeSummary.Run;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryRun {
   /** The windows that the parts speak of. */
-  record Covered(Span span, List<Gap> gaps, List<Run> cutShort) {}
+  record Covered(WindowRuns span, List<Gap> gaps, List<Run> cutShort) {}
 
   /** A group that fails for so long is left out. A takeover takes less. */
   private static final long PATIENCE_MS = 5000;
@@ -65,14 +65,16 @@ final class QueryRun {
 
   /** Completes once the fold has all parts, and never if the query ends before that. */
   CompletableFuture<Covered> scan(long from, long to, long latest) {
-    Span published = Span.of(from, to, context.firstWindow(), feed.oldestKept(), latest);
+    WindowRuns published =
+        WindowRuns.of(from, to, context.firstWindow(), feed.oldestKept(), latest);
     List<GroupScan> groups =
         groupsToScan().mapToObj(group -> new GroupScan(group, published)).toList();
     // A window has expired as soon as one group has trimmed it, so all are asked before any scans.
     return Futures.valuesOf(groups.stream().map(GroupScan::oldestKept).toList())
         .thenCompose(
             oldest -> {
-              Span span = Span.of(from, to, context.firstWindow(), Collections.max(oldest), latest);
+              WindowRuns span =
+                  WindowRuns.of(from, to, context.firstWindow(), Collections.max(oldest), latest);
               CompletableFuture<Void> scanned =
                   Futures.allOrFirstFailure(
                       groups.stream().map(group -> group.scanFrom(span.keptFrom())).toList());
@@ -106,7 +108,7 @@ final class QueryRun {
     private int failures;
     private long failingSinceMs;
 
-    GroupScan(int group, Span span) {
+    GroupScan(int group, WindowRuns span) {
       this.group = group;
       this.next = span.keptFrom();
       this.last = span.keptEnd() - 1;

@@ -16,7 +16,7 @@ record Grid(long step, List<FixedRange> parts, LongUnaryOperator pointOf) {
   static final int MAX_POINTS = 400;
 
   /** Of the lowest level that is long enough, and makes few enough points. */
-  static Grid of(Span span, Step least, Hours hours) {
+  static Grid of(WindowRuns span, Step least, Hours hours) {
     if (least.inHours() && !hours.allHaveWindows()) {
       throw Refusal.invalid("step", "must be a number, since windows are longer than an hour");
     }

@@ -19,7 +19,7 @@ public record LatencyBuckets(Map<String, List<Long>> byRegion) {
   public static final List<Integer> LIMITS_MS =
       List.of(5, 10, 25, 50, 100, 250, 500, 1000, 2500, 5000, 10_000);
 
-  record Of(Span span) implements Question<LatencyBuckets> {
+  record Of(WindowRuns span) implements Question<LatencyBuckets> {
     @Override
     public CompletableFuture<LatencyBuckets> answer(Context context, ArchiveWalk walk) {
       LatencyBuckets sum = new LatencyBuckets(new TreeMap<>());

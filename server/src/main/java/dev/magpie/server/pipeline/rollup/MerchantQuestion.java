@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One merchant's count over time. Bounds of disjoint windows add, so no summaries are merged here.
  */
-record MerchantQuestion(Span span, String merchant, Step leastStep)
+record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
     implements Question<MerchantHistory> {
   @Override
   public CompletableFuture<MerchantHistory> answer(Context context, ArchiveWalk walk) {
@@ -101,7 +101,7 @@ record MerchantQuestion(Span span, String merchant, Step leastStep)
         Rollup.statusOf(missing),
         span.windowsWithout(missing),
         missing,
-        Span.windowsOf(cutShort),
+        WindowRuns.windowsOf(cutShort),
         step,
         points.stream().mapToLong(Point::count).sum(),
         points.stream().mapToLong(Point::lower).sum(),

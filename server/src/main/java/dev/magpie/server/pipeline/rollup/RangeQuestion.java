@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The top merchants and the percentiles of a range. */
-record RangeQuestion(Span span, LatencyQuestion latencies) implements Question<Rollup> {
+record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Question<Rollup> {
   @Override
   public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk) {
     RangeMerger merger = new RangeMerger(context);
@@ -56,7 +56,7 @@ record RangeQuestion(Span span, LatencyQuestion latencies) implements Question<R
         Rollup.statusOf(missing),
         span.windowsWithout(missing),
         missing,
-        Span.windowsOf(root.cutShort()),
+        WindowRuns.windowsOf(root.cutShort()),
         root.events(),
         root.redated(),
         root.sampled(),

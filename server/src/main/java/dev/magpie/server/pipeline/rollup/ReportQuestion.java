@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
  * The counts of a range's largest merchants in each of its steps. A rollup names them, and then
  * their bounds are added up as for one merchant.
  */
-record ReportQuestion(Span span, Step step, int merchants) implements Question<MerchantReport> {
+record ReportQuestion(WindowRuns span, Step step, int merchants)
+    implements Question<MerchantReport> {
   /** Some 3 MB of JSON. */
   private static final int MAX_ROWS = 40_000;
 
@@ -94,7 +95,7 @@ record ReportQuestion(Span span, Step step, int merchants) implements Question<M
       }
     }
 
-    MerchantReport toReport(Span span) {
+    MerchantReport toReport(WindowRuns span) {
       List<Rollup.Missing> missing = span.missing(gaps);
       List<MerchantReport.Point> points = new ArrayList<>();
       for (int i = 0; i < columns.size(); i++) {
@@ -115,7 +116,7 @@ record ReportQuestion(Span span, Step step, int merchants) implements Question<M
                       layout.startOf(run.from()), layout.endOf(run.to()), run.reason(), List.of()))
           .forEach(points::add);
       points.sort(Comparator.comparingLong(MerchantReport.Point::startMs));
-      return new MerchantReport(missing, Span.windowsOf(cutShort), points);
+      return new MerchantReport(missing, WindowRuns.windowsOf(cutShort), points);
     }
 
     private MerchantReport.Count countIn(Column column, int row) {

@@ -46,7 +46,7 @@ public final class Rollups {
     }
 
     private long heapBytes() {
-      return 500 + json.length + Span.bytesOf(lacks);
+      return 500 + json.length + WindowRuns.bytesOf(lacks);
     }
   }
 
@@ -115,8 +115,9 @@ public final class Rollups {
     return TimeUnit.DAYS.toMillis(MAX_DAYS) / context.layout().windowMs() + 1;
   }
 
-  private <A> CompletableFuture<Answer> ask(long from, long to, Function<Span, Question<A>> about) {
-    Span.checkStart(from, context.layout());
+  private <A> CompletableFuture<Answer> ask(
+      long from, long to, Function<WindowRuns, Question<A>> about) {
+    WindowRuns.checkStart(from, context.layout());
     if (to < from || to - from >= longestRange()) {
       throw Refusal.invalid(
           "to", "must end a range of 1 to " + longestRange() + " windows: " + MAX_DAYS + " days");
@@ -129,7 +130,7 @@ public final class Rollups {
 
   /** If windows expire while they are read, a second try names them as expired. */
   private <A> CompletableFuture<Answer> answer(
-      long from, long to, Function<Span, Question<A>> about) {
+      long from, long to, Function<WindowRuns, Question<A>> about) {
     long oldest = archive.oldestKept();
     return share(about.apply(spanOf(from, to)))
         .exceptionallyCompose(
@@ -139,9 +140,9 @@ public final class Rollups {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private Span spanOf(long from, long to) {
+  private WindowRuns spanOf(long from, long to) {
     long first = from < context.firstWindow() ? past.firstWindow() : context.firstWindow();
-    Span span = Span.of(from, to, first, past.oldestSummary(), feed.latest());
+    WindowRuns span = WindowRuns.of(from, to, first, past.oldestSummary(), feed.latest());
     HistoryLog history = archive.history();
     return history.isKept()
         ? span.withHistory(

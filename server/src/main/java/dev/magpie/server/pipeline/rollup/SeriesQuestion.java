@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Each region's percentiles over time. A point says what a rollup of its windows would. */
-record SeriesQuestion(Span span, Step leastStep, LatencyQuestion latencies)
+record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies)
     implements Question<Series> {
   /** Regions in all points together: some 5 MB of JSON. */
   private static final int MAX_REGIONS = 20_000;
@@ -59,7 +59,7 @@ record SeriesQuestion(Span span, Step leastStep, LatencyQuestion latencies)
                   Rollup.statusOf(missing),
                   span.windowsWithout(missing),
                   missing,
-                  Span.windowsOf(cutShort),
+                  WindowRuns.windowsOf(cutShort),
                   grid.step(),
                   List.copyOf(points),
                   regionEventsOf(points));

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A range's summary itself, for a backup. */
-record SummaryQuestion(Span span) implements Question<StoredSummary> {
+record SummaryQuestion(WindowRuns span) implements Question<StoredSummary> {
   @Override
   public CompletableFuture<StoredSummary> answer(Context context, ArchiveWalk walk) {
     RangeMerger merger = new RangeMerger(context);

@@ -68,12 +68,12 @@ public final class GroupWarmUp {
    * @throws CancellationException as soon as it is needless
    */
   public static WindowPart run(BooleanSupplier needless) {
-    GroupWarmUp rehearsal = new GroupWarmUp(needless);
+    GroupWarmUp warmUp = new GroupWarmUp(needless);
     List<WindowPart> parts =
-        IntStream.range(0, LAYOUT.groups()).mapToObj(rehearsal::playGroup).toList();
+        IntStream.range(0, LAYOUT.groups()).mapToObj(warmUp::playGroup).toList();
     WindowPart root = WindowPart.fold(parts, FOLD, Stage.ROOT, Runnable::run);
     for (int fold = 0; fold < FOLDS; fold++) {
-      rehearsal.playSecondRound(root.summaries());
+      warmUp.playSecondRound(root.summaries());
     }
     return root;
   }

@@ -131,7 +131,8 @@ class BranchTest {
   /** This drill runs on the cluster's own machines. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theDiskOfADrillWithTwoVotersIsNotFollowed(boolean realVotersHadBegunAnElection) throws Throwable {
+  void theDiskOfADrillWithTwoVotersIsNotFollowed(boolean realVotersHadBegunAnElection)
+      throws Throwable {
     giveV2TheDiskOfADrillBesideAStoppedCluster(
         () -> {
           cluster.start("v1", "v2");
@@ -193,7 +194,10 @@ class BranchTest {
     cluster.assertNothingLost(ALL);
   }
 
-  /** The files are those of {@link #theDiskOfADrillWithTwoVotersIsNotFollowed}, but here v2 is right. */
+  /**
+   * The files are those of {@link #theDiskOfADrillWithTwoVotersIsNotFollowed}, but here v2 is
+   * right.
+   */
   @Test
   @ExpectedToFail(
       value = "The disk of v2 might be from a drill with two voters",
@@ -578,7 +582,8 @@ class BranchTest {
 
   /** The real configurations still list that machine, and x is the only real voter that is up. */
   @Test
-  void aDrillOnTheMachineOfARetiredFounderDoesNotTakeTheSeatsOfTheRunningCluster() throws Exception {
+  void aDrillOnTheMachineOfARetiredFounderDoesNotTakeTheSeatsOfTheRunningCluster()
+      throws Exception {
     String[] seated = {"v1", "v2", "x"};
     cluster.found().handOver("v0", "x");
     for (String voter : seated) {

@@ -49,7 +49,7 @@ class FormatTest {
   }
 
   @Test
-  void aClusterOfAnotherFormatIsRefusedWhateverElseItsCharterHolds() {
+  void aClusterOfAnotherFormatIsRefusedWhateverElseItsDefinitionHolds() {
     assertThatThrownBy(() -> ClusterDefinition.read("{\"format\":2,\"layout\":[]}".getBytes(UTF_8)))
         .hasMessageContaining("the cluster has format 2, of an earlier release");
     assertThatThrownBy(

@@ -196,7 +196,8 @@ class FormerVotersTest {
   /** It uses the other two voters, so it has no cause to search. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aNodeThatHasJoinedLearnsAnAddressThatWasChangedInTheVotersConfigurations(boolean movedVoterJoins) throws Exception {
+  void aNodeThatHasJoinedLearnsAnAddressThatWasChangedInTheVotersConfigurations(
+      boolean movedVoterJoins) throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.start("x");
       Metadata member = cluster.node("x").join();
@@ -533,7 +534,8 @@ class FormerVotersTest {
 
   /** The node was removed, and joined again with an empty disk, which has held copies since. */
   @Test
-  void aNodeThatJoinedAgainAfterTheRemovalWhichOlderMetadataShowsIsNotTakenForRemoved() throws Exception {
+  void aNodeThatJoinedAgainAfterTheRemovalWhichOlderMetadataShowsIsNotTakenForRemoved()
+      throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 1).found()) {
       cluster.start("n");
       cluster.node("n").join();
@@ -652,7 +654,8 @@ class FormerVotersTest {
   @ExpectedToFail(
       value = "A foreign note is not forgotten once its seats are mixed with a real handover",
       withExceptions = AssertionError.class)
-  void anEarlierClustersNoteKeepsNoVoterOutIfTheNewClusterHasPassedOnAnotherSeat() throws Exception {
+  void anEarlierClustersNoteKeepsNoVoterOutIfTheNewClusterHasPassedOnAnotherSeat()
+      throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       Path spare = foundAnewAfterAHandover(cluster);
       cluster.handOver("v1", "y");

@@ -2,7 +2,7 @@ package dev.magpie.server.engine.metadata;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.cluster.Documents;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,7 +83,7 @@ class LeftoverFilesTest {
     other.stopAll();
     real.write("v0", 20);
     real.stopAll();
-    for (Path file : Folders.walk(real.dataDir("v0"))) {
+    for (Path file : LiveFolders.walk(real.dataDir("v0"))) {
       if (Files.isRegularFile(file)) {
         Path copy = other.dataDir("v0").resolve(real.dataDir("v0").relativize(file));
         Files.copy(file, copy, REPLACE_EXISTING);

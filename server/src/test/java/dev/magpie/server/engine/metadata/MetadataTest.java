@@ -54,7 +54,7 @@ class MetadataTest {
   }
 
   @Test
-  void laterNodesGetTheFoundersCharterAndAreSeen() throws Exception {
+  void laterNodesGetTheFoundersDefinitionAndAreSeen() throws Exception {
     TestNode node = rig.startOther("n");
     Metadata second =
         rig.closeLater(

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.engine.metadata.voter.VoterRequests;
 import java.io.File;
@@ -372,7 +372,7 @@ class OldDiskTest {
   }
 
   private static List<Path> files(Path under, String prefix) {
-    return Folders.walk(under).stream()
+    return LiveFolders.walk(under).stream()
         .filter(file -> file.getFileName().toString().startsWith(prefix))
         .toList();
   }

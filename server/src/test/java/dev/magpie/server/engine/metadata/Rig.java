@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
-import dev.magpie.server.Folders;
 import dev.magpie.server.FreePorts;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
@@ -95,7 +95,7 @@ final class Rig implements AutoCloseable {
   /** Makes {@code to} what {@code from} is, whatever it was. */
   static void copy(Path from, Path to) throws IOException {
     delete(to);
-    Folders.copy(from, to);
+    LiveFolders.copy(from, to);
   }
 
   static void delete(Path dir) throws IOException {

@@ -142,7 +142,7 @@ class SeatGrowthTest {
     assertThatThrownBy(() -> grow(FIVE, "v0")).hasMessageContaining("has not served");
   }
 
-  /** Its charter would refuse the new configuration, and its voter the old one. */
+  /** Its definition would refuse the new configuration, and its voter the old one. */
   @Test
   void aNodeWithOneCopyIsLeftAsItIs() throws Exception {
     cluster = new VoterCluster(dir, 1);

@@ -68,8 +68,8 @@ class UpgradeFromFormat8Test {
       FutureTask<Metadata> joining = new FutureTask<>(rig.startOther("n")::join);
       try (ZooKeeper old = connectTo(voter)) {
         WriteAccess.claim(old);
-        Document charter = new Document(old.getData(Metadata.CHARTER_PATH, false, null), 0);
-        old.setData(Metadata.CHARTER_PATH, ClusterDefinition.inFormat(8, charter), -1);
+        Document definition = new Document(old.getData(Metadata.DEFINITION_PATH, false, null), 0);
+        old.setData(Metadata.DEFINITION_PATH, ClusterDefinition.inFormat(8, definition), -1);
         old.create(
             "/magpie/view/present/old",
             new byte[0],
@@ -80,7 +80,7 @@ class UpgradeFromFormat8Test {
 
         assertThatThrownBy(() -> joining.get(1, TimeUnit.SECONDS))
             .isInstanceOf(TimeoutException.class);
-        assertThat(ClusterDefinition.formatOf(old.getData(Metadata.CHARTER_PATH, false, null)))
+        assertThat(ClusterDefinition.formatOf(old.getData(Metadata.DEFINITION_PATH, false, null)))
             .isEqualTo(8);
       }
       assertThat(joining.get().format()).isEqualTo(9);
@@ -88,13 +88,14 @@ class UpgradeFromFormat8Test {
   }
 
   @Test
-  void aNodeOfAnEarlierReleaseCanReadTheCharterButWriteNothing(@TempDir Path dir) throws Exception {
+  void aNodeOfAnEarlierReleaseCanReadTheDefinitionButWriteNothing(@TempDir Path dir)
+      throws Exception {
     try (Rig rig = new Rig(dir, 1)) {
       TestNode voter = rig.startVoter(0);
       voter.join().documents().write("manifest", new byte[] {1}, -1).get();
       String manifest = "/magpie/documents/manifest";
       try (ZooKeeper old = connectTo(voter)) {
-        assertThat(old.getData(Metadata.CHARTER_PATH, false, null)).isNotEmpty();
+        assertThat(old.getData(Metadata.DEFINITION_PATH, false, null)).isNotEmpty();
         assertThatThrownBy(() -> old.setData(manifest, new byte[0], -1))
             .isInstanceOf(NoAuthException.class);
         assertThatThrownBy(() -> old.delete(manifest, -1)).isInstanceOf(NoAuthException.class);

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.runtime.Peers;
@@ -377,7 +377,7 @@ final class VoterCluster implements AutoCloseable {
 
   /** The node's files whose names begin so, in the order of their names. */
   List<Path> files(String id, String prefix) {
-    return Folders.walk(dataDir(id)).stream()
+    return LiveFolders.walk(dataDir(id)).stream()
         .filter(
             file -> Files.isRegularFile(file) && file.getFileName().toString().startsWith(prefix))
         .sorted(Comparator.comparing(Path::toString))

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.log.DurableMark;
@@ -60,7 +60,7 @@ class BadDiskTest extends StorageFixture {
           writer.addEntry(new byte[100]);
         }
         stock.stop("a");
-        Folders.copy(stock.diskOf("a"), folder.resolve("old"));
+        LiveFolders.copy(stock.diskOf("a"), folder.resolve("old"));
         stock.start("a");
         stock.stop("c");
         for (int i = 0; i < 10; i++) {
@@ -69,7 +69,7 @@ class BadDiskTest extends StorageFixture {
       }
       stock.stop("a", "b");
       Disk.delete(stock.diskOf("a"));
-      Folders.copy(folder.resolve("old"), stock.diskOf("a"));
+      LiveFolders.copy(folder.resolve("old"), stock.diskOf("a"));
       stock.start("a", "c");
 
       try (BookKeeper client = stock.client()) {
@@ -130,7 +130,8 @@ class BadDiskTest extends StorageFixture {
   }
 
   @Test
-  void aQuestionAboutANodeThatHasDroppedTheRoleStorageOutlastsALostConnectionToTheVoters() throws Exception {
+  void aQuestionAboutANodeThatHasDroppedTheRoleStorageOutlastsALostConnectionToTheVoters()
+      throws Exception {
     cluster.start("a", "b", "c");
     try (Client writing = cluster.client()) {
       written.append(writeToThree(writing, 1), 10);

@@ -5,7 +5,7 @@ import static dev.magpie.server.engine.storage.StorageCluster.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
 import dev.magpie.server.engine.storage.bookie.StorageNode;
@@ -42,7 +42,7 @@ class LiveCopyTest extends StorageFixture {
     copied.putBack(metadata.backUp());
     Files.createDirectories(folder.resolve("drill"));
     for (String node : ALL) {
-      Folders.copy(cluster.node(node).disk, folder.resolve("drill").resolve(node));
+      LiveFolders.copy(cluster.node(node).disk, folder.resolve("drill").resolve(node));
     }
   }
 

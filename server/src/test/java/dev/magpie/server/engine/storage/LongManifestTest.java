@@ -50,7 +50,8 @@ class LongManifestTest extends StorageFixture {
 
   /** Half a million ids with random gaps are more than one document holds. */
   @Test
-  void theListOfEmptySegmentsThatOneHasReplacedGrowsBeyondAMegabyteAndShrinksAgain() throws Exception {
+  void theListOfEmptySegmentsThatOneHasReplacedGrowsBeyondAMegabyteAndShrinksAgain()
+      throws Exception {
     Documents documents = cluster.metadata.documents();
     Manifests writer = new Manifests(documents);
     List<Long> replaced =

@@ -4,7 +4,7 @@ import static dev.magpie.server.engine.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.cluster.Documents.Document;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
@@ -41,7 +41,7 @@ abstract class OldMetadataFixture extends StorageFixture {
     cluster.stop(ALL);
     Map<String, Document> backup = metadata.backUp();
     for (String node : ALL) {
-      Folders.copy(cluster.node(node).disk, drillDiskOf(node));
+      LiveFolders.copy(cluster.node(node).disk, drillDiskOf(node));
       cluster.node(node).disk = drillDiskOf(node);
     }
     cluster.start(ALL);

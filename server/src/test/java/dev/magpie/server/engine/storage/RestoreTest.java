@@ -4,7 +4,7 @@ import static dev.magpie.server.engine.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Json;
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.cluster.Documents.Document;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
 import dev.magpie.server.engine.storage.fleet.OwnFleet;
@@ -222,7 +222,7 @@ class RestoreTest extends OldMetadataFixture {
   private Map<String, Document> runBeside(List<String> copied, List<String> real) throws Exception {
     Map<String, Document> backup = metadata.backUp();
     for (String node : copied) {
-      Folders.copy(cluster.node(node).disk, drillDiskOf(node));
+      LiveFolders.copy(cluster.node(node).disk, drillDiskOf(node));
       cluster.node(node).disk = drillDiskOf(node);
     }
     cluster.start(copied.toArray(String[]::new));

@@ -191,7 +191,8 @@ class ResumedWriterTest extends OldMetadataFixture {
    * Member c had none of the old ledger. The tail skips a, which stands for the resumed machine.
    */
   @Test
-  void aResumedWriterAddsNothingThroughAMemberThatHasTheTailButNothingOfTheOldLedger() throws Exception {
+  void aResumedWriterAddsNothingThroughAMemberThatHasTheTailButNothingOfTheOldLedger()
+      throws Exception {
     // Or its repair might fetch the old ledger before the tail comes.
     cluster.node("c").documents().out = true;
     Client client = cluster.client();

@@ -4,7 +4,7 @@ import static dev.magpie.server.FreePorts.freePort;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Directory;
@@ -220,7 +220,7 @@ public final class StorageCluster implements AutoCloseable {
     /** For a stopped node: keeps its disk as it is now. */
     void snapshot() throws IOException {
       Disk.delete(folder.resolve(id + "-old"));
-      Folders.copy(disk, folder.resolve(id + "-old"));
+      LiveFolders.copy(disk, folder.resolve(id + "-old"));
     }
 
     boolean hasSnapshot() {
@@ -229,11 +229,11 @@ public final class StorageCluster implements AutoCloseable {
 
     void rollBack() throws IOException {
       wipe();
-      Folders.copy(folder.resolve(id + "-old"), disk);
+      LiveFolders.copy(folder.resolve(id + "-old"), disk);
     }
 
     List<Path> files(String ending) {
-      return Folders.walk(disk).stream()
+      return LiveFolders.walk(disk).stream()
           .filter(path -> path.toString().matches(".*" + ending))
           .toList();
     }

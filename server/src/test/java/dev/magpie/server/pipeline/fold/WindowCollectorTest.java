@@ -55,7 +55,7 @@ class WindowCollectorTest {
           Runnable::run,
           new HeapShares(100 * MB));
 
-  private final WindowCollector gathering =
+  private final WindowCollector collector =
       new WindowCollector(context, new DirectLoop(), 0, groups -> {}, groups -> {});
   private long mostBytes;
 
@@ -117,17 +117,17 @@ class WindowCollectorTest {
 
   private void pursue() {
     for (int turn = 0; turn < 2 * GROUPS; turn++) {
-      gathering.pursue();
-      long bytes = gathering.parts().stream().mapToLong(WindowPart::heapBytes).sum();
+      collector.pursue();
+      long bytes = collector.parts().stream().mapToLong(WindowPart::heapBytes).sum();
       mostBytes = Math.max(mostBytes, bytes);
     }
   }
 
   private Contribution finish() {
-    gathering.becomeNext();
+    collector.becomeNext();
     pursue();
-    assertThat(gathering.missingGroups()).isEmpty();
-    return WindowPart.fold(gathering.parts(), context.foldSettings(), Stage.ROOT, Runnable::run)
+    assertThat(collector.missingGroups()).isEmpty();
+    return WindowPart.fold(collector.parts(), context.foldSettings(), Stage.ROOT, Runnable::run)
         .summaries();
   }
 

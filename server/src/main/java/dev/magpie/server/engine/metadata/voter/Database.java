@@ -419,9 +419,9 @@ final class Database extends ZKDatabase {
    * @param clusterId that of the data folder, if it has one
    */
   boolean hasForeignFiles(@Nullable String clusterId) {
-    DataNode charter = getNode(Metadata.CHARTER_PATH);
-    return (charter != null
-            && OtherVoters.isStranger(clusterId, Metadata.clusterIdIn(charter.getData())))
+    DataNode definition = getNode(Metadata.DEFINITION_PATH);
+    return (definition != null
+            && OtherVoters.isStranger(clusterId, Metadata.clusterIdIn(definition.getData())))
         || MixedFiles.areAmong(getDataTree(), logs());
   }
 

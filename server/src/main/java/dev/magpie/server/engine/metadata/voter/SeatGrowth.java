@@ -71,8 +71,8 @@ public final class SeatGrowth {
     Database database = new Database(dir, failure -> {});
     try {
       database.loadDataBase();
-      DataNode charter = database.getNode(Metadata.CHARTER_PATH);
-      return charter != null && Metadata.keepsOneCopy(charter.getData());
+      DataNode definition = database.getNode(Metadata.DEFINITION_PATH);
+      return definition != null && Metadata.keepsOneCopy(definition.getData());
     } finally {
       database.close();
     }

@@ -309,7 +309,7 @@ final class MetadataGuard {
    */
   private void restore(List<ManifestTail> tails) throws IOException {
     Versioned read = histories.read(fleet.self(), true).join();
-    Restore restore = new Restore(fleet, manifests, tails);
+    ManifestRestore restore = new ManifestRestore(fleet, manifests, tails);
     if (fits(read, history)) {
       restore.prepare(List.of(), Map.of(), false);
       restore.apply();

@@ -74,7 +74,7 @@ final class OwnCopies {
   private final Loop loop;
   private final long startedMs;
   private final Scrubber scrubber;
-  private final Tombstones tombstones;
+  private final TombstoneSearch tombstones;
 
   // By ledger: its entries below this id are known to be intact and synced here.
   private final Map<Long, Long> intactBelow = new HashMap<>();
@@ -99,7 +99,7 @@ final class OwnCopies {
     this.loop = threads.loop();
     this.startedMs = loop.nowMs();
     this.scrubber = new Scrubber(disk::check, 0);
-    this.tombstones = new Tombstones(fleet, store.health());
+    this.tombstones = new TombstoneSearch(fleet, store.health());
   }
 
   /** Thread-safe. */
@@ -269,7 +269,7 @@ final class OwnCopies {
   /** Runs on a worker. */
   private int countTombstones(ClosedSegment segment, long first) throws IOException {
     int count = 1;
-    while (count < Math.min(Tombstones.AT_ONCE, segment.entries() - first)
+    while (count < Math.min(TombstoneSearch.AT_ONCE, segment.entries() - first)
         && disk.check(segment.ledger(), first + count) == LocalStore.TOMBSTONE) {
       count++;
     }

@@ -195,7 +195,7 @@ public final class StorageNode implements AutoCloseable {
     if (disk.isNearlyFull()) {
       tendBallast();
     }
-    try (BookieRun run = new BookieRun(settings, disk, fleet.addresseeOf(fleet.self()))) {
+    try (BookieRun run = new BookieRun(settings, disk, fleet.incarnationOf(fleet.self()))) {
       run.bookie().tails().load();
       metadata.beginRun(run.bookie());
       run.bookie().heed(metadata);

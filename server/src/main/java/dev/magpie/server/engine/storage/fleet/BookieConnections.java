@@ -48,7 +48,7 @@ public final class BookieConnections implements Bookies {
   private final String clusterId;
   private final Directory directory;
   private final LedgerIds ids;
-  private final Map<String, BookieIncarnation> addressees = new ConcurrentHashMap<>();
+  private final Map<String, BookieIncarnation> incarnations = new ConcurrentHashMap<>();
   // What a reader does with its entries must not hold up appends, and neither must a name server.
   private final ExecutorService readers =
       Executors.newFixedThreadPool(socketThreads(), new DefaultThreadFactory("log-reads", true));
@@ -214,7 +214,7 @@ public final class BookieConnections implements Bookies {
   private Request requestTo(
       String node, Operation operation, long ledger, long entryId, int argument, int checksum) {
     BookieIncarnation to =
-        addressees.computeIfAbsent(node, unused -> new BookieIncarnation(clusterId, node));
+        incarnations.computeIfAbsent(node, unused -> new BookieIncarnation(clusterId, node));
     return new Request(operation, to, ids.runOf(node), ledger, entryId, argument, checksum);
   }
 
@@ -270,8 +270,8 @@ public final class BookieConnections implements Bookies {
     return link;
   }
 
-  private SocketLink dial(String address) {
-    SocketLink link = new SocketLink(address, loop);
+  private SocketBookieLink dial(String address) {
+    SocketBookieLink link = new SocketBookieLink(address, loop);
     CompletableFuture.supplyAsync(() -> resolve(address), lookups)
         .thenAcceptAsync(link::dial, loop);
     return link;

@@ -111,7 +111,7 @@ public final class OwnFleet implements Fleet {
     return writeOffs;
   }
 
-  public BookieIncarnation addresseeOf(String node) {
+  public BookieIncarnation incarnationOf(String node) {
     return new BookieIncarnation(clusterId, node);
   }
 

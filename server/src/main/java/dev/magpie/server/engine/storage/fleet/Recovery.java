@@ -60,7 +60,7 @@ final class Recovery {
   private final Map<Long, List<String>> givenUp = new ConcurrentHashMap<>();
 
   // By entry, what the members have said of it.
-  private final Map<Long, Poll> polls = new ConcurrentHashMap<>();
+  private final Map<Long, EntryPoll> polls = new ConcurrentHashMap<>();
   // The entries whose versions tie, although one of them may have been acknowledged.
   private final Set<Long> undecided = ConcurrentHashMap.newKeySet();
   private volatile @Nullable LedgerEntry lastKept;
@@ -185,7 +185,7 @@ final class Recovery {
   private CompletableFuture<Optional<LedgerEntry>> find(long entryId) {
     CompletableFuture<Optional<LedgerEntry>> verdict = new CompletableFuture<>();
     Map<String, Knows> lacking = new ConcurrentHashMap<>();
-    Poll poll = new Poll(segment);
+    EntryPoll poll = new EntryPoll(segment);
     polls.put(entryId, poll);
     List<CompletableFuture<Void>> asked = new ArrayList<>();
     for (String node : segment.members()) {
@@ -230,7 +230,7 @@ final class Recovery {
    * Why four members cannot settle on the version of an entry yet. If they tie although all have
    * answered, none was acknowledged.
    */
-  private Optional<String> whyWaitToChoose(long entryId, Poll poll) {
+  private Optional<String> whyWaitToChoose(long entryId, EntryPoll poll) {
     List<String> silent = poll.silent();
     List<String> awaited = silent.stream().filter(node -> !writeOffs.isGone(node)).toList();
     if (awaited.size() > (poll.isTied() ? 0 : 1)) {

@@ -64,8 +64,8 @@ class DeletedFilesTest {
   @ParameterizedTest
   @EnumSource(names = {"DIRECT", "BOOKKEEPER"})
   @Tag("slow")
-  void aStoreThatIsClosedBeforeItHasNoticedKeepsItsEntries(StorageEngine engine, @TempDir Path folder)
-      throws Exception {
+  void aStoreThatIsClosedBeforeItHasNoticedKeepsItsEntries(
+      StorageEngine engine, @TempDir Path folder) throws Exception {
     try (TestBookie bookie = new TestBookie(folder, engine)) {
       assertThat(bookie.add(LEDGER, 0, SIZE).get()).isTrue();
       deleteJournal(bookie);
@@ -80,8 +80,8 @@ class DeletedFilesTest {
   @ParameterizedTest
   @EnumSource(names = {"DIRECT", "BOOKKEEPER"})
   @Tag("slow")
-  void aStoreThatIsClosedUnawareKeepsItsEntriesThoughItsJournalHasBegunAnotherFile(StorageEngine engine, @TempDir Path folder)
-      throws Exception {
+  void aStoreThatIsClosedUnawareKeepsItsEntriesThoughItsJournalHasBegunAnotherFile(
+      StorageEngine engine, @TempDir Path folder) throws Exception {
     int size = 300_000;
     try (TestBookie bookie = new TestBookie(folder, engine)) {
       assertThat(bookie.add(LEDGER, 0, size).get()).isTrue();
@@ -121,7 +121,8 @@ class DeletedFilesTest {
   @Test
   @Tag("slow")
   @Timeout(120)
-  void aStoreWhoseIndexIsDeletedAsSoonAsItIsMadeKeepsItsEntries(@TempDir Path folder) throws Exception {
+  void aStoreWhoseIndexIsDeletedAsSoonAsItIsMadeKeepsItsEntries(@TempDir Path folder)
+      throws Exception {
     try (TestBookie bookie = new TestBookie(folder)) {
       Path index = new LedgerFiles(bookie.disk.ledgers(), LEDGER).paths().get(1);
       assertThat(bookie.add(LEDGER, 0, 3 << 20).get()).isTrue();

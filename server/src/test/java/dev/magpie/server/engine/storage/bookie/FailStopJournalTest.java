@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.lab.disk.FaultyDisk;
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.log.StorageEngine;
 import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
 import java.io.BufferedReader;
@@ -72,7 +72,7 @@ class FailStopJournalTest {
         });
     Thread.sleep(GROUP_MS);
     bookie.add(LEDGER, 2, MORE_THAN_A_FILE, synced -> {});
-    while (Folders.walk(data).stream().filter(f -> f.toString().endsWith(".txn")).count() < 2) {
+    while (LiveFolders.walk(data).stream().filter(f -> f.toString().endsWith(".txn")).count() < 2) {
       Thread.sleep(10);
     }
     bookie.add(LEDGER, 3, SIZE, synced -> {});

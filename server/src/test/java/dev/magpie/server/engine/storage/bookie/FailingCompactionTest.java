@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.lab.disk.FaultyDisk;
 import dev.magpie.lab.disk.FaultyDisk.Fault;
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.engine.storage.StorageCluster;
 import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
 import java.io.BufferedReader;
@@ -51,7 +51,7 @@ class FailingCompactionTest {
       int call = 0;
       do {
         Path data = folder.resolve("disk/call-" + ++call);
-        Folders.copy(earlier, data);
+        LiveFolders.copy(earlier, data);
         disk.failOnly(call, fault, FaultyDisk.EVERYWHERE);
         orders.println(data);
         FailingWritesTest.awaitAnswer(answers, new StringBuilder());

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.lab.disk.FaultyDisk;
 import dev.magpie.lab.disk.FaultyDisk.Fault;
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.log.StorageEngine;
 import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
 import java.io.BufferedReader;
@@ -80,7 +80,7 @@ class FailingWritesTest {
       int call = 0;
       do {
         Path data = root.resolve("call-" + ++call);
-        Folders.copy(earlier, data);
+        LiveFolders.copy(earlier, data);
         disk.failOnly(call, fault, FaultyDisk.EVERYWHERE);
         orders.println(data);
         List<String> acknowledged = awaitAnswer(answers, said);
@@ -187,7 +187,7 @@ class FailingWritesTest {
   }
 
   private static List<Path> journalFilesOf(TestBookie bookie) {
-    return Folders.walk(bookie.disk.journals()).stream()
+    return LiveFolders.walk(bookie.disk.journals()).stream()
         .filter(file -> file.toString().endsWith(".txn") || SharedFiles.isMarker(file))
         .toList();
   }

@@ -2,7 +2,7 @@ package dev.magpie.server.engine.storage.bookie;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.engine.storage.StorageCluster;
 import dev.magpie.server.engine.storage.fleet.BookieIncarnation;
 import dev.magpie.server.engine.storage.fleet.Bookies.Added;
@@ -69,7 +69,7 @@ final class OutOfFilesTest {
       // After a restart, the entry is in a file that is not open.
       try (BookieRun run = new BookieRun(settings, disk, SELF)) {
         // The journal opens its file on its own thread, and rightly stops the bookie if it cannot.
-        while (Folders.walk(disk.store()).stream().noneMatch(OutOfFilesTest::isSecondJournal)) {
+        while (LiveFolders.walk(disk.store()).stream().noneMatch(OutOfFilesTest::isSecondJournal)) {
           Thread.sleep(10);
         }
         System.out.println("never written: " + read(run, 1));

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.lab.disk.FaultyDisk;
 import dev.magpie.lab.disk.FaultyDisk.Fault;
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.log.StorageEngine;
 import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
 import java.io.BufferedReader;
@@ -75,7 +75,7 @@ class RepeatedCrashesTest {
         }
         // On a copy, so that the next run has the replay still to do.
         Disk.delete(folder.resolve("copy"));
-        Folders.copy(data, folder.resolve("copy"));
+        LiveFolders.copy(data, folder.resolve("copy"));
         String story = "run %d of seed %d (%s in %s)".formatted(run, SEED, fault, files);
         check(folder.resolve("copy"), first + ENTRIES_A_RUN, acknowledged, story);
       }

@@ -3,7 +3,7 @@ package dev.magpie.server.engine.storage.bookie;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.log.StorageEngine;
 import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
 import java.io.IOException;
@@ -166,7 +166,7 @@ class RottenFilesTest {
       throws IOException {
     Path bad = folder.resolve("bad");
     Disk.delete(bad);
-    Folders.copy(folder.resolve("good"), bad);
+    LiveFolders.copy(folder.resolve("good"), bad);
     Path file = fileOf(bad, ending);
     Files.write(file, damage.apply(Files.readAllBytes(file)));
     new TestBookie(bad, engine).close();
@@ -177,7 +177,7 @@ class RottenFilesTest {
   }
 
   private static Path fileOf(Path store, String ending) {
-    return Folders.walk(store).stream()
+    return LiveFolders.walk(store).stream()
         .filter(file -> file.toString().endsWith(ending))
         .findAny()
         .orElseThrow();

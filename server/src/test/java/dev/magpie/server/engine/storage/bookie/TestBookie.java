@@ -1,6 +1,6 @@
 package dev.magpie.server.engine.storage.bookie;
 
-import dev.magpie.server.Folders;
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.log.StorageEngine;
 import dev.magpie.server.engine.storage.StorageCluster;
 import dev.magpie.server.engine.storage.fleet.BookieIncarnation;
@@ -76,7 +76,7 @@ final class TestBookie implements AutoCloseable {
 
   /** Oldest first. */
   List<Path> journalFiles() {
-    return Folders.walk(disk.store()).stream()
+    return LiveFolders.walk(disk.store()).stream()
         .filter(file -> file.toString().endsWith(journalEnding(settings.engine())))
         .sorted()
         .toList();

@@ -1,0 +1,167 @@
+package dev.magpie.bridge;
+
+import dev.magpie.bridge.BridgeSettings.InDoubt;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One partition, for as long as it is assigned to this bridge. It only decides; its caller talks to
+ * Kafka and the cluster. Not thread-safe.
+ *
+ * <pre>
+ * READY -> COMMITTING -> SENDING -> READY   a batch; the next commit records that it is settled
+ * READY -> COMMITTING -> READY              progress, when there is nothing to send
+ * </pre>
+ */
+final class Lane {
+  /** Fits a batch even if every name is as long as it may be. Small nodes may ask for halves. */
+  static final int BATCH_RECORDS = 5_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+  private static final long BUFFER_BYTES = 8 << 20;
+
+  private enum State {
+    READY,
+    COMMITTING,
+    SENDING
+  }
+
+  private final TopicPartition partition;
+  private final InDoubt inDoubt;
+  // Invariant: the batch and then the buffer hold every wanted record in [mark.offset, position).
+  private final List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
+  private final Deque<ConsumerRecord<byte[], byte[]>> buffer = new ArrayDeque<>();
+  private long bufferBytes;
+  private long position;
+  private Mark mark;
+  private boolean markCommitted;
+  private boolean stuck;
+  private State state = State.READY;
+
+  Lane(TopicPartition partition, Mark mark, InDoubt inDoubt) {
+    this.partition = partition;
+    this.inDoubt = inDoubt;
+    this.mark = mark;
+    this.position = mark.offset();
+  }
+
+  TopicPartition partition() {
+    return partition;
+  }
+
+  Mark mark() {
+    return mark;
+  }
+
+  /** Takes all records up to the next offset that the consumer will read. */
+  void read(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
+    Beginning beginning = mark.beginning();
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (beginning == null || !beginning.passesOver(record)) {
+        buffer.add(record);
+        bufferBytes += bytesOf(record);
+      }
+    }
+    position = nextOffset;
+  }
+
+  boolean isFull() {
+    return position >= mark.end() && (buffer.size() >= BATCH_RECORDS || bufferBytes > BUFFER_BYTES);
+  }
+
+  /** Whether Kafka knows that nothing is under way, so that a stop leaves no doubt. */
+  boolean isAtRest() {
+    return state == State.READY && markCommitted && !mark.hasPlan();
+  }
+
+  /** The mark to commit now, if any. An inherited plan is committed again, as a proof of title. */
+  @Nullable Mark nextCommit(long nowMs, boolean mayPlan) {
+    if (state != State.READY || position < mark.end()) {
+      return null;
+    }
+    if (mark.hasPlan()) {
+      while (!buffer.isEmpty() && buffer.getFirst().offset() < mark.end()) {
+        takeRecord();
+      }
+    } else if (mayPlan && !buffer.isEmpty()) {
+      mark = mark.movedTo(buffer.getFirst().offset());
+      while (!buffer.isEmpty()
+          && batch.size() < BATCH_RECORDS
+          && buffer.getFirst().offset() - mark.offset() < Mark.MAX_OFFSETS) {
+        takeRecord();
+      }
+      mark = mark.planning(batch.get(batch.size() - 1).offset() + 1, nowMs);
+    } else if (buffer.isEmpty() && position > mark.offset()) {
+      mark = mark.movedTo(position);
+    } else if (markCommitted) {
+      return null;
+    }
+    state = State.COMMITTING;
+    return mark;
+  }
+
+  /** Notes that Kafka took the mark, and returns the batch that may now be sent, if any. */
+  @Nullable List<ConsumerRecord<byte[], byte[]>> committed() {
+    if (stuck) {
+      throw new IllegalStateException(
+          "%s. `magpie replay` shows which. Then start once with --in-doubt %s=skip if they are, or with --in-doubt %s=resend if they are not"
+              .formatted(doubt(), partition.partition(), partition.partition()));
+    }
+    markCommitted = true;
+    state = mark.hasPlan() ? State.SENDING : State.READY;
+    return mark.hasPlan() ? List.copyOf(batch) : null;
+  }
+
+  /**
+   * A bridge that was paused can hear doubt about a batch that others settled long ago, so even a
+   * stop waits for one more commit.
+   */
+  void delivered(PlanOutcome outcome, long nowMs) {
+    state = State.READY;
+    markCommitted = false;
+    if (outcome instanceof PlanOutcome.Settled settled) {
+      settle(settled.counts());
+    } else if (outcome instanceof PlanOutcome.Withdrawn withdrawn) {
+      mark = mark.after(withdrawn, nowMs);
+      while (!batch.isEmpty() && batch.get(batch.size() - 1).offset() >= mark.end()) {
+        buffer.addFirst(batch.remove(batch.size() - 1));
+        bufferBytes += bytesOf(buffer.getFirst());
+      }
+    } else if (inDoubt == InDoubt.STOP) {
+      stuck = true;
+    } else {
+      LOG.warn("{}; as told, {}", doubt(), inDoubt == InDoubt.SKIP ? "skipping" : "resending");
+      mark = mark.renamed(nowMs);
+      if (inDoubt == InDoubt.SKIP) {
+        settle(new Counts(0, 0, batch.size()));
+      }
+    }
+  }
+
+  private void settle(Counts outcome) {
+    mark = mark.settled(outcome);
+    batch.clear();
+  }
+
+  private String doubt() {
+    return "the cluster can no longer tell if offsets %s to %s of %s, read at %s, are saved"
+        .formatted(mark.offset(), mark.end() - 1, partition, Instant.ofEpochMilli(mark.sequence()));
+  }
+
+  private void takeRecord() {
+    bufferBytes -= bytesOf(buffer.getFirst());
+    batch.add(buffer.removeFirst());
+  }
+
+  private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
+    return (long) record.serializedKeySize() + record.serializedValueSize();
+  }
+}

@@ -1,0 +1,374 @@
+package dev.magpie.bridge;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One spell as a member of the consumer group. Kafka takes commits only from the current members,
+ * and nothing is sent without a commit, so a member that was replaced can only repeat a batch.
+ *
+ * <p>A commit with an unknown outcome ends the spell: it could land late and undo later ones,
+ * unless its member is gone by then. For the same reason commits are asynchronous, the only kind
+ * that Kafka's client does not retry by itself.
+ *
+ * <p>The topic's id is looked up between reading records and committing their plan. An id never
+ * comes back, so those records are all from the topic that the mark names. Not thread-safe.
+ */
+final class Membership implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final Duration BUSY_POLL = Duration.ofMillis(2);
+  private static final Duration IDLE_POLL = Duration.ofMillis(100);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /** See {@link TopicLookup#idReadBy}. */
+  interface TopicId {
+    String lookUp() throws InterruptedException;
+  }
+
+  private record Commit(List<Lane> lanes, @Nullable Exception failure) {}
+
+  private final Consumer<byte[], byte[]> consumer;
+  private final TopicId topicId;
+  private final TopicMemory memory;
+  private final BridgeSettings settings;
+  private final Delivery delivery;
+  private final ExecutorService senders;
+  private final Map<TopicPartition, Lane> lanes = new HashMap<>();
+  private final Map<Lane, Future<PlanOutcome>> sending = new HashMap<>();
+  private final Queue<Commit> answeredCommits = new ArrayDeque<>();
+  private final Set<TopicPartition> unopened = new HashSet<>();
+
+  Membership(
+      Consumer<byte[], byte[]> consumer,
+      TopicId topicId,
+      TopicMemory memory,
+      BridgeSettings settings,
+      Delivery delivery,
+      ExecutorService senders) {
+    this.consumer = consumer;
+    this.topicId = topicId;
+    this.memory = memory;
+    this.settings = settings;
+    this.delivery = delivery;
+    this.senders = senders;
+    consumer.subscribe(List.of(settings.topic()), new Assignments());
+  }
+
+  /** Does what is due, within a moment. After an exception, it may only be closed. */
+  void step(boolean mayPlan) throws InterruptedException {
+    ConsumerRecords<byte[], byte[]> records = poll();
+    // An offset can move without records, over the markers of transactions.
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, next) ->
+                requireNonNull(lanes.get(partition))
+                    .read(records.records(partition), next.offset()));
+    openLanes();
+    sendCommitted();
+    // Both may number a plan.
+    if (delivery.clock().isKnown(senders)) {
+      collectOutcomes();
+      commit(lanes.values(), mayPlan);
+    } else {
+      // Where a lane begins must be noted at once, or the next bridge would begin later.
+      commit(lanes.values().stream().filter(lane -> !lane.mark().hasPlan()).toList(), false);
+    }
+    for (Lane lane : lanes.values()) {
+      if (lane.isFull()) {
+        consumer.pause(List.of(lane.partition()));
+      } else {
+        consumer.resume(List.of(lane.partition()));
+      }
+    }
+  }
+
+  private ConsumerRecords<byte[], byte[]> poll() throws InterruptedException {
+    try {
+      return consumer.poll(isAtRest() ? IDLE_POLL : BUSY_POLL);
+    } catch (OffsetOutOfRangeException gone) {
+      requireSameTopic();
+      throw gone;
+    }
+  }
+
+  /** Ends the spell if the lanes are those of a topic that has been made anew. */
+  void requireSameTopic() throws InterruptedException {
+    if (lanes.isEmpty()) {
+      return;
+    }
+    String id = topicId.lookUp();
+    if (lanes.values().stream().anyMatch(lane -> lane.mark().isOfOtherTopicThan(id))) {
+      // It is retriable, so the bridge joins afresh. Kafka has dropped the old offsets.
+      throw new UnknownTopicIdException(
+          settings.topic() + " was deleted with what was still unsaved, and made anew");
+    }
+  }
+
+  boolean isAtRest() {
+    return lanes.values().stream().allMatch(Lane::isAtRest);
+  }
+
+  /** What the whole group has committed. */
+  Counts counts() {
+    return countsOf(consumer, settings.topic(), PATIENCE);
+  }
+
+  /** The consumer need not be a member. */
+  static Counts countsOf(Consumer<?, ?> consumer, String topic, Duration patience) {
+    return consumer.committed(partitionsOf(consumer, topic, patience), patience).values().stream()
+        .filter(Objects::nonNull)
+        .map(Mark::of)
+        .map(Mark::counts)
+        .reduce(Counts.NONE, Counts::plus);
+  }
+
+  static Set<TopicPartition> partitionsOf(
+      Consumer<?, ?> consumer, String topic, Duration patience) {
+    Set<TopicPartition> partitions =
+        consumer.partitionsFor(topic, patience).stream()
+            .map(info -> new TopicPartition(topic, info.partition()))
+            .collect(toSet());
+    if (partitions.isEmpty()) {
+      // It is retriable, since the topic may be about to be made anew.
+      throw new UnknownTopicOrPartitionException("Kafka has no topic named " + topic);
+    }
+    return partitions;
+  }
+
+  private void openLanes() throws InterruptedException {
+    if (unopened.isEmpty()) {
+      return;
+    }
+    // First, so that no offset of a deleted topic gets the id of its successor.
+    String id = topicId.lookUp();
+    Set<TopicPartition> known = memory.committedIn(id);
+    Map<TopicPartition, OffsetAndMetadata> committed =
+        consumer.committed(Stream.concat(unopened.stream(), known.stream()).collect(toSet()));
+    if (known.stream()
+        .map(committed::get)
+        .anyMatch(now -> now == null || Mark.of(now).isOfOtherTopicThan(id))) {
+      // To begin anew would save the deleted topic's records twice.
+      throw new UnknownTopicIdException(
+          ("the group's offsets are gone, so %s was deleted, but a broker still shows it. If instead"
+                  + " Kafka has lost the offsets, start this bridge again")
+              .formatted(settings.topic()));
+    }
+    Beginning beginning = beginning();
+    recallVoters();
+    for (TopicPartition partition : unopened) {
+      OffsetAndMetadata stored = committed.get(partition);
+      Mark mark = stored == null ? firstMarkOf(partition, beginning, id) : Mark.of(stored);
+      if (mark.isOfOtherTopicThan(id)) {
+        throw new IllegalStateException(
+            ("the offset of %s is that of another topic with this name, which was deleted or lies"
+                    + " in another Kafka cluster. Stop all bridges, and reset the offsets of the"
+                    + " group %s to where they should go on")
+                .formatted(partition, settings.group()));
+      }
+      if (stored != null) {
+        memory.noteCommitted(partition, id);
+      }
+      mark = mark.withBeginning(beginning).withTopicId(id);
+      consumer.seek(partition, mark.offset());
+      lanes.put(partition, new Lane(partition, mark, settings.inDoubtFor(partition.partition())));
+    }
+    LOG.info("Feeding {}", unopened.stream().map(TopicPartition::toString).sorted().toList());
+    unopened.clear();
+  }
+
+  /** From all partitions, since an idle one may not have been committed since a handover. */
+  private void recallVoters() {
+    consumer
+        .committed(partitionsOf(consumer, settings.topic(), PATIENCE), PATIENCE)
+        .values()
+        .stream()
+        .filter(Objects::nonNull)
+        .flatMap(committed -> Mark.seenIn(committed).stream())
+        .forEach(delivery.cluster().pin()::recall);
+  }
+
+  /** "Now" is another time for each bridge, so the earliest that the group knows of holds. */
+  private Beginning beginning() {
+    Long toldMs = settings.sinceMs();
+    Set<TopicPartition> partitions = partitionsOf(consumer, settings.topic(), PATIENCE);
+    Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(partitions, PATIENCE);
+    List<Beginning> noted =
+        offsets.values().stream()
+            .filter(Objects::nonNull)
+            .flatMap(committed -> Mark.beginningIn(committed).stream())
+            .toList();
+    List<Integer> unset =
+        partitions.stream()
+            .filter(partition -> offsets.get(partition) == null)
+            .map(TopicPartition::partition)
+            .sorted()
+            .toList();
+    if (noted.isEmpty() && !unset.isEmpty() && unset.size() < partitions.size()) {
+      return beginningAfterReset(unset);
+    }
+    Beginning told = new Beginning(toldMs == null ? 0 : toldMs, partitions.size(), 0);
+    return noted.stream().reduce(told, Beginning::earliest);
+  }
+
+  /**
+   * A reset wipes out where the group began. A partition without an offset may then have been added
+   * since, and must be read whole, or it may hold a history that the operator does not want.
+   */
+  private Beginning beginningAfterReset(List<Integer> unset) {
+    if (settings.sinceMs() != null) {
+      throw new IllegalArgumentException(
+          ("the offsets of the group %s were set from outside, but not those of the partitions %s,"
+                  + " where --since could skip records. Set theirs too, or start once without"
+                  + " --since to read them from their start")
+              .formatted(settings.group(), unset));
+    }
+    return Beginning.UNKNOWN;
+  }
+
+  private Mark firstMarkOf(TopicPartition partition, Beginning beginning, String id) {
+    if (beginning.precedes(partition.partition())) {
+      // If Kafka has deleted its first records, the fetch fails and the bridge says so.
+      return Mark.startingAt(0);
+    }
+    if (beginning.timeMs() == 0) {
+      return Mark.startingAt(
+          requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition)));
+    }
+    Long endAtStart = memory.endAtStart(partition, id);
+    if (endAtStart != null && Objects.equals(settings.sinceMs(), beginning.timeMs())) {
+      return Mark.startingAt(endAtStart);
+    }
+    // In this order, so that a record that comes in between is not passed over.
+    long end = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+    OffsetAndTimestamp first =
+        consumer.offsetsForTimes(Map.of(partition, beginning.timeMs())).get(partition);
+    return Mark.startingAt(first == null ? end : first.offset())
+        .withBeginning(beginning.withHistoryEnd(end));
+  }
+
+  private void sendCommitted() {
+    for (Commit commit; (commit = answeredCommits.poll()) != null; ) {
+      Exception failure = commit.failure;
+      List<Lane> current = commit.lanes.stream().filter(this::isCurrent).toList();
+      if (failure == null) {
+        commit.lanes.forEach(lane -> memory.noteCommitted(lane.partition(), lane.mark().topicId()));
+        current.forEach(this::send);
+      } else if (!(failure instanceof CommitFailedException
+          || failure instanceof RebalanceInProgressException)) {
+        throw failure instanceof KafkaException known ? known : new KafkaException(failure);
+      } else if (!current.isEmpty()) {
+        // Refused for certain. The lanes wait for the rebalance, which replaces them.
+        consumer.enforceRebalance();
+      }
+    }
+  }
+
+  private boolean isCurrent(Lane lane) {
+    return lane.equals(lanes.get(lane.partition()));
+  }
+
+  private void send(Lane lane) {
+    List<ConsumerRecord<byte[], byte[]>> batch = lane.committed();
+    Mark plan = lane.mark();
+    if (batch != null) {
+      sending.put(lane, senders.submit(() -> delivery.deliver(lane.partition(), plan, batch)));
+    }
+  }
+
+  private void collectOutcomes() throws InterruptedException {
+    for (Lane lane : lanes.values()) {
+      Future<PlanOutcome> outcome = sending.get(lane);
+      if (outcome != null && outcome.isDone()) {
+        sending.remove(lane);
+        try {
+          lane.delivered(outcome.get(), delivery.clock().nowMs());
+        } catch (ExecutionException e) {
+          throw e.getCause() instanceof RuntimeException known
+              ? known
+              : new IllegalStateException(e);
+        }
+      }
+    }
+  }
+
+  private void commit(Collection<Lane> candidates, boolean mayPlan) throws InterruptedException {
+    Map<TopicPartition, OffsetAndMetadata> marks = new HashMap<>();
+    List<Lane> waiting = new ArrayList<>();
+    for (Lane lane : candidates) {
+      Mark mark = lane.nextCommit(delivery.clock().nowMs(), mayPlan);
+      if (mark != null) {
+        marks.put(lane.partition(), mark.toCommit(delivery.cluster().pin().seen()));
+        waiting.add(lane);
+      }
+    }
+    if (!marks.isEmpty()) {
+      requireSameTopic();
+      consumer.commitAsync(
+          marks, (offsets, failure) -> answeredCommits.add(new Commit(waiting, failure)));
+    }
+  }
+
+  private void dropLanes() {
+    sending.values().forEach(outcome -> outcome.cancel(true));
+    sending.clear();
+    lanes.clear();
+    unopened.clear();
+  }
+
+  @Override
+  public void close() {
+    dropLanes();
+    consumer.close(CloseOptions.timeout(PATIENCE));
+  }
+
+  /** No state outlives a rebalance: the next owner, even this bridge, begins at the mark. */
+  private final class Assignments implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+      dropLanes();
+    }
+
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      dropLanes();
+      unopened.addAll(partitions);
+      consumer.pause(partitions);
+      // Any position keeps the client from looking for one. Nothing is read before the real one.
+      partitions.forEach(partition -> consumer.seek(partition, 0));
+    }
+  }
+}

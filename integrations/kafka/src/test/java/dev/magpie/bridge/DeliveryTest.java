@@ -1,0 +1,248 @@
+package dev.magpie.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.magpie.bridge.BridgeSettings.InDoubt;
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.client.http.ClusterPin;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Headers;
+import dev.magpie.protocol.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** One partition's plans, against a node that is scripted. */
+class DeliveryTest {
+  private static final TopicPartition PARTITION = new TopicPartition("t", 0);
+  private static final long HOUR_MS = 3_600_000;
+
+  private final HttpServer node =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final List<String> savedRegions = new CopyOnWriteArrayList<>();
+  private final BridgeSettings settings =
+      new BridgeSettings(
+          "t",
+          "g",
+          null,
+          false,
+          null,
+          InDoubt.SKIP,
+          Map.of(),
+          new EventFormat(Map.of()),
+          Map.of("bootstrap.servers", "unused:1"));
+  private final AtomicInteger unansweredQuestions = new AtomicInteger();
+  // The statuses with which a proxy answers the next batches, without passing them on.
+  private final Queue<Integer> intercepts = new ConcurrentLinkedQueue<>();
+  private final Set<String> demandedGenerations = ConcurrentHashMap.newKeySet();
+  private volatile long generation;
+  private volatile long clusterAheadMs;
+  // Whether it cannot tell of an old batch, as a cluster cannot that has seen many sessions.
+  private volatile boolean forgets;
+
+  DeliveryTest() throws IOException {
+    node.createContext("/", this::answer);
+    node.start();
+  }
+
+  @AfterEach
+  void stop() {
+    node.stop(0);
+  }
+
+  @Test
+  void aRegionThatIsRefusedWithoutBeingNamedCostsOnlyItsOwnRecords() throws Exception {
+    assertThat(deliver("eu", "odd1", "us", "odd2", "odd1", "eu")).isEqualTo(new Counts(3, 3, 0));
+    assertThat(savedRegions).containsExactly("eu", "us", "eu");
+  }
+
+  @Test
+  void theAnswerBehindARedirectIsNoReceipt() throws Exception {
+    intercepts.add(302);
+    assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
+    assertThat(savedRegions).containsExactly("eu", "us");
+  }
+
+  @Test
+  void aProxysOwnPageIsNoReceipt() throws Exception {
+    intercepts.add(200);
+    assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
+    assertThat(savedRegions).containsExactly("eu", "us");
+  }
+
+  @Test
+  void plansAreNumberedByTheClustersTime() throws Exception {
+    for (long hours : List.of(100L, -100L)) {
+      clusterAheadMs = hours * HOUR_MS;
+      assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aBridgeThatIsNotToldTheTimeWaitsForItAndSkipsNothing() throws Exception {
+    clusterAheadMs = 100 * HOUR_MS;
+    forgets = true;
+    unansweredQuestions.set(3);
+    OffsetAndMetadata left = runBridge(Map.of(), mark -> Mark.of(mark).offset() == 2);
+    assertThat(Mark.of(left).counts()).isEqualTo(new Counts(2, 0, 0));
+  }
+
+  @Test
+  @Timeout(120)
+  void aRestartedBridgeDemandsTheGenerationOfVotersThatItsGroupHasSeen() throws Exception {
+    generation = 3;
+    OffsetAndMetadata left = runBridge(Map.of(), mark -> Mark.of(mark).offset() == 2);
+    assertThat(Mark.seenIn(left)).contains(new ClusterPin.Seen("ours", 3));
+
+    // These founders do not even refuse, as if they ran 0.3.0.
+    generation = 0;
+    OffsetAndMetadata rewound = Mark.startingAt(0).toCommit(Mark.seenIn(left).orElseThrow());
+    savedRegions.clear();
+    OffsetAndMetadata kept =
+        runBridge(
+            Map.of(PARTITION, rewound),
+            mark -> savedRegions.size() > 2 || Mark.of(mark).offset() == 2);
+
+    assertThat(demandedGenerations).containsExactly("3");
+    assertThat(Mark.of(kept).counts()).isEqualTo(Counts.NONE);
+    assertThat(Mark.seenIn(kept)).contains(new ClusterPin.Seen("ours", 3));
+  }
+
+  /** Offers a new bridge two records, and returns the first commit that passes the test. */
+  private OffsetAndMetadata runBridge(
+      Map<TopicPartition, OffsetAndMetadata> stored, Predicate<OffsetAndMetadata> done)
+      throws Exception {
+    MockConsumer<byte[], byte[]> kafka = new MockConsumer<>("earliest");
+    kafka.updatePartitions("t", List.of(new PartitionInfo("t", 0, null, null, null)));
+    kafka.updateBeginningOffsets(Map.of(PARTITION, 0L));
+    ExecutorService senders = Executors.newCachedThreadPool();
+    Delivery delivery = newDelivery();
+    try (Membership member =
+        new Membership(kafka, () -> "id", new TopicMemory(), settings, delivery, senders)) {
+      kafka.rebalance(List.of(PARTITION));
+      kafka.commitSync(stored);
+      member.step(true);
+      recordsOf("eu", "us").forEach(kafka::addRecord);
+      while (true) {
+        member.step(true);
+        OffsetAndMetadata committed = kafka.committed(Set.of(PARTITION)).get(PARTITION);
+        if (committed != null && done.test(committed)) {
+          return committed;
+        }
+      }
+    } finally {
+      senders.shutdownNow();
+    }
+  }
+
+  private Delivery newDelivery() {
+    URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+    ClusterApi cluster = new ClusterApi(List.of(url));
+    return new Delivery(
+        cluster, new ClusterTime(cluster), settings.format(), new DeadLetters(settings));
+  }
+
+  private static List<ConsumerRecord<byte[], byte[]>> recordsOf(String... regions) {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    for (String region : regions) {
+      byte[] value = Json.toBytes(new Event(1, "m", region, 1));
+      records.add(new ConsumerRecord<>("t", 0, records.size(), new byte[0], value));
+    }
+    return records;
+  }
+
+  /** The first plan is made before any node has told the time. */
+  private Counts deliver(String... regions) throws InterruptedException {
+    Delivery delivery = newDelivery();
+    ClusterTime clock = delivery.clock();
+    List<ConsumerRecord<byte[], byte[]>> records = recordsOf(regions);
+    Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.SKIP);
+    lane.read(records, records.size());
+    for (int plans = 0; plans < 50 && lane.mark().offset() < records.size(); plans++) {
+      Mark plan = requireNonNull(lane.nextCommit(clock.nowMs(), true));
+      PlanOutcome outcome = delivery.deliver(PARTITION, plan, requireNonNull(lane.committed()));
+      lane.delivered(outcome, clock.nowMs());
+    }
+    return lane.mark().counts();
+  }
+
+  private void answer(HttpExchange request) throws IOException {
+    long nowMs = System.currentTimeMillis() + clusterAheadMs;
+    String path = request.getRequestURI().getPath();
+    request.getResponseHeaders().set(Headers.CLUSTER, "ours");
+    request.getResponseHeaders().set(Headers.GENERATION, Long.toString(generation));
+    if (path.equals("/v1/events")) {
+      demandedGenerations.add("" + request.getRequestHeaders().getFirst(Headers.GENERATION));
+    }
+    if (path.equals("/v1/status")) {
+      send(request, 200, "{\"saved\": 2}");
+      return;
+    }
+    if (path.equals("/v1/events") && !intercepts.isEmpty()) {
+      request.getResponseHeaders().set("Location", "/v1/status");
+      send(request, intercepts.remove(), "{\"ready\": true}");
+      return;
+    }
+    if (!request.getRequestMethod().equals("POST")) {
+      // A proxy need pass only what a sender posts.
+      send(request, 404, "{}");
+      return;
+    }
+    if ("time_only=true".equals(request.getRequestURI().getQuery())) {
+      request.getResponseHeaders().set(Headers.TIME, Long.toString(nowMs));
+      send(request, unansweredQuestions.getAndDecrement() > 0 ? 503 : 200, "{}");
+      return;
+    }
+    JsonNode batch = Json.MAPPER.readTree(request.getRequestBody());
+    List<String> regions = batch.findValuesAsText("region");
+    boolean untimely = Math.abs(batch.path("sequence").asLong() - nowMs) > 24 * HOUR_MS;
+    if (path.equals("/v1/withdrawals") && !(untimely && forgets)) {
+      send(request, 200, "{\"saved\": []}");
+    } else if (untimely) {
+      send(request, 409, "{\"field\": \"sequence\"}");
+    } else if (regions.stream().anyMatch(region -> region.startsWith("odd"))) {
+      send(
+          request,
+          400,
+          "{\"field\": \"region\", \"detail\": \"region names would take too much\"}");
+    } else {
+      savedRegions.addAll(regions);
+      send(request, 200, "{\"saved\": " + regions.size() + "}");
+    }
+  }
+
+  private static void send(HttpExchange request, int status, String json) throws IOException {
+    try (request) {
+      request.getResponseHeaders().set("Content-Type", "application/json");
+      request.sendResponseHeaders(status, json.length());
+      request.getResponseBody().write(json.getBytes(UTF_8));
+    }
+  }
+}
