@@ -185,6 +185,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A fast clock source expired data early](bug-fast-clock-expires-early.md)
 - [Behind a proxy that drops `Last-Event-ID`, the feed skipped results](bug-feed-skips-behind-proxy.md)
 - [`top` waited for ever for results that had expired](bug-feed-waits-for-expired-results.md)
+- [A first limit for "slow" named an ordinary source](bug-first-limit-blames-innocent.md)
 - [A new cluster marked its first windows as cut short](bug-first-windows-cut-short.md)
 - [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
 - [A node on a flapping link was given logs back](bug-flapping-link.md)

@@ -57,7 +57,7 @@ It starts anywhere in a window, and runs 25 windows that swell and ebb by half.
 | **The same under 1,000** | 6,000 to 9,999 | 2 |
 
 The two rates cannot be told apart. All five were in the first window that had a limit, which rests on the one short window in which the traffic began. Their claims were true, since the limit was too low.
-The other 9,995 seeds, which are 250,000 windows, named nobody. Excusing every first limit would end this, but would miss a real incident in a small region's fourth window, so it stays.
+The other 9,995 seeds, which are 250,000 windows, named nobody. Excusing every first limit would end this, but would miss a real incident in a small region's fourth window, so it stayed until [it showed on a cluster](bug-first-limit-blames-innocent.md).
 
 ## What went wrong
 

@@ -60,7 +60,7 @@ public final class Baseline {
     if (result.complete() && !result.cutShort()) {
       observe(result, root);
     } else {
-      // Some of a new region's events are enough for its first limit.
+      // Some of a new region's events give it a limit until it has had a whole window.
       for (Region region : result.regions()) {
         if (!regions.containsKey(region.region())) {
           baselineOf(region).learnLatency(region, result.window());
@@ -141,8 +141,7 @@ public final class Baseline {
           if (ms == null) {
             further.compute(name, (same, none) -> region.nextLimit(last, from));
           } else if (last == null || last.slowUs() != TimeUnit.MILLISECONDS.toMicros(ms)) {
-            further.put(
-                name, new Step(from, TimeUnit.MILLISECONDS.toMicros(ms), Integer.MAX_VALUE));
+            further.put(name, new Step(from, TimeUnit.MILLISECONDS.toMicros(ms), 0));
           }
         });
     limits = limits.with(further, regions.keySet());

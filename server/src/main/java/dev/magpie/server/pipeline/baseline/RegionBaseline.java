@@ -36,6 +36,9 @@ final class RegionBaseline {
   /** A limit stays while it is this near the usual p99, so a group that misses news seldom errs. */
   private static final double LIMIT_SLACK = 0.05;
 
+  /** A limit's usual share is stated anew once it is too high by this factor. */
+  private static final double SHARE_SLACK = 1.1;
+
   private int windows;
   private long lastSeen;
   private Average events = Average.NONE;
@@ -44,9 +47,9 @@ final class RegionBaseline {
   // The size of the windows behind the p99, weighted as they are in it.
   private Average sample = Average.NONE;
 
-  /** Whether a p99 of windows with {@code sample} events says too little about so many. */
-  static boolean isOutgrown(double sample, long events) {
-    return sample < FEW_EVENTS && events > MANY_MORE * sample;
+  /** Whether the windows behind the p99 were too small to say much about one of so many events. */
+  private boolean isOutgrownBy(long count) {
+    return sample.value() < FEW_EVENTS && count > MANY_MORE * (double) sample.value();
   }
 
   /** The last window that it learnt from or judged, and in which the region had events. */
@@ -93,7 +96,7 @@ final class RegionBaseline {
   }
 
   void learnLatency(Region region, long window) {
-    if (isOutgrown(sample.value(), region.events())) {
+    if (windows == 0 || isOutgrownBy(region.events())) {
       p99 = Average.NONE;
       sample = Average.NONE;
     }
@@ -144,8 +147,17 @@ final class RegionBaseline {
   private boolean isTailTooHeavy(Region region, Contribution root) {
     long barUs = (long) (SLOW_LASTS * p99.value());
     long above = root.latenciesOf(region.region()).countAbove(barUs).lower();
-    double usualShare = Chance.highestLikely(TAIL + 1 / sample.value(), p99.weight());
-    return Chance.isTooMany((double) above, usualShare * (double) region.events());
+    return Chance.isTooMany((double) above, usualShare() * (double) region.events());
+  }
+
+  /**
+   * At most this share of ordinary events exceeds the learnt p99. The events of a window that is
+   * not whole are no fair sample, and say nothing about it.
+   */
+  private double usualShare() {
+    return windows == 0
+        ? 1
+        : Math.min(1, Chance.highestLikely(TAIL + 1 / sample.value(), p99.weight()));
   }
 
   private boolean isSettled() {
@@ -155,11 +167,13 @@ final class RegionBaseline {
   /** The limit from this window on, or null if the last one is still good. */
   @Nullable Step nextLimit(@Nullable Step last, long fromWindow) {
     long usualUs = Math.round((double) p99.value());
-    boolean stays =
-        last != null
-            && Math.abs(last.slowUs() - usualUs) <= LIMIT_SLACK * (double) usualUs
-            && !isOutgrown((double) last.sample(), 2L * Math.round(sample.value()));
-    return stays ? null : new Step(fromWindow, usualUs, Math.round(sample.value()));
+    float share = (float) usualShare();
+    if (last == null || Math.abs(last.slowUs() - usualUs) > LIMIT_SLACK * (double) usualUs) {
+      return new Step(fromWindow, usualUs, share);
+    }
+    return last.usualShare() > SHARE_SLACK * share
+        ? new Step(fromWindow, last.slowUs(), share)
+        : null;
   }
 
   void writeTo(ByteSink out) {

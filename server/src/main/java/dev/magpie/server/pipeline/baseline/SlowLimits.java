@@ -25,9 +25,10 @@ public final class SlowLimits {
   /**
    * A region's limit from one window on.
    *
-   * @param sample how many events the windows had from which it was learnt
+   * @param usualShare at most this share of ordinary events exceeds it. That is about 1% for a p99
+   *     of many events, and more for one of few.
    */
-  record Step(long fromWindow, long slowUs, long sample) {}
+  record Step(long fromWindow, long slowUs, float usualShare) {}
 
   // Each list is in order, and not empty.
   private final NavigableMap<String, List<Step>> steps;
@@ -40,6 +41,15 @@ public final class SlowLimits {
   public long of(String region, long window) {
     Step step = stepOf(region, window);
     return step == null ? SuspectSummary.NO_LIMIT : step.slowUs;
+  }
+
+  /**
+   * At most this share of a region's ordinary events exceeds the limit that was really used. Of one
+   * below the plan, which a group uses while results are late, nothing is known.
+   */
+  double usualShareAbove(long usedUs, String region, long window) {
+    Step step = stepOf(region, window);
+    return step != null && usedUs >= step.slowUs ? step.usualShare : 1;
   }
 
   @Nullable Step stepOf(String region, long window) {
@@ -72,7 +82,10 @@ public final class SlowLimits {
         (region, its) -> {
           out.text(region).unsigned(its.size());
           its.forEach(
-              step -> out.signed(step.fromWindow).unsigned(step.slowUs).unsigned(step.sample));
+              step ->
+                  out.signed(step.fromWindow)
+                      .unsigned(step.slowUs)
+                      .fixed(Float.floatToIntBits(step.usualShare)));
         });
     return out.toBytes();
   }
@@ -83,7 +96,7 @@ public final class SlowLimits {
       List<Step> its = new ArrayList<>();
       steps.put(in.text(), its);
       for (int left = in.count(); left > 0; left--) {
-        its.add(new Step(in.signed(), in.unsigned(), in.unsigned()));
+        its.add(new Step(in.signed(), in.unsigned(), Float.intBitsToFloat(in.fixed())));
       }
     }
     return new SlowLimits(steps);

@@ -3,7 +3,6 @@ package dev.magpie.server.pipeline.baseline;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Suspect;
-import dev.magpie.server.pipeline.baseline.SlowLimits.Step;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.latency.LatencySummary;
@@ -34,21 +33,25 @@ final class Suspects {
           .reversed()
           .thenComparing(Suspect::name);
 
+  /** A region in which this share of the events may be slow through nobody's fault. */
+  private record Tail(long events, double share) {}
+
   private final Kind kind;
   private final SuspectSummary summary;
   private final long events;
   // At most so many bad events were not counted, since their group had a higher limit.
   private final long uncounted;
-  // At most so many were judged by a limit that is too rough to blame anybody.
-  private final long excused;
+  // The highest share first.
+  private final List<Tail> tails;
   private final long badUpper;
 
-  private Suspects(Kind kind, SuspectSummary summary, long events, long uncounted, long excused) {
+  private Suspects(
+      Kind kind, SuspectSummary summary, long events, long uncounted, List<Tail> tails) {
     this.kind = kind;
     this.summary = summary;
     this.events = events;
     this.uncounted = uncounted;
-    this.excused = excused;
+    this.tails = tails;
     this.badUpper = summary.merchants(kind).total() + uncounted;
   }
 
@@ -60,25 +63,26 @@ final class Suspects {
       SlowLimits planned,
       Layout layout) {
     long uncounted = 0;
-    long excused = 0;
+    List<Tail> tails = new ArrayList<>();
     for (WindowResult.Region region : result.regions()) {
       SuspectSummary.Limits used = summary.limitsOf(region.region());
+      if (used.lowest() == SuspectSummary.NO_LIMIT) {
+        continue;
+      }
+      LatencySummary latencies = root.latenciesOf(region.region());
+      long slow = latencies.countAbove(used.lowest()).upper();
       if (used.lowest() != used.highest()) {
-        LatencySummary latencies = root.latenciesOf(region.region());
-        uncounted +=
-            latencies.countAbove(used.lowest()).upper()
-                - latencies.countAbove(used.highest()).lower();
+        uncounted += slow - latencies.countAbove(used.highest()).lower();
       }
-      Step step = planned.stepOf(region.region(), result.window());
-      if (step != null && RegionBaseline.isOutgrown((double) step.sample(), region.events())) {
-        excused += root.latenciesOf(region.region()).countAbove(used.lowest()).upper();
-      }
+      double usual = planned.usualShareAbove(used.lowest(), region.region(), result.window());
+      tails.add(new Tail(region.events(), Math.min(usual, (double) slow / region.events())));
     }
+    tails.sort(Comparator.comparingDouble(Tail::share).reversed());
     List<Suspect> all = new ArrayList<>();
     for (Suspects suspects :
         List.of(
-            new Suspects(Kind.FAILED, summary, result.events(), 0, 0),
-            new Suspects(Kind.SLOW, summary, result.events(), uncounted, excused))) {
+            new Suspects(Kind.FAILED, summary, result.events(), 0, List.of()),
+            new Suspects(Kind.SLOW, summary, result.events(), uncounted, tails))) {
       suspects.sources().sorted(WORST_FIRST).limit(LISTED).forEach(all::add);
       suspects.merchants(root, layout).sorted(WORST_FIRST).limit(LISTED).forEach(all::add);
     }
@@ -112,8 +116,8 @@ final class Suspects {
       long eventsUpper) {
     // While a large region has no limit yet, fewer than 1% of all events are slow.
     double rate = Math.max((double) badUpper / events, kind == Kind.SLOW ? RegionBaseline.TAIL : 0);
-    double share = rate * (double) eventsUpper;
-    double blamed = (double) (lower - excused);
+    double share = Math.max(rate * (double) eventsUpper, ordinaryAmong(eventsUpper));
+    double blamed = (double) lower;
     if (blamed < Math.max(SuspectSummary.MIN_BAD_EVENTS, MIN_TIMES * share)
         || !Chance.isTooMany(blamed, share)) {
       return Optional.empty();
@@ -127,6 +131,18 @@ final class Suspects {
             Math.min(upper + uncounted, eventsUpper),
             eventsUpper,
             product(lower, events).divide(product(eventsUpper, badUpper)).longValueExact()));
+  }
+
+  /** How many of so many ordinary events are slow, if they are from the least lucky regions. */
+  private double ordinaryAmong(long count) {
+    double slow = 0;
+    long left = count;
+    for (int i = 0; i < tails.size() && left > 0; i++) {
+      long taken = Math.min(left, tails.get(i).events);
+      slow += (double) taken * tails.get(i).share;
+      left -= taken;
+    }
+    return slow;
   }
 
   private static BigInteger product(long one, long other) {

@@ -28,6 +28,7 @@ class BaselineTest {
   private static final Consumer<Request> USUAL = request -> {};
   private static final Consumer<Request> SLOW_SERVER = r -> r.latencyUs *= r.source == 4 ? 20 : 1;
   private static final Consumer<Request> SILENT_REGION = r -> r.dropped = r.region == 2;
+  private static final Consumer<Request> FAST_REGION = r -> r.latencyUs /= r.region == 9 ? 4 : 1;
 
   record Incident(String name, Consumer<Request> effect, List<String> findings) {
     @Override
@@ -174,6 +175,39 @@ class BaselineTest {
       assertThat(count * sent.size())
           .isGreaterThanOrEqualTo(suspect.atLeastTimes() * slow.size() * eventsOf(suspect, sent));
     }
+  }
+
+  /** While results are late, the groups go on with the first limits that they heard of. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 12})
+  void anOutdatedLimitBlamesNobody(int windowsBefore) {
+    Windows windows = new Windows(new Mix(100, 16, 5000, 1, 0), 1);
+    windows.next(700, FAST_REGION);
+    SlowLimits first = windows.baseline.limits();
+    windows.run(windowsBefore - 1, 3 * EVENTS, USUAL);
+    windows.limitsHeard = planned -> first;
+    assertThat(windows.next(3 * EVENTS, USUAL).suspects()).isEmpty();
+  }
+
+  @Test
+  void aLimitFromAWindowThatWasCutShortBlamesNobody() {
+    Windows windows = new Windows(new Mix(100, 16, 5000, 1, 0), 1);
+    windows.beforeAssessment = BaselineTest::cutShort;
+    windows.next(3 * EVENTS, FAST_REGION);
+    windows.beforeAssessment = result -> result;
+    assertThat(windows.run(6, 3 * EVENTS, USUAL))
+        .flatExtracting(BaselineTest::findingsIn)
+        .isEmpty();
+  }
+
+  @Test
+  void aRoughFirstLimitStillNamesASlowServer() {
+    Windows windows = new Windows(MIX, 1);
+    windows.next(100, USUAL);
+    windows.run(2, EVENTS, USUAL);
+    assertThat(windows.next(EVENTS, SLOW_SERVER).suspects())
+        .extracting(Suspect::name)
+        .containsExactly("s4");
   }
 
   private static long eventsOf(Suspect suspect, List<Request> requests) {

@@ -51,6 +51,7 @@ final class Windows {
   long window = 1000;
   LongUnaryOperator limitOfFirstGroup = LongUnaryOperator.identity();
   UnaryOperator<WindowResult> beforeAssessment = UnaryOperator.identity();
+  UnaryOperator<SlowLimits> limitsHeard = UnaryOperator.identity();
   int includedShards = 4;
 
   Windows(Mix mix, long seed) {
@@ -113,7 +114,7 @@ final class Windows {
     String region = "r" + request.region;
     shard.add(merchant, 0, merchant.length, shard.region(region), request.latencyUs);
     if (suspects.limitOf(region) == SuspectRecorder.UNSET) {
-      long limit = baseline.limits().of(region, window);
+      long limit = limitsHeard.apply(baseline.limits()).of(region, window);
       suspects.setLimit(
           region, request.source % 4 == 0 ? limitOfFirstGroup.applyAsLong(limit) : limit);
     }
