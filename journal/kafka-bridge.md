@@ -42,7 +42,7 @@ there too, so they survive crashes exactly.
 
 ### If one partition's offset is lost
 
-It was suspected that this breaks the promise of exactly once, since the partition then begins where it first did and its records count again. They do, but the promise has always held only while [Kafka keeps the group's offsets](../docs/guide/kafka.md#why-it-is-exactly-once).
+It was suspected that this breaks the promise of exactly once, since the partition then begins where it first did and its records count again. They do, but the promise has always held only while [Kafka keeps the group's offsets](../docs/reference/kafka.md#why-it-is-exactly-once).
 The bridge sends nothing from a partition before Kafka has confirmed an offset for it, so no kill or pause of a bridge leads there. It takes an operator who deletes the offset, or a broker that loses what it confirmed. This is reasoned, not run.
 
 ## Saved or set aside
@@ -84,3 +84,10 @@ committed records must wait there, and the bridge did. The test now waits for th
 
 A bridge that ignores the plan it inherits loses 52 of 153 events in the compaction test,
 and fails all six seeds of `LaneTest`.
+
+## The tests of version 0.4.0
+
+`KafkaBridgeIT` runs real bridges between a Kafka 4.4 broker and three nodes, and judges by replay.
+Under committed and aborted transactions it kills bridges and pauses one, also just when a batch is saved and
+its answer lost, and kills a node and the broker. Other tests compact a batch before its retry, repeat a refused
+try after its region is allowed, provoke doubt, inherit plans that are hours old or days ahead, and use TLS and tokens towards Magpie. None uses several brokers ([one trial did](bug-bridge-stale-topic-id.md)), or Kafka's own TLS or SASL.

@@ -49,7 +49,7 @@ and with gevent, patched before or after the fork. uWSGI was not tried, since th
 ## Figures
 
 Each package was built, installed into an empty folder, and sent over TLS to one node on the same two cores. The machine's other cores were busy.
-[The guide](../docs/guide/clients.md#speed) has the paced runs. Unpaced, with 2,000,000 events:
+[The guide](../docs/benchmarks/clients.md) has the paced runs. Unpaced, with 2,000,000 events:
 
 | | Took | Saved | Dropped, and said so | Largest resident size |
 |---|---|---|---|---|
