@@ -22,8 +22,9 @@ final class Scheduler {
   private long trace;
   private @Nullable AssertionError broken;
 
+  /** With {@code -Dsalt=N} each seed gives other numbers. A scenario must hold with any salt. */
   Scheduler(long seed, Consumer<String> story) {
-    this.random = new SplittableRandom(seed);
+    this.random = new SplittableRandom(seed + (Long.getLong("salt", 0) << 32));
     this.story = story;
     this.originMs = 1_799_000_000_000L + random.nextLong(10_000);
     for (int i = 0; i < WHEEL_MS; i++) {
