@@ -187,6 +187,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [`top` waited for ever for results that had expired](bug-feed-waits-for-expired-results.md)
 - [A first limit for "slow" named an ordinary source](bug-first-limit-blames-innocent.md)
 - [A new cluster marked its first windows as cut short](bug-first-windows-cut-short.md)
+- [A window closed unmarked while a node held the first batches of new senders](bug-new-senders-held-unseen.md)
 - [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
 - [A node on a flapping link was given logs back](bug-flapping-link.md)
 - [One source's large bodies starved light senders and results](bug-flood-of-large-bodies.md)

@@ -310,6 +310,14 @@ public final class Core {
     }
 
     @Override
+    public void noteWaiting(
+        Claim claim, long events, CompletableFuture<?> granted, CompletableFuture<?> answer) {
+      BatchId id = claim.hasSequence() ? claim.id() : null;
+      long firstMs = claim.oldestMs() == Claim.UNKNOWN_TIME ? context.timeMs() : claim.oldestMs();
+      ingest.held().watchUnread(claim.source(), id, firstMs, events, granted, answer);
+    }
+
+    @Override
     public void noteRefused(Claim claim, long events) {
       groups
           .refusals()

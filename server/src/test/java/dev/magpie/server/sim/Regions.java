@@ -13,9 +13,15 @@ final class Regions implements RegionRegistry {
   static final String NEVER_LISTED = "nowhere";
   static final List<String> NAMES = List.of("eu", "eu", "eu", "us", "us", "ap", RETIRING);
 
+  /** Each batch that has it waits for its registration. */
+  static final String NEW = "new";
+
   final Spell retired;
+  long registrationMs;
+  private final Scheduler scheduler;
 
   Regions(Scheduler scheduler) {
+    this.scheduler = scheduler;
     retired = new Spell(scheduler);
   }
 
@@ -26,7 +32,9 @@ final class Regions implements RegionRegistry {
 
   @Override
   public boolean knowsAll(List<String> regions) {
-    return !regions.contains(NEVER_LISTED) && (!retired.isOn() || !regions.contains(RETIRING));
+    return !regions.contains(NEW)
+        && !regions.contains(NEVER_LISTED)
+        && (!retired.isOn() || !regions.contains(RETIRING));
   }
 
   @Override
@@ -41,6 +49,11 @@ final class Regions implements RegionRegistry {
 
   @Override
   public CompletableFuture<Void> register(List<String> regions, String token, int tokenLimit) {
+    if (regions.contains(NEW)) {
+      CompletableFuture<Void> registered = new CompletableFuture<>();
+      scheduler.after(registrationMs, () -> registered.complete(null));
+      return registered;
+    }
     return knowsAll(regions)
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.failedFuture(Refusal.invalid("region", "is not listed"));

@@ -6,6 +6,7 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.contracts.runtime.Backlog;
 import dev.magpie.server.contracts.runtime.FairShare;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.pipeline.credit.Credit.State;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -40,6 +42,10 @@ public final class Credits {
 
     /** This node keeps a batch waiting, which the group's windows may want to wait for. */
     void noteHeld(int group, BatchId batch);
+
+    /** A request with about so many events has to wait. The futures tell how it goes on. */
+    default void noteWaiting(
+        Claim claim, long events, CompletableFuture<?> granted, CompletableFuture<?> answer) {}
 
     /** This node has told a sender to try again later, with about so many events. */
     void noteRefused(Claim claim, long events);
@@ -135,12 +141,33 @@ public final class Credits {
         serve(queue, credit);
       }
       if (credit.state == State.WAITING) {
+        announce(credit);
         makeRoomToWait(credit);
         startTicking();
       }
     }
     tellOutcomes();
     return credit;
+  }
+
+  private void announce(Credit credit) {
+    CompletableFuture<Void> answer = new CompletableFuture<>();
+    credit.answer = answer;
+    Claim claim = credit.claim;
+    // Only a binary frame shows its sequence number, and its weight follows from its events.
+    long perEvent = claim.hasSequence() ? Backlog.weightOf(0, 1) : BYTES_PER_EVENT;
+    long events = 1 + claim.bytes() / perEvent;
+    outcomes.add(() -> windows.noteWaiting(claim, events, credit.granted(), answer));
+  }
+
+  private void endAnnouncement(Credit credit, @Nullable Throwable failure) {
+    CompletableFuture<Void> answer = credit.answer;
+    if (answer != null) {
+      outcomes.add(
+          failure == null
+              ? () -> answer.complete(null)
+              : () -> answer.completeExceptionally(failure));
+    }
   }
 
   /** For a request with events that has failed before it could ask for credit. */
@@ -297,6 +324,7 @@ public final class Credits {
         long events = credit.sent ? credit.events : -1;
         outcomes.add(() -> noteFailure(credit.claim, events, failure));
       }
+      endAnnouncement(credit, failure);
       long penaltyMs = credit.sent ? noteAnswer(credit, failure) : 0;
       if (penaltyMs >= LEAST_PENALTY_MS) {
         credit.state = State.PENALIZED;
@@ -342,8 +370,10 @@ public final class Credits {
     synchronized (this) {
       if (credit.state == State.WAITING) {
         leaveLine(credit);
+        endAnnouncement(credit, null);
       } else if (credit.state == State.GRANTED && !credit.sent) {
         end(credit);
+        endAnnouncement(credit, null);
       }
     }
     tellOutcomes();

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ public final class Ingest {
 
   static final long ASK_TIMEOUT_MS = 2000;
 
+  /** A group that is well gives its word on a batch sooner. */
+  private static final long USUAL_ANSWER_MS = 300;
+
   private final Context context;
   private final Layout layout;
   private final Groups groups;
@@ -51,6 +55,7 @@ public final class Ingest {
   private final OwnerRoutes routes;
   private final List<BatchForwarder> forwarders;
   private final SizeCheck sizes;
+  private final HeldBatches held;
   private volatile IngestNodes ingestNodes;
 
   public Ingest(Context context, List<Loop> loops, Groups groups, RegionRegistry regions) {
@@ -60,6 +65,7 @@ public final class Ingest {
     this.regions = regions;
     this.routes = new OwnerRoutes(context, loops.get(0));
     this.sizes = new SizeCheck(context, routes);
+    this.held = new HeldBatches(context, routes, loops.get(0));
     this.ingestNodes = IngestNodes.of(context.directory().view());
     this.forwarders =
         IntStream.range(0, layout.groups())
@@ -70,6 +76,10 @@ public final class Ingest {
     context.peers().serve(Forward.class, forward -> forward.saveIn(groups));
   }
 
+  public HeldBatches held() {
+    return held;
+  }
+
   /** Gives the receipt once every event is durable, or fails with a {@link Refusal}. */
   public CompletableFuture<Receipt> save(Batch sent) {
     Batch batch = withSecretDigest(sent);
@@ -77,7 +87,7 @@ public final class Ingest {
     CompletableFuture<Receipt> saved =
         regions.knowsAll(batch.regions())
             ? saveLetIn(batch, pieces)
-            : registerRegions(batch, pieces).thenCompose(letIn -> saveLetIn(batch, letIn));
+            : saveWithNewRegions(batch, pieces);
     CompletableFuture<Receipt> answer = new CompletableFuture<>();
     saved.whenComplete(
         (receipt, failure) -> {
@@ -101,12 +111,30 @@ public final class Ingest {
     return spansGroups ? batch.digestedWith(regions::secretHashOf) : batch;
   }
 
+  private CompletableFuture<Receipt> saveWithNewRegions(Batch batch, List<Piece> pieces) {
+    CompletableFuture<Void> registered =
+        regions.register(batch.regions(), batch.label().token(), batch.limits().regions());
+    CompletableFuture<Receipt> saved =
+        piecesToSave(registered, batch, pieces).thenCompose(letIn -> saveLetIn(batch, letIn));
+    held.watch(batch, 0, registered, saved);
+    return saved;
+  }
+
   private CompletableFuture<Receipt> saveLetIn(Batch batch, List<Piece> pieces) {
     return Arbitrate.isNeededFor(batch, layout)
-        ? routes
-            .ask(Arbitrate.of(batch, layout), BatchForwarder.PATIENCE_MS)
-            .thenCompose(outcome -> saveWinners(batch, outcome))
+        ? saveAfter(
+            routes.ask(Arbitrate.of(batch, layout), BatchForwarder.PATIENCE_MS),
+            batch,
+            outcome -> saveWinners(batch, outcome))
         : saveOrWithdraw(batch, pieces);
+  }
+
+  /** For a batch that needs some group's word before any group gets it. */
+  private <T> CompletableFuture<Receipt> saveAfter(
+      CompletableFuture<T> word, Batch batch, Function<T, CompletableFuture<Receipt>> save) {
+    CompletableFuture<Receipt> saved = word.thenCompose(save);
+    held.watch(batch, USUAL_ANSWER_MS, word, saved);
+    return saved;
   }
 
   /** The arbiter may reject some spans, and the winners' own groups more. */
@@ -134,7 +162,7 @@ public final class Ingest {
     CompletableFuture<Receipt> saved =
         pieces.size() == 1
             ? savePieces(batch, pieces)
-            : sizes.check(pieces).thenCompose(fitting -> savePieces(batch, pieces));
+            : saveAfter(sizes.check(pieces), batch, fitting -> savePieces(batch, pieces));
     return saved.exceptionallyCompose(
         failure -> {
           Refusal refusal = Retry.asRefusal(failure);
@@ -272,10 +300,10 @@ public final class Ingest {
    * A refusal says that nothing is saved. So a retry is let through if its first try got in before
    * its region was retired. Gives the pieces to save.
    */
-  private CompletableFuture<List<Piece>> registerRegions(Batch batch, List<Piece> pieces) {
-    return regions
-        .register(batch.regions(), batch.label().token(), batch.limits().regions())
-        .thenApply(registered -> pieces)
+  private CompletableFuture<List<Piece>> piecesToSave(
+      CompletableFuture<Void> registered, Batch batch, List<Piece> pieces) {
+    return registered
+        .thenApply(done -> pieces)
         .exceptionallyCompose(
             failure -> {
               Refusal refusal = Retry.asRefusal(failure);

@@ -10,6 +10,7 @@ import dev.magpie.server.contracts.runtime.NoAnswer;
 import dev.magpie.server.contracts.runtime.Padded;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.pipeline.shard.AnnouncedBatches;
 import dev.magpie.server.pipeline.shard.Arbitrate;
 import dev.magpie.server.pipeline.shard.Groups;
 import java.util.ArrayList;
@@ -58,6 +59,9 @@ final class OwnerRoutes {
   @Peers.Named("ingest.relay-arbitrate")
   record RelayArbitrate(Arbitrate request) implements Peers.BulkyRequest<Arbitrate.Outcome> {}
 
+  @Peers.Named("ingest.relay-announcements")
+  record RelayReport(AnnouncedBatches.Report report) implements Peers.Request<Groups.Noted> {}
+
   private final Context context;
   private final Peers peers;
   private final Loop loop;
@@ -78,6 +82,7 @@ final class OwnerRoutes {
     peers.serve(RelayForward.class, relay -> passOn(relay.forward().group(), relay.forward()));
     peers.serve(RelayLimitQuery.class, relay -> passOn(relay.query().group(), relay.query()));
     peers.serve(RelayArbitrate.class, relay -> passOn(relay.request().group(), relay.request()));
+    peers.serve(RelayReport.class, relay -> passOn(relay.report().group(), relay.report()));
     peers.serve(RelaySavedQuery.class, relay -> passOn(relay.query().group(), relay.query()));
   }
 
@@ -95,6 +100,10 @@ final class OwnerRoutes {
 
   CompletableFuture<Arbitrate.Outcome> ask(Arbitrate request, long timeoutMs) {
     return ask(request.group(), request, new RelayArbitrate(request), timeoutMs);
+  }
+
+  CompletableFuture<Groups.Noted> ask(AnnouncedBatches.Report report, long timeoutMs) {
+    return ask(report.group(), report, new RelayReport(report), timeoutMs);
   }
 
   private <R> CompletableFuture<R> ask(

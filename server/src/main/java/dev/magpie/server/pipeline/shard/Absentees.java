@@ -34,8 +34,12 @@ final class Absentees {
 
   private static final long STILL_AWAY = Long.MAX_VALUE;
 
-  /** A window up to this one lacks about so many events of this source, which may be unknown. */
-  record Lack(String source, long lastWindow, long events) {}
+  /** Each of these windows lacks about so many events of this source, which may be unknown. */
+  record Lack(String source, long firstWindow, long lastWindow, long events) {
+    Lack(String source, long lastWindow, long events) {
+      this(source, Long.MIN_VALUE, lastWindow, events);
+    }
+  }
 
   private static final class Absentee {
     final String source;

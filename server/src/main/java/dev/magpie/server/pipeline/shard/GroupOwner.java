@@ -78,6 +78,7 @@ final class GroupOwner {
   private final Throttle limitQuestions = questions();
   private final Throttle attributeQuestions = questions();
   private final Throttle refusalReports = questions();
+  private final AnnouncedBatches announced;
   private final Context context;
   private final Layout layout;
   private final OwnerTerm term;
@@ -136,6 +137,7 @@ final class GroupOwner {
     this.published = published;
     this.slowLimits = slowLimits;
     this.inbox = new Inbox(this::scheduleSave);
+    this.announced = new AnnouncedBatches(inbox, layout);
     this.lastAppendMs = loop.nowMs();
     loop.execute(this::start);
   }
@@ -186,6 +188,12 @@ final class GroupOwner {
           group.shortfalls.note(report);
           return CompletableFuture.completedFuture(new Groups.Noted());
         });
+  }
+
+  /** It does not wait for the replay, since windows may close the moment that ends. */
+  CompletableFuture<Groups.Noted> note(AnnouncedBatches.Report report) {
+    announced.note(report);
+    return CompletableFuture.completedFuture(new Groups.Noted());
   }
 
   boolean isRebuilding(long withinMs) {
@@ -384,8 +392,9 @@ final class GroupOwner {
       this.rule = new ClosingRule(context.settingsInForce());
       Interruptions interruptions = new Interruptions(layout, context.timeMs());
       this.trouble = new TroubleWatch(context, loop, state, rule, interruptions, rollCall);
-      this.judge = new WindowJudge(context, state, rule, trouble, marksAreUsed);
-      this.shortfalls = new Shortfalls(context, state, rule, interruptions, rollCall, marksAreUsed);
+      this.judge = new WindowJudge(context, state, rule, trouble, announced, marksAreUsed);
+      this.shortfalls =
+          new Shortfalls(context, state, rule, interruptions, rollCall, announced, marksAreUsed);
       this.served = new ServedTime(loop, context.clock(), state.stamp());
       this.ration =
           new Ration(

@@ -130,6 +130,8 @@ public final class Groups {
     Peers peers = context.peers();
     peers.serve(
         RefusalReports.Report.class, report -> ask(report.group(), owner -> owner.note(report)));
+    peers.serve(
+        AnnouncedBatches.Report.class, report -> ask(report.group(), owner -> owner.note(report)));
     peers.serve(SealedQuery.class, query -> ask(query.group(), GroupOwner::sealed));
     peers.serve(
         SavedQuery.class,

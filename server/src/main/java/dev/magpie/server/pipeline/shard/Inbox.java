@@ -53,6 +53,10 @@ final class Inbox {
     return letters.size();
   }
 
+  synchronized List<Letter> peekAll() {
+    return List.copyOf(letters);
+  }
+
   /** The letters go on counting against the bound until they are {@link #answered}. */
   synchronized List<Letter> takeAll() {
     List<Letter> taken = letters;

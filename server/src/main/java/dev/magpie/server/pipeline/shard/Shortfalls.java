@@ -40,6 +40,7 @@ final class Shortfalls {
   private final ClosingRule rule;
   private final Interruptions interruptions;
   private final RollCall rollCall;
+  private final AnnouncedBatches announced;
   private final BooleanSupplier marksAreUsed;
   // The windows that the last owner would have marked, for senders that this one does not know.
   private final RangeSet<Long> inherited;
@@ -57,6 +58,7 @@ final class Shortfalls {
       ClosingRule rule,
       Interruptions interruptions,
       RollCall rollCall,
+      AnnouncedBatches announced,
       BooleanSupplier marksAreUsed) {
     this.context = context;
     this.layout = context.layout();
@@ -66,6 +68,7 @@ final class Shortfalls {
     this.interruptions = interruptions;
     this.rollCall = rollCall;
     this.silentMs = context.timeMs() - ROLL_CALL_LEAD_MS;
+    this.announced = announced;
     this.marksAreUsed = marksAreUsed;
     this.inherited = state.lastSeal().interrupted();
     this.inheritedOutageMs = state.sessions().stranded().isEmpty() ? 0 : context.timeMs();
@@ -156,22 +159,42 @@ final class Shortfalls {
     List<Laggard> overdue = laggards.stream().filter(one -> one.marked() && !negligible).toList();
     List<Absentees.Lack> lacks = absentees.lacks();
     lacks.addAll(lacksOfStranded(overdue));
+    lacks.addAll(lacksOfAnnounced(window));
     for (Absentees.Lack lack : lacks) {
       if (lack.lastWindow() < oldestOpen) {
         continue;
       }
-      added.merge(oldestOpen, new Totals(0, lack.events(), lack.events()), Totals::plus);
+      long from = Math.max(oldestOpen, lack.firstWindow());
+      added.merge(from, new Totals(0, lack.events(), lack.events()), Totals::plus);
       if (lack.lastWindow() + 1 < window) {
         added.merge(
             lack.lastWindow() + 1, new Totals(0, -lack.events(), -lack.events()), Totals::plus);
       }
       if (!lack.source().equals(RefusalReports.UNKNOWN_SOURCE) && state.speaksFor(lack.source())) {
         Source source = new Source(lack.source(), true, lack.events());
-        sources.put(lack.source(), new Named(source, oldestOpen));
+        sources.merge(
+            lack.source(),
+            new Named(source, from),
+            (known, lacking) -> new Named(source, Math.min(known.from(), from)));
       }
     }
     sources.values().forEach(one -> added.merge(one.from(), new Totals(1, 0, 0), Totals::plus));
     return SourcesBehind.of(added, List.copyOf(sources.values()), interrupted(window, laggards));
+  }
+
+  private List<Absentees.Lack> lacksOfAnnounced(long below) {
+    return announced.missingFrom(state.sessions(), state.oldestOpen(), below - 1).stream()
+        .map(
+            one ->
+                new Absentees.Lack(one.source(), one.firstWindow(), one.lastWindow(), shareOf(one)))
+        .toList();
+  }
+
+  /** All groups of a row hear of the whole batch. */
+  private long shareOf(AnnouncedBatches.Announcement batch) {
+    int rowStart = layout.rowStartOf(batch.source());
+    int groups = layout.groupOf(rowStart + layout.columns() - 1) - layout.groupOf(rowStart) + 1;
+    return (batch.events() + groups - 1) / groups;
   }
 
   private List<Absentees.Lack> lacksOfStranded(List<Laggard> overdue) {

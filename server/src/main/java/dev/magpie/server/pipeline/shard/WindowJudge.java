@@ -31,6 +31,7 @@ final class WindowJudge {
   private final GroupState state;
   private final ClosingRule rule;
   private final TroubleWatch trouble;
+  private final AnnouncedBatches announced;
   private final BooleanSupplier marksAreUsed;
   // Whether a sender without watermarks was live at the last look.
   private boolean unmarked;
@@ -40,12 +41,14 @@ final class WindowJudge {
       GroupState state,
       ClosingRule rule,
       TroubleWatch trouble,
+      AnnouncedBatches announced,
       BooleanSupplier marksAreUsed) {
     this.context = context;
     this.layout = context.layout();
     this.state = state;
     this.rule = rule;
     this.trouble = trouble;
+    this.announced = announced;
     this.marksAreUsed = marksAreUsed;
   }
 
@@ -82,6 +85,10 @@ final class WindowJudge {
         rule.judge(window, awaited, !awaited.established() && marksAreUsed.getAsBoolean(), nowMs);
     if (verdict.state() != State.CLOSED) {
       return verdict;
+    }
+    if (nowMs < rule.dueMs(window)
+        && !announced.missingFrom(state.sessions(), window, window).isEmpty()) {
+      return new Verdict(State.IN_GRACE, rule.dueMs(window));
     }
     if (awaited.heldUp() && awaited.owedShare() >= ClosingRule.NEGLIGIBLE_SHARE) {
       if (awaitsNodes) {

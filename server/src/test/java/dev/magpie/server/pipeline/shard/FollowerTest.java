@@ -207,7 +207,13 @@ class FollowerTest {
     ClosingRule rule = new ClosingRule(context.settingsInForce());
     Interruptions interruptions = new Interruptions(context.layout(), context.timeMs());
     return new Shortfalls(
-        context, state, rule, interruptions, new RollCall(context, null, List::of), () -> false);
+        context,
+        state,
+        rule,
+        interruptions,
+        new RollCall(context, null, List::of),
+        new AnnouncedBatches(new Inbox(() -> {}), context.layout()),
+        () -> false);
   }
 
   private void save(String session) {

@@ -560,6 +560,13 @@ public final class Sessions {
     return session != null && session.progress != null && session.progress.sendsWatermarks();
   }
 
+  /** Whether the batch has come, or can come no more. Unlike a retry's check, it never refuses. */
+  public boolean hasTaken(BatchId id) {
+    Session session = sessions.get(new Key(id));
+    return session != null
+        && (id.sequence() < session.floor() || session.find(id.sequence()) != Session.ABSENT);
+  }
+
   /** Whether the batch's session was on time until the last seal that was. */
   public boolean wasPunctual(BatchId id) {
     Session session = sessions.get(new Key(id));
