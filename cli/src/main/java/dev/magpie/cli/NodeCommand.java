@@ -1,6 +1,7 @@
 package dev.magpie.cli;
 
 import dev.magpie.cli.logging.LogEncoder;
+import dev.magpie.cli.logging.StopWarnings;
 import dev.magpie.cli.options.NodeConfigOption;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.runtime.Threads;
@@ -38,6 +39,7 @@ final class NodeCommand implements Callable<Integer> {
 
   /** A part that cannot be closed must not keep a stopped node's process alive. */
   private static void stop(Node node) {
+    StopWarnings.begin();
     CompletableFuture.runAsync(node::close, task -> Threads.daemon("stop", task).start())
         .completeOnTimeout(null, STOP_SECONDS, TimeUnit.SECONDS)
         .join();

@@ -29,7 +29,8 @@ public final class FloodSafeAppender extends ConsoleAppender<ILoggingEvent> {
   private final AtomicLong dropped = new AtomicLong();
 
   @Override
-  protected void append(ILoggingEvent event) {
+  protected void append(ILoggingEvent logged) {
+    ILoggingEvent event = StopWarnings.apply(logged, (LoggerContext) getContext());
     // Whoever turns on debugging wants all of it.
     if (event.getLevel().isGreaterOrEqual(Level.INFO)) {
       IThrowableProxy thrown = event.getThrowableProxy();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
@@ -67,6 +68,30 @@ class LoggingTest {
             "ERROR Client: curator",
             "ERROR Client: kafka",
             "ERROR Client: zookeeper");
+  }
+
+  @Test
+  void whileANodeStopsTheErrorsOfItsLibrariesShowAsWarningsButItsOwnStayErrors() {
+    StopWarnings.begin();
+    try {
+      List<String> lines =
+          stderrOf(
+              "text",
+              () -> {
+                slog("org.apache.bookkeeper.bookie.Journal").error().attr("file", "a").log("broken");
+                LoggerFactory.getLogger("dev.magpie.Client").error("our own");
+              });
+      assertThat(lines)
+          .map(line -> line.substring(line.indexOf(' ') + 1))
+          .containsExactly("WARN  Journal: broken file=a", "ERROR Client: our own");
+      org.slf4j.Logger library = LoggerFactory.getLogger("org.apache.zookeeper.Client");
+      assertThat(stderrOf("json", () -> library.error("on {}", "sda", new IOException("disk"))))
+          .singleElement()
+          .asString()
+          .contains("WARN", "on sda", "IOException: disk");
+    } finally {
+      ((LoggerContext) LoggerFactory.getILoggerFactory()).removeObject(StopWarnings.STOPPING);
+    }
   }
 
   @Test
