@@ -33,6 +33,10 @@ public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
           new Expected("ClientCnxnSocketNetty$", "", PEER_GONE + "|SessionExpiredException"),
           // A follower lost its leader as it passed a request on. The next term gets a new thread.
           new Expected("ZooKeeperCriticalThread$", "FollowerRequestProcessor", PEER_GONE),
+          // At the end of a term a voter hangs up on its clients, also on one that is just arriving.
+          // That upsets only ZooKeeper's count for each address, on which Magpie sets no limit.
+          new Expected(
+              "NettyServerCnxnFactory$", "when removing cnxn|^channelRead\\(\\) on a closed", ""),
           // A cluster may have a single voter.
           new Expected("QuorumPeerConfig$", "only one server specified", ""),
           // Both engines end their threads by interrupting them, even in the middle of a write.

@@ -9,6 +9,7 @@ import ch.qos.logback.core.spi.FilterReply;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.channels.ClosedByInterruptException;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
@@ -29,10 +30,23 @@ class ExpectedErrorFilterTest {
     assertThat(shows(LEADER, new SyncFailedException("sync failed"))).isTrue();
   }
 
+  @Test
+  void aVoterThatHangsUpOnAnArrivingClientLogsNoError() {
+    String port = "org.apache.zookeeper.server.NettyServerCnxnFactory";
+    assertThat(shows(port, "Unexpected remote address /127.0.0.1 when removing cnxn", null))
+        .isFalse();
+    assertThat(shows(port, "channelRead() on a closed or closing NettyServerCnxn", null)).isFalse();
+    assertThat(shows(port, "Unsuccessful handshake with session 0x0", null)).isTrue();
+  }
+
   private static boolean shows(String name, Throwable failure) {
+    return shows(name, "", failure);
+  }
+
+  private static boolean shows(String name, String message, @Nullable Throwable failure) {
     Logger logger = (Logger) LoggerFactory.getLogger(name);
     logger.setLevel(Level.ERROR);
-    LoggingEvent event = new LoggingEvent(name, logger, Level.ERROR, "", failure, new Object[0]);
+    LoggingEvent event = new LoggingEvent(name, logger, Level.ERROR, message, failure, new Object[0]);
     return new ExpectedErrorFilter().decide(event) != FilterReply.DENY;
   }
 }
