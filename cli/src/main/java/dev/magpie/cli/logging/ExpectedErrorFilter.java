@@ -33,7 +33,8 @@ public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
           new Expected("ClientCnxnSocketNetty$", "", PEER_GONE + "|SessionExpiredException"),
           // A follower lost its leader as it passed a request on. The next term gets a new thread.
           new Expected("ZooKeeperCriticalThread$", "FollowerRequestProcessor", PEER_GONE),
-          // At the end of a term a voter hangs up on its clients, also on one that is just arriving.
+          // At the end of a term a voter hangs up on its clients, also on one that is just
+          // arriving.
           // That upsets only ZooKeeper's count for each address, on which Magpie sets no limit.
           new Expected(
               "NettyServerCnxnFactory$", "when removing cnxn|^channelRead\\(\\) on a closed", ""),

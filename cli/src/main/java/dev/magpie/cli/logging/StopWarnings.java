@@ -9,8 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes warnings of the libraries' errors while a node stops. The node then ends their threads and
- * connections on purpose, and which of them takes that for a failure is a matter of chance. Magpie's
- * own errors stay errors. See journal/bug-error-logged-at-a-stop.md.
+ * connections on purpose, and which of them takes that for a failure is a matter of chance.
+ * Magpie's own errors stay errors. See journal/bug-error-logged-at-a-stop.md.
  */
 public final class StopWarnings {
   static final String STOPPING = StopWarnings.class.getName();
@@ -35,7 +35,9 @@ public final class StopWarnings {
             loggers.getLogger(event.getLoggerName()),
             Level.WARN,
             event.getMessage(),
-            event.getThrowableProxy() instanceof ThrowableProxy thrown ? thrown.getThrowable() : null,
+            event.getThrowableProxy() instanceof ThrowableProxy thrown
+                ? thrown.getThrowable()
+                : null,
             event.getArgumentArray());
     warning.setKeyValuePairs(event.getKeyValuePairs());
     return warning;

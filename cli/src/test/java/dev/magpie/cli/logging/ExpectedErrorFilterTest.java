@@ -46,7 +46,8 @@ class ExpectedErrorFilterTest {
   private static boolean shows(String name, String message, @Nullable Throwable failure) {
     Logger logger = (Logger) LoggerFactory.getLogger(name);
     logger.setLevel(Level.ERROR);
-    LoggingEvent event = new LoggingEvent(name, logger, Level.ERROR, message, failure, new Object[0]);
+    LoggingEvent event =
+        new LoggingEvent(name, logger, Level.ERROR, message, failure, new Object[0]);
     return new ExpectedErrorFilter().decide(event) != FilterReply.DENY;
   }
 }

@@ -78,7 +78,10 @@ class LoggingTest {
           stderrOf(
               "text",
               () -> {
-                slog("org.apache.bookkeeper.bookie.Journal").error().attr("file", "a").log("broken");
+                slog("org.apache.bookkeeper.bookie.Journal")
+                    .error()
+                    .attr("file", "a")
+                    .log("broken");
                 LoggerFactory.getLogger("dev.magpie.Client").error("our own");
               });
       assertThat(lines)
