@@ -189,3 +189,4 @@ Read these first:
 | [first-fault-runs](first-fault-runs.md) | Did the first version survive faults on real machines? | It lost nothing in 105 faults, but a third of the takeovers were late. |
 | [what-the-seeds-reach](what-the-seeds-reach.md) | How often does the simulation reach its rare paths? | The rarest in 280 seeds of 100,000. |
 | [changes-in-0-3](changes-in-0-3.md) | What changed in 0.3.0 and 0.2.0? | Every change, with its new fields and files. |
+| [earlier-comparisons](earlier-comparisons.md) | How did the summaries compare before 0.4.0? | 68 ns an event, where DataSketches took 98 to 198. |

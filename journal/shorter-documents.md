@@ -18,4 +18,5 @@ Much of the gain is therefore moved text, and not deleted text. The proofs, 7,10
 ## What a check against the code found
 
 Every test that is marked `@ExpectedToFail` had a known issue. One known issue, a pause beside a lost voter, has no such test: its test asserts the wait instead. The page had claimed that all were marked.
+The page on overload still said that windows wait through the first minute of an overload, where the closing rule gives them 3 s.
 The pages on trade-offs and on faults of real machines gave figures from before version 0.2, with only a commit's hash to show it.
