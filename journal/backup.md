@@ -22,7 +22,7 @@ A piece holds about 512 KB of results, compressed. One entry for each result wou
 
 Nodes ask the voters for the plan when a reader asks for a window before the cluster's first, and keep it once they have it. They also look every two seconds, which I first left out to keep idle nodes quiet.
 At first, a reader heard "before this cluster's first" if the voters did not answer. A review showed that a restarted node would then deny restored windows, and a backup of it would skip them for good.
-Such a node now answers 503. One that the voters last told that no restore had begun still goes on, since otherwise every range from `from=0` would need their quorum.
+Such a node now answers 503. One that the voters last told that no restore had begun still goes on, since otherwise every range from `from=0` would need their quorum. That was still wrong, and [is fixed](bug-cut-off-node-denies-restore.md).
 
 ## Summaries
 

@@ -16,6 +16,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
 - [After an outage of days, results take minutes to catch up](bug-long-outage-slow-catch-up.md)
 - [A voter that is lost just after a pause of the others stops the metadata](bug-loss-before-election.md)
+- [A node that was cut off denies restored windows](bug-cut-off-node-denies-restore.md)
 - [Without a quorum of voters, a range that includes a lost window gets 503](bug-lost-range-needs-quorum.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
 - [A valid event is refused if a field that should be ignored exceeds the JSON parser's limits](bug-parser-limits-in-ignored-fields.md)

@@ -74,9 +74,9 @@ public final class BackupCommand implements Callable<Integer> {
         copyResults(cluster, backup, last, activity);
         SummaryCopier summaries = new SummaryCopier(cluster, backup, activity);
         summaries.copyThrough(last);
-        backup.markFinished();
         damaged.keySet().retainAll(Set.copyOf(backup.contents().parts()));
         damage = mend(backup, damaged, cluster, summaries);
+        backup.markFinished();
       }
       Coverage all =
           Coverage.of(backup.contents().parts().stream().map(Part::run).toList(), last + 1);

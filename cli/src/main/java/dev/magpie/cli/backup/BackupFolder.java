@@ -38,7 +38,7 @@ final class BackupFolder {
   /**
    * Clusters before 0.3.0 tell no id, and those before 0.4 give no summaries.
    *
-   * @param finished whether some run of the backup has come to its end
+   * @param finished whether the last run that changed the backup came to its end
    */
   record Contents(
       @Nullable String clusterId,
@@ -179,8 +179,7 @@ final class BackupFolder {
   }
 
   private void update(@Nullable Shape shape, List<Part> parts) throws IOException {
-    contents =
-        new Contents(contents.clusterId(), contents.windowMs(), shape, parts, contents.finished());
+    contents = new Contents(contents.clusterId(), contents.windowMs(), shape, parts, false);
     writeManifest();
   }
 

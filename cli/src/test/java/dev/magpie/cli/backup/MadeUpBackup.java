@@ -27,7 +27,6 @@ public final class MadeUpBackup {
     long windowMs = settings.layout().windowMs();
     FoldSettings fold = Context.foldSettings(settings);
     BackupFolder backup = BackupFolder.create(folder, null, windowMs);
-    backup.markFinished();
     backup.setShape(StoredSummary.Shape.of(settings));
     try (PartWriter windows = new PartWriter(backup, Kind.SUMMARIES);
         PartWriter hours = new PartWriter(backup, Kind.HISTORY)) {
@@ -46,6 +45,7 @@ public final class MadeUpBackup {
         }
       }
     }
+    backup.markFinished();
   }
 
   private static String textOf(RangeSummary summary) {

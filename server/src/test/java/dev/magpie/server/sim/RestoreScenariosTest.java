@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Restore;
+import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.pipeline.restore.RestoredPast;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -39,13 +41,68 @@ class RestoreScenariosTest {
     assertThat(denied).isCompletedWithValue(false);
   }
 
+  @Test
+  void aNodeThatIsCutOffDuringARestoreNeverDeniesAWindowThatAnotherShows() {
+    Host apart =
+        world.hosts.stream()
+            .filter(host -> !host.equals(node) && !host.equals(world.ownerOf(Context.RESULTS_LOG)))
+            .findFirst()
+            .orElseThrow();
+    RestoredPast itsPast = requireNonNull(apart.core()).past();
+    assertThat(insist(() -> itsPast.lookFor(WINDOW))).isGreaterThan(WINDOW);
+    world.cutFromPeers(apart, 60_000);
+    apart.noDirectory.lastFor(60_000);
+
+    beginRestore();
+    for (int tries = 0; tries < 5; tries++) {
+      outcomeOf(addPiece());
+    }
+    // The simulation's documents can only be out of reach for all nodes.
+    world.metadata.down.lastFor(5000);
+    assertThat(outcomeOf(itsPast.lookFor(WINDOW))).contains("cannot tell");
+    world.scheduler.runFor(5000);
+    assertThat(outcomeOf(addPiece())).contains(apart.id + " does not answer");
+
+    world.scheduler.runFor(60_000);
+    assertThat(insist(this::addPiece).done()).isTrue();
+    // It has had the notice, but has not read the record.
+    world.metadata.down.lastFor(5000);
+    assertThat(outcomeOf(itsPast.lookFor(WINDOW))).contains("cannot tell");
+    assertThat(insist(() -> itsPast.lookFor(WINDOW))).isEqualTo(WINDOW);
+  }
+
+  @Test
+  void withoutARestoreEarlyWindowsAreDeniedWithoutTheVoters() {
+    world.hosts.forEach(host -> insist(() -> requireNonNull(host.core()).past().lookFor(WINDOW)));
+    world.metadata.down.lastFor(Scenario.HOUR_MS);
+    world.hosts.get(1).crash();
+
+    assertThat(outcomeOf(core().past().lookFor(WINDOW)))
+        .isEqualTo(Long.toString(core().context().firstWindow()));
+  }
+
+  private String outcomeOf(CompletableFuture<?> answer) {
+    world.await("an answer", 10_000, answer::isDone);
+    return answer
+        .handle((value, failure) -> failure == null ? value.toString() : Retry.reasonOf(failure))
+        .join();
+  }
+
   private void restoreOneWindow() {
+    beginRestore();
+    insist(this::addPiece);
+    assertThat(insist(() -> core().past().lookFor(WINDOW))).isEqualTo(WINDOW);
+  }
+
+  private void beginRestore() {
     world.model.restoresAnOldBackup = true;
     Restore.Run run = new Restore.Run(Restore.Kind.RESULTS, WINDOW, 1, 1);
-    List<String> results = List.of("{\"window\":%d,\"start_ms\":%<d000}".formatted(WINDOW));
     insist(() -> core().restores().begin(new Restore.Plan("b", 1000, null, List.of(run))));
-    insist(() -> core().restores().add(new Restore.Piece("b", 0, results, null)));
-    assertThat(insist(() -> core().past().lookFor(WINDOW))).isEqualTo(WINDOW);
+  }
+
+  private CompletableFuture<Restore> addPiece() {
+    List<String> results = List.of("{\"window\":%d,\"start_ms\":%<d000}".formatted(WINDOW));
+    return core().restores().add(new Restore.Piece("b", 0, results, null));
   }
 
   private <T> T insist(Supplier<CompletableFuture<T>> request) {

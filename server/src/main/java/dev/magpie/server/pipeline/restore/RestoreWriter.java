@@ -81,8 +81,20 @@ final class RestoreWriter {
     long all = now.plan().pieces();
     long durable = now.done() ? all : readyLog().end() - now.base();
     return durable >= all && !now.done()
-        ? save(new StoredRestore(now.plan(), now.base(), true)).thenCompose(saved -> progress())
+        ? finish(now)
         : completedFuture(new Restore(context.firstWindow(), now.plan(), durable, now.done()));
+  }
+
+  private CompletableFuture<Restore> finish(StoredRestore whole) {
+    Supplier<CompletableFuture<Restore>> markDone =
+        () -> {
+          if (!whole.equals(stored)) {
+            throw Refusal.unavailable("another request has changed the restore meanwhile");
+          }
+          return save(new StoredRestore(whole.plan(), whole.base(), true))
+              .thenCompose(saved -> progress());
+        };
+    return RestoreNotices.tellAll(context).thenCompose(told -> call(markDone));
   }
 
   /** The same plan goes on where it was. Another takes the place of one that is not done. */

@@ -30,7 +30,6 @@ import java.util.stream.Stream;
 public final class RestoredPast {
   private static final long LOOK_PAUSE_MS = 20;
   private static final long WATCH_PAUSE_MS = 2000;
-  private static final long LOOK_TIMEOUT_MS = 500;
   private static final long PATIENCE_MS = 2500;
 
   private final Context context;
@@ -38,9 +37,9 @@ public final class RestoredPast {
   private final Loop loop;
   private final ResultFeed feed;
   private final SharedQuestion<Boolean> looks;
+  private final RestoreNotices notices;
   private final Throttle reads;
   private volatile Optional<StoredRestore> restored = Optional.empty();
-  private volatile boolean noneHadBegun;
 
   /** The loop is one for long work. */
   public RestoredPast(Context context, Documents documents, Loop loop, ResultFeed feed) {
@@ -48,13 +47,14 @@ public final class RestoredPast {
     this.documents = documents;
     this.loop = loop;
     this.feed = feed;
+    this.notices = new RestoreNotices(context);
     this.looks = new SharedQuestion<>(loop, LOOK_PAUSE_MS, this::look);
     this.reads = new Throttle(2, 128, "this node is reading too many restored results", loop);
   }
 
   /**
-   * Gives {@link #firstWindow}, after asking the voters for a restore if one could concern this
-   * window. If they do not answer, it fails, unless they last told this node that none had begun.
+   * Gives {@link #firstWindow}, after looking for a restore if one could concern this window. It
+   * fails if a restore cannot be ruled out and the voters do not answer.
    */
   public CompletableFuture<Long> lookFor(long window) {
     if (window >= context.firstWindow() || restored.isPresent()) {
@@ -63,37 +63,54 @@ public final class RestoredPast {
     return looks
         .ask()
         .thenApply(
-            answered -> {
-              if (!answered && !noneHadBegun && restored.isEmpty()) {
-                throw Refusal.unavailable("the voters do not say whether a backup was restored");
+            known -> {
+              if (!known && restored.isEmpty()) {
+                throw Refusal.unavailable(
+                    "this node cannot tell whether a backup was restored: the voters do not answer");
               }
               return firstWindow();
             });
   }
 
-  /** Keeps up with the voters from now on, so that their last word is recent if they go away. */
+  /** Keeps up with the voters from now on, so that readers need not ask them. */
   public void watch() {
-    loop.repeat(WATCH_PAUSE_MS, () -> lookFor(Long.MIN_VALUE));
+    loop.execute(this::keepUp);
+    loop.repeat(WATCH_PAUSE_MS, this::keepUp);
+  }
+
+  private void keepUp() {
+    if (restored.isEmpty() && notices.isUninformed()) {
+      askVoters();
+    } else if (restored.isEmpty()) {
+      documents.read(StoredRestore.NAME).thenAccept(this::learn);
+    }
   }
 
   private CompletableFuture<Boolean> look() {
+    return notices
+        .ruleOut()
+        .thenCompose(ruledOut -> ruledOut ? completedFuture(true) : askVoters());
+  }
+
+  private CompletableFuture<Boolean> askVoters() {
     CompletableFuture<Boolean> answered =
         documents
-            .read(StoredRestore.NAME)
-            .thenApply(
-                document -> {
-                  noneHadBegun = !document.exists();
-                  if (document.exists()) {
-                    StoredRestore found = Json.read(document.bytes(), StoredRestore.class);
-                    if (found.done()) {
-                      restored = Optional.of(found);
-                    }
-                  }
-                  return true;
-                })
-            .exceptionally(failure -> false);
-    loop.schedule(LOOK_TIMEOUT_MS, () -> answered.complete(false));
+            .readLatest(StoredRestore.NAME)
+            .thenAccept(this::learn)
+            .thenRun(notices::noteVotersAsked)
+            .handle((learnt, failure) -> failure == null);
+    loop.schedule(PATIENCE_MS, () -> answered.complete(false));
     return answered;
+  }
+
+  private void learn(Documents.Document document) {
+    if (document.exists()) {
+      notices.noteBegun();
+      StoredRestore found = Json.read(document.bytes(), StoredRestore.class);
+      if (found.done()) {
+        restored = Optional.of(found);
+      }
+    }
   }
 
   /** The backup's first window, or without a restore the cluster's own. */
