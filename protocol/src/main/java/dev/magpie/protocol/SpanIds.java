@@ -59,10 +59,15 @@ public final class SpanIds {
     /**
      * Names the trace of a span without a source. It is logged if the span is to be found by it.
      */
-    TRACE;
+    TRACE,
+    /** As {@link #KEEP_BRIEFLY}, for a mark that only a {@link #SEEK_FROM} may seek. */
+    KEEP_END_BRIEFLY;
 
     public boolean keeps() {
-      return this == KEEP || this == KEEP_BRIEFLY || this == KEEP_INNER_BRIEFLY;
+      return this == KEEP
+          || this == KEEP_BRIEFLY
+          || this == KEEP_INNER_BRIEFLY
+          || this == KEEP_END_BRIEFLY;
     }
 
     public boolean seeks() {

@@ -13,6 +13,7 @@ import java.util.List;
 public final class SpanLog {
   private final int stride;
   private final List<SpanIds> entries = new ArrayList<>();
+  private long scannedEntries;
 
   public SpanLog() {
     this(1);
@@ -36,10 +37,15 @@ public final class SpanLog {
     return sessions.hasSaved(searched(sessions, batch));
   }
 
+  public long scannedEntries() {
+    return scannedEntries;
+  }
+
   private SpanSearch searched(Sessions sessions, Batch batch) {
     SpanSearch search = new SpanSearch(batch.id().source(), batch.spans());
     sessions.direct(search);
     for (long entry : List.copyOf(search.missing())) {
+      scannedEntries++;
       search.scan(entry, List.of(entries.get((int) (entry / stride))));
     }
     return search;

@@ -79,7 +79,7 @@ final class NestingMarks {
     boolean byTime = isRoot && !span.surroundsServer;
     if (byTime) {
       seek(INNER_ENDED, Math.max(span.startNanos / 1_000_000, endMs - MAX_GAP_MS), endMs, 0);
-      add(Use.KEEP_BRIEFLY, endMs, keyOf(ROOT_ENDED, endMs));
+      add(Use.KEEP_END_BRIEFLY, endMs, keyOf(ROOT_ENDED, endMs));
     }
     if (!byTime || !span.statesIfParentIsRemote()) {
       addForAnyInner(Use.KEEP_BRIEFLY, isRoot ? endMs : 0, COUNTED_ABOVE, span.spanId);

@@ -7,8 +7,11 @@ import com.google.common.collect.Collections2;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +28,7 @@ class NestingMarksTest {
   private static final int CLIENT = 3;
   private static final int CALLER = 99;
   private static final int OWN_RUNS = 100;
+  private static final int MANY = 400;
   private static final int NO_SPARE_BYTES = 64;
 
   private SpanGroups groups = new SpanGroups(NOW_MS, 20 << 20);
@@ -32,6 +36,7 @@ class NestingMarksTest {
   private boolean statesFlags = true;
   private boolean resourcesDiffer;
   private int sent;
+  private int traces;
 
   @ParameterizedTest
   @CsvSource({"api-1, true", "api-1, false", "'', true", "'', false"})
@@ -208,6 +213,49 @@ class NestingMarksTest {
     }
   }
 
+  /**
+   * Each export has hundreds of requests, and no time in the log shows the step. The budgets hold
+   * all of the marks' keys, some of them, and none.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {64 << 10, 16 << 10, NO_SPARE_BYTES})
+  void nestedSpansOfABusySourceArePairedAcrossAStepOfItsClock(int budgetBytes) {
+    for (long stepMs : List.of(-600_000L, -5000L, 5000L, 600_000L)) {
+      for (boolean flags : List.of(true, false)) {
+        statesFlags = flags;
+        List<String> pair = List.of(server(2, 1, stepMs + 1, stepMs + 9), server(1, CALLER, 0, 10));
+        for (List<String> order : Collections2.permutations(pair)) {
+          groups = new SpanGroups(NOW_MS, budgetBytes, OWN_RUNS);
+          long earlierMs = Math.min(0, stepMs) + 12;
+          assertThat(send(order.get(0) + "," + manyUnrelated(earlierMs))).hasSize(MANY + 1);
+          assertThat(send(manyUnrelated(earlierMs))).hasSize(MANY);
+          groups.passMinutes(1);
+          assertThat(send(order.get(1))).as("%s", order).isEmpty();
+        }
+      }
+    }
+  }
+
+  @Test
+  void anOuterSpanFindsAnInnerOneWithFlagsMinutesLaterAcrossAStepOfTheClock() {
+    groups = new SpanGroups(NOW_MS, 20 << 20, OWN_RUNS);
+    send(server(2, 1, -9000, -8990), unrelated(-8000));
+    groups.passMinutes(5);
+
+    assertThat(send(server(1, CALLER, 0, 100))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "false, 600000"})
+  void newRequestsOfABusySourceNeedNoEntryOfTheLog(boolean statesFlags, long aheadMs) {
+    this.statesFlags = statesFlags;
+    for (int minute = 0; minute < 8; minute++) {
+      assertThat(send(manyUnrelated(aheadMs + minute * 60_000L))).hasSize(MANY);
+      groups.passMinutes(1);
+    }
+    assertThat(groups.scannedEntries()).isZero();
+  }
+
   @Test
   void anInnerSpanFindsItsRootThoughTheClockWasSetForwardBetweenTheirStarts() {
     assertCountsInAnyOrder(1, server(1, CALLER, 0, 100), server(2, 1, 60_000, 60_010));
@@ -268,6 +316,13 @@ class NestingMarksTest {
   /** A request of another trace. */
   private String unrelated(long endMs) {
     return server(7, CALLER, endMs - 1, endMs).replaceFirst("01", "02");
+  }
+
+  private String manyUnrelated(long endMs) {
+    String one = unrelated(endMs);
+    return Stream.generate(() -> one.replaceFirst("02", HexFormat.of().toHexDigits(++traces)))
+        .limit(MANY)
+        .collect(Collectors.joining(","));
   }
 
   private String server(int id, int parent, long startMs, long endMs) {

@@ -59,6 +59,10 @@ public final class SpanGroups {
     return merchants;
   }
 
+  long scannedEntries() {
+    return log.scannedEntries();
+  }
+
   /** After each, every group is restored from its checkpoint. */
   public void passMinutes(int minutes) {
     for (long end = window + minutes; window < end; ) {

@@ -32,12 +32,20 @@ final class Checkpoint {
     FORGOTTEN_WINNERS,
     SPAN_RUNS,
     STRANDED,
-    OFFERED_MARKS,
     /** The items about fingerprints that follow it are about traces. */
-    TRACES
+    TRACES,
+    // Each of these three names the EntryIndex that the next pages and buffer belong to.
+    OUTER_MARKS,
+    INNER_MARKS,
+    LASTING_MARKS,
+    KEY_PAGE,
+    KEY_BUFFER
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());
+
+  /** A finished item of this size is worth an entry of its own. */
+  private static final int OWN_PART_BYTES = 64 << 10;
 
   private final List<byte[]> parts = new ArrayList<>();
   private final ByteSink part = new ByteSink(1024);
@@ -45,10 +53,36 @@ final class Checkpoint {
   /** Returns where to write the item's fields. */
   ByteSink begin(Item item) {
     if (part.size() >= GroupEntry.FULL_BYTES) {
-      parts.add(part.toBytes());
-      part.clear();
+      endPart();
     }
     return part.unsigned(item.ordinal());
+  }
+
+  /** A finished item with one field, for a table that keeps its data in this form. */
+  static byte[] itemOf(Item item, byte[] field) {
+    return new ByteSink(field.length + 16).unsigned(item.ordinal()).sized(field).toBytes();
+  }
+
+  /** Takes what {@link #itemOf} made, which must not change afterwards. */
+  void add(byte[] item) {
+    boolean copied = copiedBytesOf(item) > 0;
+    if (part.size() >= (copied ? GroupEntry.FULL_BYTES : 1)) {
+      endPart();
+    }
+    if (copied) {
+      part.raw(item, 0, item.length);
+    } else {
+      parts.add(item);
+    }
+  }
+
+  static int copiedBytesOf(byte[] item) {
+    return item.length < OWN_PART_BYTES ? item.length : 0;
+  }
+
+  private void endPart() {
+    parts.add(part.toBytes());
+    part.clear();
   }
 
   List<byte[]> finish() {

@@ -138,7 +138,11 @@ public final class Fingerprints {
     distantRoom = budgetBytes / 4;
     forgotten = new ForgottenTimes(budgetBytes / 32);
     forgetAfterSeals = sealsIn(rememberedMs, windowMs);
-    sealsPerGeneration = Math.max(1, GENERATION_MS / windowMs);
+    sealsPerGeneration = sealsPerGeneration(windowMs);
+  }
+
+  static long sealsPerGeneration(long windowMs) {
+    return Math.max(1, GENERATION_MS / windowMs);
   }
 
   /** The first seal may come at once, and be so late that the second does too. */

@@ -451,10 +451,11 @@ public final class Sessions {
       return add(batch, open);
     }
     Account account = accountOf(batch.label().token());
-    spanMemory.add(batch.id(), batch.spans(), entry, account, layout.endOf(open.newest()));
+    spanMemory.add(
+        batch.id(), batch.spans(), entry, account, layout.endOf(open.newest()), spareBytes());
     live.noteUntracked(open.newest() - 1);
     spanMemory.noteLive(batch.id().source(), open.newest() - 1, account);
-    shortenHistoriesToFit();
+    fitIntoBudget();
     return OpenWindows.ALL;
   }
 
@@ -479,7 +480,7 @@ public final class Sessions {
     if (!stranded.isEmpty() && batch.label().watermarkMs() >= layout.startOf(open.oldest())) {
       stranded.noteCaughtUp(batch.id().source());
     }
-    shortenHistoriesToFit();
+    fitIntoBudget();
     return dating;
   }
 
@@ -504,6 +505,18 @@ public final class Sessions {
     return session;
   }
 
+  private void fitIntoBudget() {
+    shortenHistoriesToFit();
+    if (spanMemory.markIndexBytes() > 0) {
+      spanMemory.shrinkMarkIndexTo(spareBytes());
+    }
+  }
+
+  /** What is left for the index of marks. */
+  private long spareBytes() {
+    return budgetBytes - heapBytes() + spanMemory.markIndexBytes();
+  }
+
   /** The token that holds the most history gives way, and its longest histories first. */
   private void shortenHistoriesToFit() {
     while (freeForHistories() < 0) {
@@ -526,7 +539,7 @@ public final class Sessions {
   /** Histories keep their share even if the log came from a node with a larger budget. */
   private long freeForHistories() {
     long excess = sessionBytes + spanMemory.bytes() - (long) (SHARE_OF_BOTH * budgetBytes);
-    return budgetBytes + Math.max(0, excess) + live.excessBytes(budgetBytes) - heapBytes();
+    return spareBytes() + Math.max(0, excess) + live.excessBytes(budgetBytes);
   }
 
   private void keepLatest(Session session, int batches) {
@@ -704,7 +717,8 @@ public final class Sessions {
         + datings.bytes()
         + tombstones.bytes()
         + spanMemory.bytes()
-        + spanMemory.forgottenBytes();
+        + spanMemory.markIndexBytes()
+        + spanMemory.overheadBytes();
   }
 
   private Account accountOf(String token) {

@@ -1,5 +1,7 @@
 package dev.magpie.server.pipeline.shard.session;
 
+import static com.google.common.base.Preconditions.checkNotNull;
+
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.BatchSplitter;
@@ -11,7 +13,10 @@ import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +41,8 @@ final class SpanMemory {
   /** Of the budget. With more spans, the filter would reach no further back than the tables do. */
   private static final double FILTER_UP_TO = 0.38;
 
+  private static final int EMPTY_INDEXES_BYTES = 1536;
+
   private final SpanIndex index;
   private final TraceIndex traces;
   private final long budgetBytes;
@@ -43,19 +50,23 @@ final class SpanMemory {
   private final Fingerprints briefMarks;
   private final SpanFilter withoutSource;
   private final Winners winners;
-  private final SpareRoom spare;
+  private final MarkIndex markIndex;
+  private final Map<Checkpoint.Item, EntryIndex> entryIndexes =
+      new EnumMap<>(Checkpoint.Item.class);
   // All tables have the same kinds of items in a checkpoint.
   private Fingerprints loading;
+  private @Nullable EntryIndex loadingIndex;
 
   SpanMemory(long windowMs, long budgetBytes) {
     this.budgetBytes = budgetBytes;
-    index = new SpanIndex(windowMs);
+    markIndex = new MarkIndex(windowMs);
+    index = new SpanIndex(windowMs, markIndex);
     traces = new TraceIndex(windowMs, budgetBytes);
     saved = new Fingerprints(windowMs, Fingerprints.REMEMBERED_MS, budgetBytes);
     briefMarks = new Fingerprints(windowMs, BRIEFLY_MS, budgetBytes);
     withoutSource = new SpanFilter(budgetBytes / 8);
     winners = new Winners(windowMs, budgetBytes);
-    spare = new SpareRoom(windowMs, budgetBytes);
+    entryIndexes.putAll(markIndex.tables());
     loading = saved;
   }
 
@@ -284,13 +295,16 @@ final class SpanMemory {
     return Math.min(index.firstEntry(), traces.firstEntry());
   }
 
-  /** Notes what {@link #judge} gave to be logged, and in which entry it is. */
-  void add(BatchId id, SpanIds spans, long entry, Account account, long presentMs) {
+  /**
+   * Notes what {@link #judge} gave to be logged, and in which entry it is.
+   *
+   * @param spareBytes the most that {@link #markIndexBytes} should be
+   */
+  void add(
+      BatchId id, SpanIds spans, long entry, Account account, long presentMs, long spareBytes) {
     long source = ForgottenTimes.hashOf(id.source());
     if (isIndexed(id, spans, presentMs)) {
-      index.add(source, account, spans, entry, presentMs);
-      copyMarks(spans, true, source, account, presentMs);
-      copyMarks(spans, false, source, account, presentMs);
+      index.add(source, account, spans, entry, presentMs, spareBytes);
       return;
     }
     for (int i = 0; i < spans.size(); i++) {
@@ -322,30 +336,6 @@ final class SpanMemory {
     }
   }
 
-  /** Copies the lasting or the brief marks to the heap, if it has room. The former are rare. */
-  private void copyMarks(
-      SpanIds spans, boolean lasting, long source, Account account, long presentMs) {
-    int marks = 0;
-    for (int record = 0; record < spans.records(); record++) {
-      marks += pairsSpans(spans, record, lasting) ? 1 : 0;
-    }
-    if (marks == 0 || !spare.offer(marks, bytes())) {
-      return;
-    }
-    for (int record = 0; record < spans.records(); record++) {
-      if (pairsSpans(spans, record, lasting)) {
-        Fingerprints table = lasting ? saved : briefMarks;
-        table.add(spans.keyOf(record), Fingerprints.TIMELESS, source, account, presentMs);
-      }
-    }
-  }
-
-  /** A lasting mark with a time stands for an ignored span, which only its retry seeks. */
-  private static boolean pairsSpans(SpanIds spans, int record, boolean lasting) {
-    Use use = spans.useOf(record);
-    return lasting ? use == Use.KEEP && spans.timeOf(record) == 0 : use != null && use != Use.KEEP;
-  }
-
   private void addToFilter(String source, long timeMs, byte[] fingerprint) {
     if (timeMs > 0 && Fingerprint.isSharedSource(source)) {
       if (!withoutSource.hasBegun()) {
@@ -369,7 +359,7 @@ final class SpanMemory {
     saved.age(sealedMs);
     briefMarks.age(sealedMs);
     winners.age();
-    spare.noteSeal();
+    entryIndexes.values().forEach(EntryIndex::age);
     traces.age(sealedMs);
     saved.dropLiveBelow(liveFromWindow);
     withoutSource.shrinkTo((long) (FILTER_UP_TO * budgetBytes) - bytes() + withoutSource.bytes());
@@ -386,8 +376,19 @@ final class SpanMemory {
         + winners.bytes();
   }
 
-  long forgottenBytes() {
-    return saved.forgottenBytes();
+  /** It does not count against the room for spans, since it gives way to all else. */
+  long markIndexBytes() {
+    return markIndex.bytes();
+  }
+
+  void shrinkMarkIndexTo(long bytes) {
+    markIndex.shrinkTo(bytes);
+  }
+
+  /** Neither does this. A group without spans is charged nothing. */
+  long overheadBytes() {
+    return saved.forgottenBytes()
+        + (saved.isEmpty() && index.bytes() == 0 ? 0 : EMPTY_INDEXES_BYTES);
   }
 
   void writeTo(Checkpoint checkpoint) {
@@ -395,7 +396,7 @@ final class SpanMemory {
     withoutSource.writeTo(checkpoint);
     index.writeTo(checkpoint);
     winners.writeTo(checkpoint);
-    spare.writeTo(checkpoint);
+    entryIndexes.forEach((name, table) -> table.writeTo(checkpoint, name));
     traces.writeTo(checkpoint);
     if (!briefMarks.isEmpty()) {
       checkpoint.begin(Checkpoint.Item.BRIEF_MARKS);
@@ -415,10 +416,13 @@ final class SpanMemory {
       case SPAN_RUNS -> index.load(in, accounts);
       case WINNER -> winners.load(in, accounts);
       case FORGOTTEN_WINNERS -> winners.loadForgotten(in);
-      case OFFERED_MARKS -> spare.load(in);
       case TRACES -> loading = traces.load(in);
       case BRIEF_MARKS -> loading = briefMarks;
-      default -> throw new IllegalArgumentException(item + " is not about spans");
+      case KEY_PAGE, KEY_BUFFER -> Objects.requireNonNull(loadingIndex).load(item, in);
+      default -> {
+        loadingIndex = checkNotNull(entryIndexes.get(item), "%s is not about spans", item);
+        loadingIndex.load(item, in);
+      }
     }
   }
 }
