@@ -74,6 +74,15 @@ final class TortureRecordCommand implements Callable<Integer> {
       description = "Replays only when the load has ended. The retention must outlast the run.")
   private boolean replayAfterwards;
 
+  // Lets a window close on its watermarks, and so up to the whole grace sooner. Off, since the odd
+  // senders test retries and redating. Turn it on to measure freshness. See
+  // journal/packets-and-bytes.md.
+  @Option(
+      names = "--clients-only",
+      description =
+          "Leaves out the senders that use HTTP or have wrong clocks, for which windows wait.")
+  private boolean clientsOnly;
+
   @Option(
       names = "--start",
       paramLabel = "UNIX_TIME",
@@ -135,6 +144,7 @@ final class TortureRecordCommand implements Callable<Integer> {
             ? null
             : new Duties.Span(
                 start * 1000, start * 1000 + durationMs, steps == null ? List.of(100) : steps),
-        listeners);
+        listeners,
+        !clientsOnly);
   }
 }

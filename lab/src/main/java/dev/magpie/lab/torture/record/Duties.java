@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param span absent if the load begins at once, and ends when it is told to
  * @param listeners further readers of the stream, spread over all nodes
+ * @param oddSenders whether some further senders use HTTP or have wrong clocks
  */
-public record Duties(Replay replay, @Nullable Span span, int listeners) {
-  public static final Duties USUAL = new Duties(Replay.AT_ONCE, null, 0);
+public record Duties(Replay replay, @Nullable Span span, int listeners, boolean oddSenders) {
+  public static final Duties USUAL = new Duties(Replay.AT_ONCE, null, 0, true);
 
   /** When it replays its share of the windows. */
   public enum Replay {

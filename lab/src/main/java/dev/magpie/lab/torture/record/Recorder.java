@@ -73,9 +73,14 @@ public final class Recorder implements AutoCloseable {
     hostileSenders = new HostileSenders(layout, seedNodes, receipts, notebook);
     Traffic traffic = new Traffic(plan.mix(), plan.seed());
     httpSenders = new HttpSenders(layout, seedNodes, receipts, notebook);
-    httpSenders.start(traffic, seed);
     wrongClocks = new WrongClocks(layout, seedNodes, plan.batchInterval(), receipts);
-    wrongClocks.start(traffic.generator(-plan.part().number()), notebook);
+    if (duties.oddSenders()) {
+      httpSenders.start(traffic, seed);
+      wrongClocks.start(traffic.generator(-plan.part().number()), notebook);
+    } else {
+      // Even an idle client sends watermarks.
+      wrongClocks.abandonRest();
+    }
     pacer.start(
         System.currentTimeMillis(),
         Durations.FOREVER_MS,
