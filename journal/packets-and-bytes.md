@@ -20,4 +20,5 @@ One node with a server's share of the target (2,500 Java clients, 3.75 M events 
   The log stores 7 bytes, since it drops the names' common start, halves their digits, and shares them among batches.
 
 `scripts/scaling` now records each machine's packets and bytes, so the next run needs no such inference.
-The recorder's `--clients-only` leaves out its senders over HTTP and those with wrong clocks, for which every window waited the whole grace.
+The recorder's `--clients-only` leaves out its senders with wrong clocks, and puts off those over HTTP until the load has ended. Every window had waited the whole grace for them.
+Without any over HTTP, as first written, nothing checked that receipts repeat, and the verdict was unknown.

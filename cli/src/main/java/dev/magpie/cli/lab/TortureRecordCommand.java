@@ -80,7 +80,7 @@ final class TortureRecordCommand implements Callable<Integer> {
   @Option(
       names = "--clients-only",
       description =
-          "Leaves out the senders that use HTTP or have wrong clocks, for which windows wait.")
+          "No wrong clocks, and HTTP only after the load, so that windows need not wait the grace.")
   private boolean clientsOnly;
 
   @Option(

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param span absent if the load begins at once, and ends when it is told to
  * @param listeners further readers of the stream, spread over all nodes
- * @param oddSenders whether some further senders use HTTP or have wrong clocks
+ * @param oddSenders whether some further senders use HTTP or have wrong clocks while the load lasts
  */
 public record Duties(Replay replay, @Nullable Span span, int listeners, boolean oddSenders) {
   public static final Duties USUAL = new Duties(Replay.AT_ONCE, null, 0, true);

@@ -44,19 +44,32 @@ final class HttpSenders {
   private final List<URI> urls;
   private final Receipts receipts;
   private final Notebook notebook;
+  private final Traffic traffic;
+  private final SplittableRandom seeds;
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean stopping;
   private volatile boolean abandoning;
 
-  HttpSenders(Layout layout, List<URI> urls, Receipts receipts, Notebook notebook) {
+  HttpSenders(
+      Layout layout,
+      List<URI> urls,
+      Receipts receipts,
+      Notebook notebook,
+      Traffic traffic,
+      long seed) {
+    this.traffic = traffic;
+    this.seeds = new SplittableRandom(seed);
     this.layout = layout;
     this.urls = urls;
     this.receipts = receipts;
     this.notebook = notebook;
   }
 
-  void start(Traffic traffic, long seed) {
-    SplittableRandom seeds = new SplittableRandom(seed);
+  boolean hasStarted() {
+    return !threads.isEmpty();
+  }
+
+  void start() {
     for (int i = 0; i < SESSIONS; i++) {
       Session session = new Session(Receipts.ODD_SOURCE + "http-" + i);
       for (int j = 0; j < THREADS_PER_SESSION; j++) {

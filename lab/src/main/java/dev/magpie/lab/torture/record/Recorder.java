@@ -72,10 +72,10 @@ public final class Recorder implements AutoCloseable {
     review = new Review(layout, readerUrls, firstOpen, notebook);
     hostileSenders = new HostileSenders(layout, seedNodes, receipts, notebook);
     Traffic traffic = new Traffic(plan.mix(), plan.seed());
-    httpSenders = new HttpSenders(layout, seedNodes, receipts, notebook);
+    httpSenders = new HttpSenders(layout, seedNodes, receipts, notebook, traffic, seed);
     wrongClocks = new WrongClocks(layout, seedNodes, plan.batchInterval(), receipts);
     if (duties.oddSenders()) {
-      httpSenders.start(traffic, seed);
+      httpSenders.start();
       wrongClocks.start(traffic.generator(-plan.part().number()), notebook);
     } else {
       // Even an idle client sends watermarks.
@@ -108,6 +108,13 @@ public final class Recorder implements AutoCloseable {
   public void finish(long patienceMs) throws InterruptedException {
     long deadlineMs = notebook.nowMs() + patienceMs;
     pacer.stop();
+    if (!httpSenders.hasStarted()) {
+      // Only they check that receipts repeat. They must not hold up the load's last result.
+      long ended = layout.windowOf(notebook.nowMs()) - 1;
+      await(() -> readers.newest() >= ended, deadlineMs);
+      httpSenders.start();
+      Thread.sleep(SECOND_MS);
+    }
     httpSenders.stop();
     wrongClocks.stop();
     notebook.say("the load has ended");
