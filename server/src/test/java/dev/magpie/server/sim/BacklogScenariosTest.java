@@ -32,6 +32,8 @@ class BacklogScenariosTest {
     Source sender = new Source(world, "shop", "shop", 0);
     nextEventMs = sender.clockMs() / 1000 * 1000 + 1000;
     world.scheduler.every(333, () -> sendNext(sender));
+    // Those pauses can exceed the grace, and a sender that is late by itself rightly marks windows.
+    world.scheduler.every(50, () -> sendIfCaughtUp(sender));
     world.scheduler.runFor(30_000);
 
     sending = false;
@@ -45,6 +47,12 @@ class BacklogScenariosTest {
     assertThat(results).allMatch(one -> one.result().complete() && !one.result().cutShort());
     assertThat(results.get(0).lateMs()).isLessThan(outageMs + 15_000);
     assertThat(results.get(results.size() - 1).lateMs()).isLessThan(Scenario.PROMPT_MS);
+  }
+
+  private void sendIfCaughtUp(Source sender) {
+    if (sender.clockMs() < nextEventMs + 1000) {
+      sendNext(sender);
+    }
   }
 
   private void sendNext(Source sender) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine, and what is wrong with it. Its id is also its address. */
 final class Host {
+  /** A clock that is well is wrong by up to this, and so is the time of a cluster of such. */
+  static final long MAX_SKEW_MS = 50;
+
   final int index;
   final String id;
   Member member;
@@ -97,7 +100,7 @@ final class Host {
 
     this.member = new Member(id, "machine-" + machine, null, roles, id, id, id, Availability.READY);
     // One that only stores never looks at its clock.
-    this.skewMs = roles.contains(Role.INGEST) ? scheduler.between(-50, 50) : 0;
+    this.skewMs = roles.contains(Role.INGEST) ? scheduler.between(-MAX_SKEW_MS, MAX_SKEW_MS) : 0;
     paused = new Spell(scheduler);
     slowCpu = new Spell(scheduler);
     cold = new Spell(scheduler);

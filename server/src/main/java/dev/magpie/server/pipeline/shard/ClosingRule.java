@@ -150,7 +150,9 @@ final class ClosingRule {
 
   /** A punctual sender's events of this time have come, and count in this window. */
   void noteArrival(long window, long eventMs, long nowMs) {
-    if (eventMs < troubleMs || nowMs >= dueMs(layout.windowOf(eventMs))) {
+    // The end of a backlog comes before its window is due, though each event is late.
+    boolean ofBacklog = window <= backlogWindow && nowMs >= eventMs + graceMs + BACKLOG_GAP_MS;
+    if (ofBacklog || eventMs < troubleMs || nowMs >= dueMs(layout.windowOf(eventMs))) {
       arrivalsMs.put(window, nowMs);
     }
   }
@@ -283,6 +285,10 @@ final class ClosingRule {
   /** A batch may need a group that nobody serves, for which the result waits anyway. */
   private long unservedMs(long window) {
     long triedMs = elsewhere.unservedMs() + Math.max(BACKLOG_GAP_MS, elsewhere.unservedForMs() / 2);
+    if (elsewhere.unservedMs() >= elsewhere.calledMs()) {
+      // That is the latest news, and a dead node may make the next call slow.
+      triedMs = Math.max(triedMs, elsewhere.unservedMs() + RETRY_MS);
+    }
     boolean isOutage = elsewhere.outageMs() >= layout.endOf(window);
     return Math.min(triedMs, dueMs(window) + (isOutage ? PATIENCE_MS + BACKLOG_GAP_MS : RETRY_MS));
   }
