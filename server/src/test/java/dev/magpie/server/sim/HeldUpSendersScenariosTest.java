@@ -165,7 +165,10 @@ class HeldUpSendersScenariosTest {
         .filteredOn(one -> one.lateMs() > Scenario.PROMPT_MS)
         .isNotEmpty()
         .allMatch(
-            one -> one.lateMs() >= 8000 - Host.MAX_SKEW_MS && !one.result().complete() && one.result().cutShort());
+            one ->
+                one.lateMs() >= 8000 - Host.MAX_SKEW_MS
+                    && !one.result().complete()
+                    && one.result().cutShort());
     assertThat(resultsWithin(world, 16_000))
         .filteredOn(one -> one.lateMs() > Scenario.PROMPT_MS)
         .isNotEmpty()

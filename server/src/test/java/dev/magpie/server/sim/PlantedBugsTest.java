@@ -49,7 +49,7 @@ class PlantedBugsTest {
             "answering before the entry is durable",
             List.of(TRUE_RECEIPT),
             new Edit(
-                SERVER + "pipeline/shard/GroupOwner.java",
+                SERVER + "pipeline/shard/BatchSaver.java",
                 "answers.add(() -> letter.answer().complete(dating));",
                 "letter.answer().complete(dating);")),
         new Bug(
@@ -156,14 +156,14 @@ class PlantedBugsTest {
             "trimming what is not published",
             List.of(RETAINED),
             new Edit(
-                SERVER + "pipeline/shard/GroupOwner.java",
+                SERVER + "pipeline/shard/WindowSealer.java",
                 "Math.min(published.getAsLong() + 1, parts.sealedBelow())",
                 "parts.sealedBelow()")),
         new Bug(
             "ageing events by the date",
             List.of(RETAINED),
             new Edit(
-                SERVER + "pipeline/shard/GroupOwner.java",
+                SERVER + "pipeline/shard/WindowSealer.java",
                 "state.advanceStamp(served.ms(),",
                 "state.advanceStamp(context.timeMs(),")),
         new Bug(

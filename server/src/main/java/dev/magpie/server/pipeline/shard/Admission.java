@@ -76,6 +76,11 @@ final class Admission {
     lease.resize(heldBytes());
   }
 
+  /** Whether the open windows and the sessions take over half of the allowance. */
+  boolean windowsFillHalf() {
+    return state.heapBytes() > memory.allowance() / 2;
+  }
+
   void noteSeal() {
     crowded = false;
     shares.sealBelow(state.oldestOpen(), memory.allowance());

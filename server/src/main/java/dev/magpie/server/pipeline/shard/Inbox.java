@@ -68,6 +68,10 @@ final class Inbox {
     taken.forEach(letter -> backlog.remove(letter.place()));
   }
 
+  static void refuse(List<Letter> letters, Refusal refusal) {
+    letters.forEach(letter -> letter.answer().completeExceptionally(refusal));
+  }
+
   /** Refuses all letters from now on, and returns those that were still waiting. */
   synchronized List<Letter> close(Refusal refusal) {
     closed = refusal;

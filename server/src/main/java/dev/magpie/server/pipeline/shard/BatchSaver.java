@@ -1,0 +1,335 @@
+package dev.magpie.server.pipeline.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Reason;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.FlushSchedule;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Refused;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.pipeline.baseline.SlowLimits;
+import dev.magpie.server.pipeline.shard.Inbox.Letter;
+import dev.magpie.server.pipeline.shard.entry.Columns;
+import dev.magpie.server.pipeline.shard.entry.GroupEntry;
+import dev.magpie.server.pipeline.shard.session.Arbitration;
+import dev.magpie.server.pipeline.shard.session.NewSpans;
+import dev.magpie.server.pipeline.shard.session.SpanSearch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a group's batches from its inbox into its log, and answers each once that is durable.
+ * Belongs to the term's loop.
+ */
+final class BatchSaver {
+  /**
+   * A span costs the loop many times as much as another event. After so many it takes a break, or
+   * on a full processor it would seem to hang, and all its groups would lose their logs.
+   */
+  private static final int SPANS_PER_STEP = 2048;
+
+  private final Context context;
+  private final Layout layout;
+  private final OwnerTerm term;
+  private final Loop loop;
+  private final GroupState state;
+  private final Inbox inbox;
+  private final SpanLookups lookups;
+  private final Admission admission;
+  private final WindowSealer sealer;
+  private final SaveTimer timer;
+  private final Supplier<SlowLimits> slowLimits;
+  private final Runnable nextStep;
+  // Those of the letters of spans that are not judged yet.
+  private final IdentityHashMap<Letter, SpanSearch> searches = new IdentityHashMap<>();
+  private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
+  private final Deque<CompletableFuture<Arbitrate.Outcome>> arbitrations = new ArrayDeque<>();
+  // The letters that were taken from the inbox, and are left for a further step.
+  private final Deque<Letter> taken = new ArrayDeque<>();
+  // Those that were put aside for a search, and now wait for the next beat.
+  private final List<Letter> searched = new ArrayList<>();
+  private boolean stepScheduled;
+  // When it last appended batches. A retry or a refusal leaves no entry.
+  private long lastEventsMs;
+
+  /**
+   * @param nextStep runs after a break, if batches are left that it has taken from the inbox
+   */
+  BatchSaver(
+      Context context,
+      OwnerTerm term,
+      GroupState state,
+      Inbox inbox,
+      SpanLookups lookups,
+      Admission admission,
+      WindowSealer sealer,
+      SaveTimer timer,
+      Supplier<SlowLimits> slowLimits,
+      Runnable nextStep) {
+    this.context = context;
+    this.term = term;
+    this.state = state;
+    this.inbox = inbox;
+    this.lookups = lookups;
+    this.admission = admission;
+    this.sealer = sealer;
+    this.timer = timer;
+    this.slowLimits = slowLimits;
+    this.nextStep = nextStep;
+    this.layout = context.layout();
+    this.loop = term.loop();
+    this.lastEventsMs = loop.nowMs();
+  }
+
+  /** For the end of the term. */
+  void refuseAll(Refusal refusal) {
+    unanswered.forEach(letters -> Inbox.refuse(letters, refusal));
+    Inbox.refuse(List.copyOf(taken), refusal);
+    Inbox.refuse(searched, refusal);
+    lookups.refuseAll(refusal);
+    arbitrations.forEach(answer -> answer.completeExceptionally(refusal));
+  }
+
+  boolean isBetweenSteps() {
+    return !taken.isEmpty();
+  }
+
+  boolean hasWaitingBatches() {
+    return inbox.waiting() > 0 || !searched.isEmpty();
+  }
+
+  boolean holdsUpOldestWindow() {
+    return lookups.holdsUp(state.oldestOpen(), !searched.isEmpty());
+  }
+
+  long lastEventsMs() {
+    return lastEventsMs;
+  }
+
+  void saveWaiting() {
+    if (stepScheduled) {
+      // Or a tick and a beat would fill the break between two steps.
+      return;
+    }
+    if (sealer.awaitsTheTime()) {
+      // As after an append, so that the next try comes on the next beat.
+      timer.noteAppend();
+      timer.schedule();
+      return;
+    }
+    boolean hasRoom = sealer.hasRoomForEvents();
+    sealer.sealBeyondMaxWait(hasRoom);
+    boolean firstStep = taken.isEmpty();
+    List<Letter> letters = nextLetters();
+    if (letters.isEmpty()) {
+      return;
+    }
+    timer.noteAppend();
+    sealer.stamp();
+    unanswered.addLast(letters);
+    boolean mayBeBehind = context.clock().mayBeBehind();
+    OpenWindows open = state.openWindows();
+    List<Runnable> answers = new ArrayList<>(letters.size());
+    List<Batch> fresh = new ArrayList<>();
+    int freshBytes = 0;
+    boolean memoryFull = false;
+    long nowMs = context.timeMs();
+    if (firstStep) {
+      // To the senders, all steps together are one pause.
+      sealer.trouble().lookForPause();
+    }
+    for (Letter letter : letters) {
+      Batch batch = letter.batch();
+      try {
+        Batch added;
+        if (Fingerprint.namesSpans(batch.id())) {
+          added = saveSpans(letter, open, hasRoom, mayBeBehind, answers);
+        } else {
+          OpenWindows earlier = state.sessions().datingOf(batch.id(), batch.label());
+          if (earlier != null) {
+            state.noteRetry(batch);
+          }
+          OpenWindows dating = earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
+          answers.add(() -> letter.answer().complete(dating));
+          added = earlier == null ? batch : null;
+        }
+        if (added != null) {
+          sealer.noteArrival(batch, open, nowMs);
+          fresh.add(added);
+          freshBytes += Columns.bytesOf(added);
+        }
+      } catch (Refusal refusal) {
+        memoryFull |= refusal.reason() == Reason.MEMORY_FULL;
+        answers.add(() -> letter.answer().completeExceptionally(refusal));
+      }
+      if (freshBytes >= GroupEntry.FULL_BYTES) {
+        append(fresh, open);
+        fresh = new ArrayList<>();
+        freshBytes = 0;
+      }
+    }
+    if (!fresh.isEmpty()) {
+      append(fresh, open);
+    }
+    checkState(answers.size() == letters.size(), "each batch gets one answer");
+    // Retries wait too: the entry that holds their first try may not be durable yet.
+    term.afterAppends(
+        () -> {
+          inbox.answered(unanswered.removeFirst());
+          answers.forEach(Runnable::run);
+        });
+    if (memoryFull) {
+      sealer.makeRoom();
+    }
+  }
+
+  private List<Letter> nextLetters() {
+    if (taken.isEmpty()) {
+      taken.addAll(searched);
+      searched.clear();
+      taken.addAll(inbox.takeAll());
+    }
+    List<Letter> letters = new ArrayList<>(taken.size());
+    for (int spans = 0; spans < SPANS_PER_STEP && !taken.isEmpty(); ) {
+      Letter letter = taken.remove();
+      spans += letter.batch().spans().size();
+      if (!Fingerprint.namesSpans(letter.batch().id()) || isSearched(letter)) {
+        letters.add(letter);
+      }
+    }
+    if (!taken.isEmpty() && !stepScheduled) {
+      stepScheduled = true;
+      term.schedule(
+          1,
+          () -> {
+            stepScheduled = false;
+            nextStep.run();
+          });
+    }
+    return letters;
+  }
+
+  /** If not, the letter is put aside, and taken again when its search is complete. */
+  private boolean isSearched(Letter letter) {
+    Batch batch = letter.batch();
+    SpanSearch search =
+        searches.computeIfAbsent(
+            letter, first -> new SpanSearch(batch.id().source(), batch.spans()));
+    if (lookups.tryComplete(search)) {
+      return true;
+    }
+    lookups.await(
+        search,
+        () -> {
+          searched.add(letter);
+          timer.schedule();
+        },
+        refusal -> {
+          searches.remove(letter);
+          inbox.answered(List.of(letter));
+          letter.answer().completeExceptionally(refusal);
+        });
+    return false;
+  }
+
+  void lookUp(SpanSearch search, CompletableFuture<Boolean> saved) {
+    if (lookups.tryComplete(search)) {
+      saved.complete(state.sessions().hasSaved(search));
+    } else {
+      lookups.await(search, () -> lookUp(search, saved), saved::completeExceptionally);
+    }
+  }
+
+  /** Adds the letter's answer, and returns the batch of its new spans if that must be appended. */
+  private @Nullable Batch saveSpans(
+      Letter letter,
+      OpenWindows open,
+      boolean hasRoom,
+      boolean mayBeBehind,
+      List<Runnable> answers) {
+    SpanSearch search = Objects.requireNonNull(searches.remove(letter));
+    lookups.catchUp(search);
+    NewSpans spans = state.sessions().newSpansOf(letter.batch(), search, open);
+    Batch batch = spans.batch();
+    Refusal rejection = spans.rejection();
+    if (rejection != null) {
+      checkTime(letter.batch(), open, mayBeBehind);
+    }
+    if (batch != null) {
+      admit(batch, open, hasRoom, mayBeBehind);
+      lookups.noteLogged(batch);
+    }
+    answers.add(
+        rejection == null
+            ? () -> letter.answer().complete(OpenWindows.ALL)
+            : () -> letter.answer().completeExceptionally(rejection));
+    return batch;
+  }
+
+  CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch) {
+    OpenWindows open = state.openWindows();
+    boolean mayBeBehind = context.clock().mayBeBehind();
+    checkTime(batch, open, mayBeBehind);
+    Arbitration arbitration = state.sessions().arbitrate(batch, open);
+    NewSpans decision = arbitration.decision();
+    Batch toLog = decision.batch();
+    if (toLog != null) {
+      sealer.stamp();
+      admit(toLog, open, sealer.hasRoomForEvents(), mayBeBehind);
+      append(List.of(toLog), open);
+    }
+    Batch toSave = arbitration.toSave();
+    Refusal rejection = decision.rejection();
+    Arbitrate.Outcome outcome =
+        new Arbitrate.Outcome(
+            toSave.bytes(),
+            toSave.spans().bytes(),
+            rejection == null ? null : Refused.of(rejection));
+    CompletableFuture<Arbitrate.Outcome> answer = new CompletableFuture<>();
+    arbitrations.addLast(answer);
+    term.afterAppends(() -> arbitrations.removeFirst().complete(outcome));
+    return answer;
+  }
+
+  private void checkTime(Batch batch, OpenWindows open, boolean mayBeBehind) {
+    if (mayBeBehind && layout.windowOf(batch.latestMs()) > open.newest()) {
+      sealer.trouble().noteBackpressure();
+      throw Refusal.unavailable("this node has been paused, and cannot tell the time yet");
+    }
+  }
+
+  private OpenWindows admit(Batch batch, OpenWindows open, boolean hasRoom, boolean mayBeBehind) {
+    if (!hasRoom) {
+      throw Refusal.unavailable("storage is full");
+    }
+    checkTime(batch, open, mayBeBehind);
+    state.sessions().checkRoom(batch, open);
+    admission.admit(batch, open);
+    return state.sessions().add(batch, open, term.nextIndex());
+  }
+
+  private void append(List<Batch> batches, OpenWindows open) {
+    checkState(open.oldest() >= state.oldestOpen(), "events were dated into a sealed window");
+    lastEventsMs = loop.nowMs();
+    // A lone sender, a closing window and a backlog would all feel the wait.
+    boolean calm = batches.size() > 1 && state.oldestOpen() >= context.currentWindow();
+    state.append(batches, open, slowLimits.get(), entry -> send(entry.toBytes(), calm));
+  }
+
+  private void send(byte[] entry, boolean mayWait) {
+    term.appendWithin(mayWait ? FlushSchedule.entryWaitMs(context.timeMs()) : 0, entry);
+  }
+}
