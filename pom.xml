@@ -37,6 +37,7 @@
     <kafka.version>4.4.0</kafka.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <server.forks>0.5C</server.forks>
   </properties>
 
   <dependencyManagement>
@@ -341,6 +342,8 @@
       <id>quick-tests</id>
       <properties>
         <excludedGroups>slow,full-size</excludedGroups>
+        <!-- These tests mostly compute, and each further JVM compiles the same code again. -->
+        <server.forks>2</server.forks>
         <it.test>SmokeIT</it.test>
         <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
       </properties>
@@ -351,7 +354,7 @@
             <configuration>
               <systemPropertyVariables>
                 <seeds>10</seeds>
-                <repetitions>2</repetitions>
+                <repetitions>1</repetitions>
                 <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
               </systemPropertyVariables>
             </configuration>

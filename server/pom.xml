@@ -156,7 +156,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.5C</forkCount>
+          <forkCount>${server.forks}</forkCount>
           <!-- Each planted bug loads the server afresh, and a full cache would stop the compiler. -->
           <argLine>${argLine} -XX:ReservedCodeCacheSize=1g</argLine>
         </configuration>

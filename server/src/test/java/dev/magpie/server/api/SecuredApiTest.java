@@ -53,6 +53,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -310,6 +311,7 @@ class SecuredApiTest extends ServedApi {
   }
 
   @Test
+  @Tag("slow")
   void aReaderThatNeverReadsIsHungUpOn() throws Exception {
     restartWith(new Limits(10, 1, 1 << 20, 1000, LONG_MS, LONG_MS));
     Socket deaf = overTls();

@@ -8,12 +8,14 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.sim.Model.Published;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A sender has an event each second, and works off a backlog in order, at three times that pace.
  */
+@Tag("slow")
 class BacklogScenariosTest {
   private long nextEventMs;
   private boolean sending = true;

@@ -13,8 +13,10 @@ import dev.magpie.server.contracts.time.ClusterClock;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Tag;
 
 /** The model itself objects to an early seal or trim; these add that no window is late. */
+@Tag("slow")
 class ClockScenariosTest {
   private final long seed;
   private final long jumpMs;

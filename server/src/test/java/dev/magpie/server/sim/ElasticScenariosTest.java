@@ -17,8 +17,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Tag;
 
 /** What growing, shrinking and uneven load may cost: in moves of logs, and in results. */
+@Tag("slow")
 class ElasticScenariosTest {
   private static final int SEEDS = 10;
   private static final int SEEDS_IF_SLOW = 2;

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Single faults, and what they may cost: in freshness, in completeness and in moves of logs. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class FailureScenariosTest {
   private static final int SEEDS = 20;
 
@@ -42,7 +43,6 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS_IF_SLOW)
-  @Tag("slow")
   void withoutFaultsNoLogMovesAndEveryResultIsPrompt() {
     Simulation world = settled(seed, Plan.of(nodes, 10_000, 8000));
     long claims = world.metadata.claims();
@@ -120,7 +120,6 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
-  @Tag("slow")
   void aSlowNodeGivesUpItsLogsAndSeldomTriesAgain() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
     world.addSource(5, 0);
@@ -139,7 +138,6 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS_IF_SLOW)
-  @Tag("slow")
   void aNodeWhoseLogsAreSlowTakesNoneBack() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
     Host host = victim(world);
@@ -154,7 +152,6 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
-  @Tag("slow")
   void unreachableShardsAreListedByTheDeadline() {
     long windowMs = List.of(200L, 1000L, 10_000L).get(seed / 3 % 3);
     Simulation world = settled(seed, Plan.of(nodes, windowMs, 8000));
@@ -172,7 +169,6 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS_IF_SLOW)
-  @Tag("slow")
   void withPartialAfterNeverUnreachableShardsDelayTheResult() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, FOREVER_MS));
     strandShards(world, 60_000);
@@ -197,7 +193,6 @@ class FailureScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
-  @Tag("slow")
   void inABacklogOnlyTheUnreachableShardsAreMissing() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
     // Minutes of unanswered batches take long to simulate, and this is a backlog of windows.

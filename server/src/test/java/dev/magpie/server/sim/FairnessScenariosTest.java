@@ -13,10 +13,12 @@ import dev.magpie.server.contracts.runtime.HeapShares;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A flood offers one group many times what may wait for it, through every node. */
+@Tag("slow")
 class FairnessScenariosTest {
   private long sequence;
 

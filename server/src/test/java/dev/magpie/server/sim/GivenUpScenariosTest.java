@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What readers are told about windows whose entries an operator has given up. */
+@Tag("slow")
 class GivenUpScenariosTest {
   private final Simulation world = Scenario.settled(1, Plan.of(3, 1000, 8000));
 
@@ -99,7 +100,6 @@ class GivenUpScenariosTest {
     assertThat(rollupBy(freshReader(), start, start + 7).missing()).isEmpty();
   }
 
-  @Tag("slow")
   @Test
   void aWindowThatHasComeBackAmidALongLossIsNoLongerCalledLost() {
     world.scheduler.runFor(64_000);
@@ -115,7 +115,6 @@ class GivenUpScenariosTest {
     assertThat(rollupBy(reader, first, first + 63).windows()).isEqualTo(1);
   }
 
-  @Tag("slow")
   @Test
   void aWindowWhoseSummaryAloneWasLostIsNotCalledLost() {
     world.scheduler.runFor(64_000);
@@ -184,7 +183,6 @@ class GivenUpScenariosTest {
    * More windows are lost than the publisher gathers at once, and a backlog lies behind them. With
    * the slower reads, the other groups need longer than the deadline to make their parts again.
    */
-  @Tag("slow")
   @ParameterizedTest
   @ValueSource(longs = {2, 10})
   void theWindowsBehindLostOnesLackNoGroup(long msPerEntry) {

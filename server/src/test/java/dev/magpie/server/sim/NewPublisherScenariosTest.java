@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A publisher begins its term with windows that have ended already. */
+@Tag("slow")
 class NewPublisherScenariosTest {
   private static final long PARTIAL_AFTER_MS = 8000;
 
@@ -31,7 +32,6 @@ class NewPublisherScenariosTest {
 
   /** A simulated publisher works off some hundred windows a second, as real ones have. */
   @Test
-  @Tag("slow")
   @ExpectedToFail(
       value = "Each window of an outage is gathered and folded by itself",
       withExceptions = AssertionError.class)

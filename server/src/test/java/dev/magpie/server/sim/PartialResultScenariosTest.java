@@ -14,8 +14,10 @@ import dev.magpie.server.pipeline.fold.EndlessProgress;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Tag;
 
 /** Which time counts towards the deadline at which the publisher gives a group up. */
+@Tag("slow")
 class PartialResultScenariosTest {
   private static final int SEEDS = 3;
 

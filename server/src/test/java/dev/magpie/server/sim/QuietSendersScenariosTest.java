@@ -12,11 +12,13 @@ import dev.magpie.server.Context;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Senders that send one batch in each window, to a cluster with one group. */
+@Tag("slow")
 class QuietSendersScenariosTest {
   private static final long WINDOW_MS = 10_000;
   private static final long GRACE_MS = 500;

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Batches with regions that the cluster refuses, where a source's shards lie in two groups. */
+@Tag("slow")
 class RegionScenariosTest {
   private static final int SAVED = 200;
   private static final String SOURCE = "api";
@@ -85,7 +86,6 @@ class RegionScenariosTest {
 
   /** The first group takes the second try's digest, though its region was never let in. */
   @Test
-  @Tag("slow")
   void aTryThatDiffersLetsNoEventIntoARetiredRegionWhoseGroupHasForgottenTheSession() {
     world.regions.retired.lastFor(Scenario.HOUR_MS);
     BatchId id = new BatchId(SOURCE, "session", 0);

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The results log is out of reach for a while. */
+@Tag("slow")
 class ResultsLogOutageScenariosTest {
   @Test
   void aShortOutageOfTheResultsLogPutsNoPartialResultOffForLong() {
@@ -53,7 +54,6 @@ class ResultsLogOutageScenariosTest {
   }
 
   /** The groups of one node, or of all, need five seconds longer than the results log. */
-  @Tag("slow")
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void groupsThatReturnLaterFromTheSameOutageAreNotGivenUp(int lateNodes) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Limits that the short random runs never meet. The model objects if a batch is saved twice. */
+@Tag("slow")
 class RetryScenariosTest {
   private static final int SAVED = 200;
   private static final String SHOP = "s".repeat(128);
@@ -52,7 +53,6 @@ class RetryScenariosTest {
   }
 
   @Test
-  @Tag("slow")
   void aSessionThatKeepsRetryingIsNotSilent() {
     Batch batch = batch(0, 1);
     for (int minute = 0; minute < 17; minute++) {

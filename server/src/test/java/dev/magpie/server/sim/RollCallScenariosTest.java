@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Clusters that are so large that nodes pass the roll call's question on. */
+@Tag("slow")
 class RollCallScenariosTest {
   private static final long GRACE_MS = 500;
   private static final long EARLY_MS = 150;
@@ -21,7 +22,6 @@ class RollCallScenariosTest {
 
   /** Half of the questions to a dead node are lost, so in some runs many in a row are. */
   @Test
-  @Tag("slow")
   void sendersThatDiedWithARelayHoldAWindowOnlyBrieflyThoughManyQuestionsInARowAreLost() {
     for (int seed = 2; seed <= 20; seed++) {
       assertDeadRelayHoldsNoWindowForLong(seed);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Crowds of readers. The random runs judge the answers themselves. */
+@Tag("slow")
 class RollupScenariosTest {
   private final Simulation world = Scenario.settled(1, Plan.of(3, 200, 8000));
 
@@ -41,7 +42,6 @@ class RollupScenariosTest {
   }
 
   @Test
-  @Tag("slow")
   void aRangeOfOneWindowSaysWhatItsResultDoesThoughItsSummaryIsStoredWithoutRanks() {
     Simulation wide = Scenario.settled(1, Plan.of(3, 10_000, 8000));
     wide.scheduler.runFor(11_000 - wide.scheduler.timeOfDayMs() % 10_000);

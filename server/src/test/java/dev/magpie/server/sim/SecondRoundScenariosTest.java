@@ -7,11 +7,13 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flat traffic, which leaves the first round in doubt. The model checks every answer. */
+@Tag("slow")
 class SecondRoundScenariosTest {
   private static final long WINDOW_MS = 4000;
   private static final long GRACE_MS = 500;

@@ -13,11 +13,13 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.SharedSettings;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes whose files differ. The model objects to whatever happens sooner than its plan allows. */
+@Tag("slow")
 class SettingsScenariosTest {
   private static final long NEVER = Durations.FOREVER_MS;
   private static final Plan PLAN = RetentionScenariosTest.plan(NEVER);

@@ -7,17 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.Member;
-import dev.magpie.server.contracts.runtime.Loop;
-import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.contracts.time.ClusterClock.Voter;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -58,11 +54,11 @@ class SlowStarterTest {
     assertThat(node.clock.timeMs() - scheduler.timeOfDayMs()).isBetween(-100L, 100L);
   }
 
-  private final class Node implements Peers, Loop {
-    private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
+  private final class Node extends BareNode {
     private final ClusterClock clock;
 
     Node(String id, long clockErrorMs) {
+      super(scheduler);
       clock =
           new ClusterClock(
               this,
@@ -84,27 +80,6 @@ class SlowStarterTest {
               .apply(request)
               .thenApply(request.replyType()::cast)
           : failedFuture(new IllegalStateException("it is down"));
-    }
-
-    @Override
-    public <R, Q extends Request<R>> void serve(
-        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-      handlers.put(type, request -> handler.apply(type.cast(request)));
-    }
-
-    @Override
-    public long nowMs() {
-      return scheduler.nowMs();
-    }
-
-    @Override
-    public void schedule(long delayMs, Runnable task) {
-      scheduler.after(delayMs, task);
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      schedule(0, task);
     }
   }
 }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
-import dev.magpie.server.contracts.runtime.Loop;
-import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.engine.storage.MemoryDocuments;
 import java.time.Instant;
@@ -88,12 +86,12 @@ class StrangersTimeTest {
     return clock.timeMs() - scheduler.timeOfDayMs();
   }
 
-  private final class Node implements Peers, Loop {
-    private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
+  private final class Node extends BareNode {
     private final boolean joined;
     private final ClusterClock clock;
 
     Node(String id, boolean joined, long clockErrorMs, List<String> voters) {
+      super(scheduler);
       this.joined = joined;
       Member self = new Member(id, id, null, Set.of(Role.VOTER), "", id, "", Availability.READY);
       clock =
@@ -129,27 +127,6 @@ class StrangersTimeTest {
       return handler == null
           ? CompletableFuture.failedFuture(new IllegalStateException("nobody is there"))
           : handler.apply(request).thenApply(request.replyType()::cast);
-    }
-
-    @Override
-    public <R, Q extends Request<R>> void serve(
-        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-      handlers.put(type, request -> handler.apply(type.cast(request)));
-    }
-
-    @Override
-    public long nowMs() {
-      return scheduler.nowMs();
-    }
-
-    @Override
-    public void schedule(long delayMs, Runnable task) {
-      scheduler.after(delayMs, task);
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      schedule(0, task);
     }
   }
 }

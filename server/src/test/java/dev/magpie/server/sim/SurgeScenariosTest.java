@@ -13,10 +13,12 @@ import dev.magpie.server.contracts.runtime.HeapShares;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Punctual senders offer one node, for a while, more than its processor can take. */
+@Tag("slow")
 class SurgeScenariosTest {
   private static final int SOURCES = 40;
   private static final long INTERVAL_MS = 200;

@@ -12,11 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** An incident goes on while nodes fail. The model checks the bounds of every suspect. */
+@Tag("slow")
 class SuspectScenariosTest {
   private static final long WINDOW_MS = 2000;
   private static final long STEP_MS = 250;

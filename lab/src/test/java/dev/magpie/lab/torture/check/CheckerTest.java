@@ -36,6 +36,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -410,6 +411,7 @@ final class CheckerTest {
   }
 
   @Test
+  @Tag("slow")
   void checksTheRecordsOfTwoMachinesOnlyTogether(@TempDir Path dir) throws IOException {
     List<Path> files = List.of(dir.resolve("1.jsonl.gz"), dir.resolve("2.jsonl.gz"));
     for (int i = 0; i < files.size(); i++) {

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +48,7 @@ class CopySetsTest {
 
   @ParameterizedTest
   @CsvSource({"5,1,4,4", "20,1,4,8", "40,1,4,8", "40,2,6,12", "40,3,6,10", "120,10,4,8"})
+  @Tag("slow")
   void linksAndPairsThatShareALogDoNotGrowWithTheCluster(
       int machines, int zones, int mostLinks, int mostMet) {
     join("n", machines, zones, Role.SHARD, Role.STORAGE);

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each seed draws a mix and a rate. {@code -Dseeds=N} runs more of them. */
+@Tag("slow")
 class OrdinaryTrafficTest {
   private static final int WINDOWS = 25;
 

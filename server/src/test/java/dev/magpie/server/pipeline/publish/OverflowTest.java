@@ -7,14 +7,10 @@ import com.google.common.reflect.Reflection;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LogWriter;
-import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.retention.Stamp;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,40 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OverflowTest {
-  private record Task(long dueMs, long order, Runnable work) {}
-
-  /** Each task takes a millisecond, so that a timer can come between any two. */
-  private static final class SlowLoop implements Loop {
-    private final Queue<Task> tasks =
-        new PriorityQueue<>(Comparator.comparingLong(Task::dueMs).thenComparingLong(Task::order));
-    private long nowMs;
-    private long order;
-
-    @Override
-    public long nowMs() {
-      return nowMs;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      schedule(0, task);
-    }
-
-    @Override
-    public void schedule(long delayMs, Runnable task) {
-      tasks.add(new Task(nowMs + delayMs, order++, task));
-    }
-
-    void runUntil(long endMs) {
-      while (nowMs++ < endMs) {
-        if (tasks.element().dueMs() <= nowMs) {
-          tasks.remove().work().run();
-        }
-      }
-    }
-  }
-
-  private final SlowLoop loop = new SlowLoop();
+  private final SteppedLoop loop = new SteppedLoop();
   private final List<byte[]> entries = new ArrayList<>();
   private final LogStore logs =
       Reflection.newProxy(
@@ -81,7 +44,7 @@ class OverflowTest {
     CompletableFuture<Overflow.Ref> stored = new CompletableFuture<>();
 
     loop.schedule(putMs, () -> overflow.put(json, 0, stored::complete));
-    loop.runUntil(10_000);
+    loop.runSlowlyUntil(10_000);
 
     assertThat(stored).isCompleted();
     assertThat(Overflow.read(logs, stored.join()).join()).isEqualTo(json);
@@ -113,7 +76,7 @@ class OverflowTest {
     CompletableFuture<Overflow.Ref> stored = new CompletableFuture<>();
 
     loop.schedule(100, () -> overflow.put(json, summary.inline().length, stored::complete));
-    loop.runUntil(10_000);
+    loop.runSlowlyUntil(10_000);
 
     ResultEntry.Head head = new ResultEntry.Head(Stamp.NONE, new Expired(0, 0));
     byte[] entry = ResultEntry.of(7, head, json, summary, stored.join(), LoggedBaseline.Ref.NONE);

@@ -35,4 +35,13 @@ public final class SteppedLoop implements Loop {
       tasks.remove().work().run();
     }
   }
+
+  /** Each task takes a millisecond, so that a timer can come between any two. */
+  void runSlowlyUntil(long endMs) {
+    while (nowMs++ < endMs) {
+      if (tasks.element().dueMs() <= nowMs) {
+        tasks.remove().work().run();
+      }
+    }
+  }
 }

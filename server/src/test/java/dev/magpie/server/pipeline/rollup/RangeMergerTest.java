@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
+@Tag("slow")
 class RangeMergerTest {
   private final ClusterSettings settings =
       new ClusterSettings(Layout.of(10_000, 1, 1), "auto", "auto", 0, 8000, 3_600_000);
@@ -39,7 +40,6 @@ class RangeMergerTest {
   }
 
   @Test
-  @Tag("slow")
   void aBlockThatCanBeFoldedFurtherIsAlsoStored() {
     ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
     for (int region = 0; region < 3400; region++) {
@@ -55,7 +55,6 @@ class RangeMergerTest {
   }
 
   @Test
-  @Tag("slow")
   @ExpectedToFail(
       value = "the eight parts of a block are folded at once, and may weigh only 64 MiB",
       withExceptions = Refusal.class)

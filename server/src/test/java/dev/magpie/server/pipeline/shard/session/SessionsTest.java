@@ -40,6 +40,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -170,6 +171,7 @@ class SessionsTest {
 
   @ParameterizedTest
   @ValueSource(longs = {-1, 0, 2000, 100_000_000})
+  @Tag("slow")
   void aBatchWithNoStampIsNeverTakenTwiceWhateverItsTimes(long window) {
     Batch first = batch("s", 0, 0, window);
     offer(first);
@@ -771,6 +773,7 @@ class SessionsTest {
   }
 
   @Test
+  @Tag("slow")
   void aFullTableOfFingerprintsRefusesExportsAloneUntilItAges() {
     Random random = new Random(12);
     Batch first = export(random);
@@ -991,6 +994,7 @@ class SessionsTest {
   /** With the room of a default heap. Each source ends with ever smaller batches, to take all. */
   @ParameterizedTest
   @ValueSource(strings = {"", "fleet"})
+  @Tag("slow")
   void aHundredHeavySourcesInTurnLeaveOneMoreRoomForHundredsOfSpans(String token) {
     budgetBytes = 21 << 20;
     reload();
