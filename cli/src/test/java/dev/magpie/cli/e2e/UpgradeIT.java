@@ -88,7 +88,12 @@ class UpgradeIT {
         assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(9);
         assertThat(node.api().status().format()).isEqualTo(9);
       }
-      assertThat(api.status().nodes()).allMatch(node -> Version.RELEASE.equals(node.release()));
+      // A node that answers the survey late is listed without its release.
+      eventually(
+          () ->
+              assertThat(api.status().nodes())
+                  .hasSize(3)
+                  .allMatch(node -> Version.RELEASE.equals(node.release())));
       sendAsTheOldClient(rig, facts);
       eventually(() -> api.send("POST", "/v1/traces", facts.trace().getBytes(UTF_8)));
       long last = Math.max(rig.receipts.lastWindow(), layout.windowOf(api.timeMs()) + 1);
