@@ -33,6 +33,9 @@ public final class SpanLoad {
   static final int THREADS = Integer.getInteger("threads", 600);
   static final boolean FLAGS = !Boolean.getBoolean("no-flags");
   static final boolean NAMED = !Boolean.getBoolean("no-source");
+  // With no-flags: one export in a hundred is followed by the outer span of a request that its source
+  // exported three exports ago. It is dated now, as after a step of the clock, and must not count.
+  static final boolean STEPS = Boolean.getBoolean("steps");
   static final long START_NANOS = (System.currentTimeMillis() + 500) * 1_000_000;
 
   static final byte[] SPAN =
@@ -83,6 +86,9 @@ public final class SpanLoad {
       deliver(export, SIZE);
       saved.addAndGet(SIZE);
       waitsMs.add(System.currentTimeMillis() - dueNanos(export) / 1_000_000);
+      if (STEPS && export % 100 == 50 && export >= 3 * SOURCES) {
+        deliverOuter(export, export - 3 * SOURCES);
+      }
       if (export % 100 == 99) {
         deliver(export - new SplittableRandom(export).nextLong(Math.min(export, 300L * RATE / SIZE)), SIZE / 2);
       }
@@ -95,6 +101,19 @@ public final class SpanLoad {
 
   void deliver(long export, int spans) {
     fill(export, spans);
+    deliver();
+  }
+
+  void deliverOuter(long export, long ofInner) {
+    fill(ofInner, 1);
+    int at = request.position() - SPAN.length;
+    long trace = request.getLong(at + TRACE), parent = request.getLong(at + PARENT);
+    fill(export, 1);
+    request.putLong(at + TRACE, trace).putLong(at + ID, parent);
+    deliver();
+  }
+
+  void deliver() {
     while (true) {
       String answer;
       try {
