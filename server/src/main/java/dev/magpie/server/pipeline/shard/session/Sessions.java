@@ -1,6 +1,5 @@
 package dev.magpie.server.pipeline.shard.session;
 
-import com.google.common.base.Utf8;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
@@ -13,14 +12,11 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * remember them for so long.
  *
  * <p>Everything here, with one copy of its checkpoint, stays within a budget of heap bytes. New
- * sessions and exports are refused when their share is used up. A session that exists is never
- * refused for room; it remembers fewer batches instead.
+ * sessions and exports are refused when their share is used up ({@link Quotas}). A session that
+ * exists is never refused for room; it remembers fewer batches instead ({@link HistoryBudget}).
  */
 public final class Sessions {
   static final long IDLE_MS = 15 * 60_000;
@@ -50,32 +46,6 @@ public final class Sessions {
   /** With more, the datings could outnumber what a session's history can name. */
   private static final long MAX_BUDGET_BYTES =
       (long) Datings.BYTES_EACH * (Session.MAX_DATINGS - 8);
-
-  // Sessions and exports each leave the other some room, and together leave some for histories.
-  private static final double SHARE_OF_EACH = 0.7;
-  private static final double SHARE_OF_BOTH = 0.8;
-
-  // Dynamic thresholds: each may hold this multiple of what is free, and so always leaves some.
-  private static final double SOURCE_PER_FREE = 1.0 / 3;
-  private static final double EXPORTER_PER_FREE = 2;
-  private static final double TOKEN_PER_FREE = 4;
-
-  // Parts of the room for spans: what any source may hold, what is kept for such sources alone,
-  // and from how far above that reserve the shares of the others shrink faster.
-  private static final double LEAST_SHARE = 1.0 / 2048;
-  private static final double RESERVE = 128 * LEAST_SHARE;
-  private static final double LITTLE_FREE = 1.0 / 8;
-
-  private static final long UNCOUNTED = -1;
-
-  // Objects with compressed pointers. A map's entry is the larger kind that colliding names get.
-  private static final int MAP_ENTRY_BYTES = 56 + 11;
-  private static final int STRING_BYTES = 24 + 16 + 7;
-  private static final int SOURCE_BYTES = MAP_ENTRY_BYTES + 40;
-
-  /** The map's entry, the key, the session, its shortest history, and its checkpoint's numbers. */
-  private static final int SESSION_BYTES =
-      MAP_ENTRY_BYTES + 24 + 72 + 16 + Session.BASE_DEPTH * Session.BATCH_BYTES + 32;
 
   /** Comparable, so that names chosen to collide cost a tree's depth and no more. */
   private record Key(String source, String session) implements Comparable<Key> {
@@ -97,18 +67,16 @@ public final class Sessions {
   // A sender is live if it was heard in the open windows, or in so many before them.
   private final long liveWindows;
   private final Map<Key, Session> sessions = new HashMap<>();
-  private final Map<String, Account> accounts = new TreeMap<>();
+  private final Accounts accounts = new Accounts();
   private final Datings datings = new Datings();
+  private final LastingSessions lasting = new LastingSessions(sessions.values(), accounts);
+  private final HistoryBudget histories =
+      new HistoryBudget(sessions.values(), accounts, datings, this::freeForHistories);
   private final LiveSessions live;
   private final StrandedSenders stranded = new StrandedSenders();
   private final Tombstones tombstones;
   private final SpanMemory spanMemory;
   private long budgetBytes;
-  // The sums over all accounts.
-  private long sessionBytes;
-  private long historyBytes;
-  // Those whose time is far ahead. They are counted when first needed after a seal.
-  private long lastingSessions = UNCOUNTED;
 
   // Batches that were made before this time may have been saved in entries that are lost.
   private long lostBelowMs;
@@ -131,6 +99,10 @@ public final class Sessions {
   /** If it is less than the sessions and exports take, new ones are refused until enough expire. */
   public void setBudget(long bytes) {
     budgetBytes = Math.min(bytes, MAX_BUDGET_BYTES);
+  }
+
+  private Quotas quotas() {
+    return new Quotas(accounts, spanMemory, budgetBytes);
   }
 
   /**
@@ -222,17 +194,17 @@ public final class Sessions {
     return spanMemory.judge(
         batch,
         search,
-        accountOrEmpty(batch.label().token()),
+        accounts.accountOrEmpty(batch.label().token()),
         presentMs,
         lostBelowMs,
-        presentMs + MAX_AHEAD_MS);
+        farAheadMs(open));
   }
 
   /** For the arbiter of the batch's source. Changes nothing. */
   public Arbitration arbitrate(Batch batch, OpenWindows open) {
     long presentMs = layout.endOf(open.newest());
-    Account account = accountOrEmpty(batch.label().token());
-    return spanMemory.arbitrate(batch, account, presentMs, lostBelowMs, presentMs + MAX_AHEAD_MS);
+    Account account = accounts.accountOrEmpty(batch.label().token());
+    return spanMemory.arbitrate(batch, account, presentMs, lostBelowMs, farAheadMs(open));
   }
 
   private void checkNotForgotten(BatchId id, BatchLabel label, long floor, long knownFromMs) {
@@ -270,18 +242,19 @@ public final class Sessions {
     BatchId id = batch.id();
     BatchLabel label = batch.label();
     if (Fingerprint.namesSpans(id)) {
-      checkRoomForSpans(batch, open);
+      quotas().checkRoomForSpans(batch, layout.endOf(open.newest()));
       return;
     }
     Session session = sessions.get(new Key(id));
     // A withdrawal saves nothing, and is how the sender of an untimely batch learns that it is safe
     // to send the events again.
-    if (isFarAhead(label.madeMs(), open)) {
-      if (label.withdrawal() && !mayLast(session, batch, open)) {
+    if (label.madeMs() > farAheadMs(open)) {
+      boolean mayLast = lasting.admits(session, batch, farAheadMs(open), budgetBytes);
+      if (label.withdrawal() && !mayLast) {
         throw Refusal.overloaded("too many sessions are dated far ahead")
             .because(Reason.SESSIONS_FULL);
       }
-      if (!label.withdrawal() && (label.stamped() || !mayLast(session, batch, open))) {
+      if (!label.withdrawal() && (label.stamped() || !mayLast)) {
         throw tooFarAhead(id, label);
       }
     }
@@ -289,7 +262,7 @@ public final class Sessions {
       if (id.isTimed() && !label.withdrawal() && id.sequence() < horizonMs(open.oldest())) {
         throw tooOld(id, "sequence");
       }
-      checkRoomForSession(id.source(), label.token(), batch.limits());
+      quotas().checkRoomForSession(id.source(), label.token(), batch.limits());
     }
   }
 
@@ -299,142 +272,8 @@ public final class Sessions {
     return new Refusal(Refusal.TOO_OLD, field, detail);
   }
 
-  /** Whether the session can be kept for good. Such sessions get a few percent of the budget. */
-  private boolean mayLast(@Nullable Session session, Batch batch, OpenWindows open) {
-    if (lastingSessions == UNCOUNTED) {
-      lastingSessions = 0;
-      for (Account account : accounts.values()) {
-        account.lastingSessions = 0;
-        account.sources.values().forEach(source -> source.lastingSessions = 0);
-      }
-      sessions.values().stream()
-          .filter(each -> isFarAhead(each.newestMs(), open))
-          .forEach(this::countAsLasting);
-    }
-    Account account =
-        session == null ? accountOrEmpty(batch.label().token()) : session.source.account;
-    Account.Source source = account.sources.get(batch.id().source());
-    return new ScarceRoom(budgetBytes / 64 / SESSION_BYTES, lastingSessions)
-            .admits(batch, 1, account.lastingSessions, source == null ? 0 : source.lastingSessions)
-        || (session != null && isFarAhead(session.newestMs(), open));
-  }
-
-  private void countAsLasting(Session session) {
-    lastingSessions++;
-    session.source.lastingSessions++;
-    session.source.account.lastingSessions++;
-  }
-
-  private Account accountOrEmpty(String token) {
-    return accounts.getOrDefault(token, new Account(token));
-  }
-
-  private void checkRoomForSession(String sourceName, String token, TokenLimits limits) {
-    Account account = accountOrEmpty(token);
-    Account.Source source = account.sources.get(sourceName);
-    if (account.sessions >= limits.sessions()) {
-      throw overTokenLimit(token, "its limit of " + limits.sessions() + " sessions");
-    }
-    if (source == null && account.sources.size() >= limits.sources()) {
-      throw overTokenLimit(token, "its limit of " + limits.sources() + " sources");
-    }
-    long free = freeFor(sessionBytes);
-    checkShare(token, free, "sessions", Reason.SESSIONS_FULL);
-    if (source != null && source.bytes >= SOURCE_PER_FREE * free) {
-      throw Refusal.overloaded(
-              "too many sessions, %s of them this source's; a sender should keep one for as long as it runs"
-                  .formatted(source.sessions))
-          .because(Reason.SOURCE_LIMIT);
-    }
-  }
-
-  /**
-   * Nothing is forgotten to make room, so heavy sources that come in turn must leave some to light
-   * ones. A share that is a fixed multiple of what is free would leave them a third at each turn.
-   * So when little is free, that multiple shrinks with it, and is 0 where the reserve begins.
-   */
-  private void checkRoomForSpans(Batch batch, OpenWindows open) {
-    String token = batch.label().token();
-    checkShare(token, freeFor(spanMemory.bytes()), "spans", Reason.EXPORTS_FULL);
-    Account account = accountOrEmpty(token);
-    Account.Exporter exporter = account.exporters.get(ForgottenTimes.hashOf(batch.id().source()));
-    double room = SHARE_OF_EACH * budgetBytes;
-    // However small the room is, an empty one takes any batch.
-    double added =
-        Math.min(
-            (double) SpanMemory.bytesToAdd(batch.id(), batch.spans(), layout.endOf(open.newest())),
-            LITTLE_FREE * room);
-    if ((exporter == null ? 0 : exporter.bytes) + added > shareOfExporter(account)) {
-      throw Refusal.overloaded(
-              "this source's spans have filled its share of a group's memory until old ones expire")
-          .because(Reason.SOURCE_LIMIT);
-    }
-  }
-
-  private double shareOfExporter(Account account) {
-    double room = SHARE_OF_EACH * budgetBytes;
-    double free = freeForSpansOf(account);
-    double spare = Math.max(0, free - RESERVE * room);
-    double share = EXPORTER_PER_FREE * free * Math.min(1, spare / (LITTLE_FREE * room));
-    return Math.max(share, LEAST_SHARE * room);
-  }
-
-  /**
-   * A source's share is measured by what its token can still take, so it leaves some of that too.
-   */
-  private double freeForSpansOf(Account account) {
-    long free = freeFor(spanMemory.bytes());
-    return account.token.equals(BatchLabel.NO_TOKEN)
-        ? free
-        : (TOKEN_PER_FREE * free - account.sessionBytes - account.exportBytes)
-            / (TOKEN_PER_FREE + 1);
-  }
-
-  /**
-   * What a token's spans, or those of its largest source, hold of about the most they could get.
-   */
-  private double fullnessOfSpans(Account account) {
-    long largest = account.exporters.values().stream().mapToLong(one -> one.bytes).max().orElse(0);
-    if (largest == 0) {
-      return 0;
-    }
-    double free = Math.max(0, freeForSpansOf(account));
-    double mostOfSource = (largest + free) * EXPORTER_PER_FREE / (EXPORTER_PER_FREE + 1);
-    // Near the reserve its share is less than that.
-    mostOfSource = Math.min(mostOfSource, shareOfExporter(account));
-    return Math.max(largest / mostOfSource, account.exportBytes / (account.exportBytes + free));
-  }
-
-  private void checkShare(String token, long free, String what, Reason whenFull) {
-    if (free <= 0) {
-      throw Refusal.overloaded(
-              "too many %s: the group's memory for them is full until old ones expire"
-                  .formatted(what))
-          .because(whenFull);
-    }
-    Account account = accounts.get(token);
-    if (account != null
-        && !token.equals(BatchLabel.NO_TOKEN)
-        && account.sessionBytes + account.exportBytes >= TOKEN_PER_FREE * free) {
-      throw overTokenLimit(token, "its share of the memory for " + what);
-    }
-  }
-
-  private static Refusal overTokenLimit(String token, String limit) {
-    return Refusal.overloaded("token '" + token + "' has reached " + limit + " in one group")
-        .because(Reason.TOKEN_LIMIT);
-  }
-
-  /** The room that is left for sessions or for exports, given what that kind takes now. */
-  private long freeFor(long takenBytes) {
-    return (long)
-        Math.min(
-            SHARE_OF_EACH * budgetBytes - takenBytes,
-            SHARE_OF_BOTH * budgetBytes - sessionBytes - spanMemory.bytes());
-  }
-
-  private boolean isFarAhead(long timeMs, OpenWindows open) {
-    return timeMs > layout.endOf(open.newest()) + MAX_AHEAD_MS;
+  private long farAheadMs(OpenWindows open) {
+    return layout.endOf(open.newest()) + MAX_AHEAD_MS;
   }
 
   /**
@@ -450,7 +289,7 @@ public final class Sessions {
     if (!Fingerprint.namesSpans(batch.id())) {
       return add(batch, open);
     }
-    Account account = accountOf(batch.label().token());
+    Account account = accounts.accountOf(batch.label().token());
     spanMemory.add(
         batch.id(), batch.spans(), entry, account, layout.endOf(open.newest()), spareBytes());
     live.noteUntracked(open.newest() - 1);
@@ -468,13 +307,9 @@ public final class Sessions {
     Session session = sessionOf(batch);
     long bytesBefore = session.historyBytes();
     session.add(batch, datings.numberOf(dating));
-    chargeHistory(session, bytesBefore);
+    histories.charge(session, bytesBefore);
     long madeMs = batch.label().madeMs();
-    if (lastingSessions != UNCOUNTED
-        && isFarAhead(madeMs, open)
-        && !isFarAhead(session.newestMs(), open)) {
-      countAsLasting(session);
-    }
+    lasting.noteTime(session, madeMs, farAheadMs(open));
     session.noteTime(madeMs);
     live.add(session, batch, open.newest() - 1, dating.equals(open), budgetBytes);
     if (!stranded.isEmpty() && batch.label().watermarkMs() >= layout.startOf(open.oldest())) {
@@ -497,7 +332,7 @@ public final class Sessions {
     if (session == null) {
       session =
           new Session(
-              sourceOf(batch.label().token(), id.source()),
+              accounts.sourceOf(batch.label().token(), id.source()),
               tombstones.floorOf(id.source(), id.session()),
               tombstones.forgottenBelowMs(id.source()));
       remember(id.session(), session);
@@ -506,7 +341,7 @@ public final class Sessions {
   }
 
   private void fitIntoBudget() {
-    shortenHistoriesToFit();
+    histories.shortenToFit();
     if (spanMemory.markIndexBytes() > 0) {
       spanMemory.shrinkMarkIndexTo(spareBytes());
     }
@@ -517,41 +352,9 @@ public final class Sessions {
     return budgetBytes - heapBytes() + spanMemory.markIndexBytes();
   }
 
-  /** The token that holds the most history gives way, and its longest histories first. */
-  private void shortenHistoriesToFit() {
-    while (freeForHistories() < 0) {
-      Account largest =
-          accounts.values().stream()
-              .filter(account -> account.depth > 1)
-              .max(
-                  Comparator.<Account>comparingLong(account -> account.historyBytes)
-                      .thenComparingInt(account -> account.sessions))
-              .orElse(null);
-      if (largest == null) {
-        return;
-      }
-      largest.depth /= 2;
-      sessions.values().forEach(session -> keepLatest(session, session.source.account.depth));
-      datings.compact(sessions.values());
-    }
-  }
-
   /** Histories keep their share even if the log came from a node with a larger budget. */
   private long freeForHistories() {
-    long excess = sessionBytes + spanMemory.bytes() - (long) (SHARE_OF_BOTH * budgetBytes);
-    return spareBytes() + Math.max(0, excess) + live.excessBytes(budgetBytes);
-  }
-
-  private void keepLatest(Session session, int batches) {
-    long bytesBefore = session.historyBytes();
-    session.keepLatest(batches);
-    chargeHistory(session, bytesBefore);
-  }
-
-  private void chargeHistory(Session session, long bytesBefore) {
-    long more = session.historyBytes() - bytesBefore;
-    session.source.account.historyBytes += more;
-    historyBytes += more;
+    return spareBytes() + quotas().excessBytes() + live.excessBytes(budgetBytes);
   }
 
   public StrandedSenders stranded() {
@@ -618,7 +421,7 @@ public final class Sessions {
     long liveFrom = oldestOpen - liveWindows;
     live.noteSeal(oldestOpen - 1, liveFrom);
     spanMemory.age(layout.startOf(oldestOpen), liveFrom);
-    lastingSessions = UNCOUNTED;
+    lasting.noteSeal();
     for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, Session> named = all.next();
       Key key = named.getKey();
@@ -626,23 +429,21 @@ public final class Sessions {
       long idleSeals = session.age();
       // A timed session sends one batch at a time, so only its last can be in doubt.
       int keptWhenIdle = key.session.startsWith(BatchId.TIMED) ? 1 : 0;
-      keepLatest(session, idleSeals >= shrinkAfterSeals ? keptWhenIdle : Session.REMEMBERED);
+      histories.keepLatest(
+          session, idleSeals >= shrinkAfterSeals ? keptWhenIdle : Session.REMEMBERED);
       if (idleSeals >= expireAfterSeals && session.newestMs() < horizonMs(oldestOpen)) {
         int last = session.find(session.highest());
         OpenWindows dating = last == Session.ABSENT ? null : datings.get(session.datingAt(last));
         tombstones.add(key.source, key.session, session, dating);
-        chargeSession(session.source, key.session, -1);
+        accounts.chargeSession(session.source, key.session, -1);
         live.count(session, -1);
         all.remove();
       }
     }
     datings.compact(sessions.values());
-    accounts.values().removeIf(Account::isEmpty);
-    for (Account account : accounts.values()) {
-      if (account.historyBytes < freeForHistories()) {
-        account.depth = Math.min(Session.REMEMBERED, 2 * account.depth);
-      }
-    }
+    accounts.dropEmpty();
+    accounts.checkChargedFor(sessions.size());
+    histories.allowLonger();
   }
 
   /** The whole table, in at least one part. Each fits an entry. They must be loaded in order. */
@@ -659,7 +460,7 @@ public final class Sessions {
     }
     live.writeTo(checkpoint);
     stranded.writeTo(checkpoint);
-    for (Account account : accounts.values()) {
+    for (Account account : accounts.all()) {
       checkpoint.begin(Checkpoint.Item.ACCOUNT).text(account.token).unsigned(account.depth);
     }
     sessions.forEach(
@@ -682,37 +483,31 @@ public final class Sessions {
         case UNTRACKED -> live.noteUntracked(in.signed());
         case STRANDED -> stranded.load(in);
         case TOMBSTONE -> tombstones.load(in);
-        case ACCOUNT -> accountOf(in.text()).depth = (int) in.unsigned();
+        case ACCOUNT -> accounts.accountOf(in.text()).depth = (int) in.unsigned();
         case SESSION -> {
-          Account.Source source = sourceOf(in.text(), in.text());
+          Account.Source source = accounts.sourceOf(in.text(), in.text());
           remember(in.text(), Session.readFrom(in, source));
         }
-        default -> spanMemory.load(item, in, this::accountOf);
+        default -> spanMemory.load(item, in, accounts::accountOf);
       }
     }
   }
 
   public SessionUsage usage() {
-    Account.Source largest =
-        accounts.values().stream()
-            .flatMap(account -> account.sources.values().stream())
-            .max(Comparator.comparingInt(source -> source.sessions))
-            .orElse(null);
-    long free = freeFor(Math.max(sessionBytes, spanMemory.bytes()));
-    double ofSpans = accounts.values().stream().mapToDouble(this::fullnessOfSpans).max().orElse(0);
+    Account.Source largest = accounts.sourceWithMostSessions();
     return new SessionUsage(
         sessions.size(),
         largest == null ? "" : largest.name,
         largest == null ? 0 : largest.sessions,
-        Math.min(1, Math.max(ofSpans, 1 - free / Math.floor(SHARE_OF_EACH * budgetBytes))),
+        quotas().fullness(),
         heapBytes(),
         budgetBytes);
   }
 
   /** What all of this takes now, with one copy of its checkpoint. */
   public long heapBytes() {
-    return sessionBytes
-        + historyBytes
+    return accounts.sessionBytes()
+        + histories.bytes()
         + live.bytes()
         + datings.bytes()
         + tombstones.bytes()
@@ -721,43 +516,11 @@ public final class Sessions {
         + spanMemory.overheadBytes();
   }
 
-  private Account accountOf(String token) {
-    return accounts.computeIfAbsent(token, Account::new);
-  }
-
-  private Account.Source sourceOf(String token, String name) {
-    Account account = accountOf(token);
-    return account.sources.computeIfAbsent(name, first -> new Account.Source(account, name));
-  }
-
   private void remember(String name, Session session) {
     // With the source's own copy of its name, which all its sessions share.
     sessions.put(new Key(session.source.name, name), session);
-    chargeSession(session.source, name, 1);
+    accounts.chargeSession(session.source, name, 1);
     live.count(session, 1);
-    chargeHistory(session, 0);
-  }
-
-  /** Charges for one session more, or with -1 for one fewer. */
-  private void chargeSession(Account.Source source, String name, int change) {
-    Account account = source.account;
-    long bytes = SESSION_BYTES + heapBytesOf(name);
-    bytes += account.token.length() + Utf8.encodedLength(source.name) + Utf8.encodedLength(name);
-    if (source.sessions == 0 || source.sessions + change == 0) {
-      bytes += SOURCE_BYTES + heapBytesOf(source.name);
-    }
-    source.sessions += change;
-    source.bytes += change * bytes;
-    account.sessions += change;
-    account.sessionBytes += change * bytes;
-    sessionBytes += change * bytes;
-    if (source.sessions == 0) {
-      account.sources.remove(source.name);
-    }
-  }
-
-  /** One letter beyond Latin-1 makes a string take two bytes for each. */
-  private static long heapBytesOf(String name) {
-    return STRING_BYTES + name.length() * (Utf8.encodedLength(name) == name.length() ? 1L : 2L);
+    histories.charge(session, 0);
   }
 }
