@@ -1,6 +1,6 @@
 # Nested spans counted twice across a step of their host's clock
 
-Status: fixed as far as a group's heap holds the marks, and narrowed beyond that.
+Status: fixed at any rate for spans that come within a minute of each other, [at the second attempt](#the-second-fix). 0.3.0 paired no nested spans at all.
 
 ## How it showed
 
@@ -9,7 +9,7 @@ A step of the clock between the two starts breaks the first rule, and a later ex
 
 The new tests found an older case too. A root whose SDK sets `flags` left only the time of its end. So an inner span that came after it, from a clock that was set forward, counted as well.
 
-## Fix
+## The first fix
 
 1. A root always leaves its id.
 2. While spans take under 22% of a group's budget, their marks are copied to the heap (`SpareRoom`). A copy is found by id, so no step matters, of any size or direction. It lasts as long as marks did before the index.
@@ -23,13 +23,29 @@ The new tests found an older case too. A root whose SDK sets `flags` left only t
 | After a step back, every batch looks in all runs since | It is exact for a busy source. But after a step of five minutes each export reads up to 300 entries, and a whole fleet may be stepped at once. |
 | Always keep the marks on the heap | Without `flags` every span leaves two, so that is the old limit of 19,000 spans a second. |
 
+## The second fix
+
+Above about 20,000 spans a second no copies were made, and a pair counted twice unless the runs showed the step. No search by time can be exact, since such a span has the times of an ordinary one.
+
+1. `MarkIndex` leads from a mark's key to the entries of the log that may have it. The log has the whole key, so 35 bits of it will do, and a key takes 4.2 bytes where a copy took 21.
+2. Finished pages are kept in the form of a checkpoint's parts, so a checkpoint does not copy them. That halves their charge.
+3. It has all marks for a minute, and those of inner spans with `flags` for six, while these take under a quarter of its room.
+4. It lives in whatever the group's other tables leave of their budget, and refuses nothing. A run of the last minute whose marks it lacks is read from the log. So a shortage of memory costs time, and not an answer.
+5. `SpareRoom` is deleted. The search by time remains for runs that are over a minute old.
+
+| Weighed, not built | Why not |
+|---|---|
+| All marks for six minutes | 30 MB a group at 300,000 spans a second, and 60 MB without `flags`. The budget is 21.5 MB. |
+| One key for each trace | Half the keys without `flags`. But each export of a long trace would read all of that trace's entries. |
+| A Bloom filter for each run | A run's size is not known when it begins, and a span would need 70 probes. |
+| No index in checkpoints | A new owner would read a minute of log, about 90 MB, before it answers an export. |
+| Refuse spans whose keys do not fit | Roots with `flags` seek nothing in most deployments, and would be held to about 700,000 a second. |
+
 ## What remains
 
-A pair counts twice if its first span's marks were not copied, or the copy has expired, *and* the runs do not show the step. They do not if the source ended no span during the later span or within 2 s of it,
-if that span's end was read from the clock after a step back of over 2 s, or if old and new times are mixed in the run after a step forward.
-
-No search by time can be exact. Such a span has the times of an ordinary one, and its partner may be any span of the last six minutes. So each span would have to be looked up among all of them, which at a million a second no default heap holds.
-The exact alternative is to refuse spans whose marks do not fit, as before the index.
+- **Spans that come over a minute apart, across a step that the runs do not show.** An inner span with `flags` that came first is still found for six minutes, as far as point 3 says. Before the span index such pairs counted twice even without a step.
+  The later span looks like any other, so every span would have to be looked up by id among all earlier ones. Any finite memory therefore has such a horizon. A longer one is possible with a larger budget.
+- **Spans that only their times can pair,** because a span between them is in neither export. After a step the inner span lies outside its root. The exports are then byte for byte those of a root and of a later request under a connection's span, which must both count.
 
 ## Cost
 
@@ -39,3 +55,5 @@ An arbiter keeps two marks for such a root too, so by arithmetic it takes 350 sp
 ## Test
 
 Three tests of `NestingMarksTest` step the clock by a day back to ten minutes forward, with and without `flags`, in both orders, and with and without room for copies. Twelve of their thirteen cases failed before.
+
+`nestedSpansOfABusySourceArePairedAcrossAStepOfItsClock` tests the second fix with room for all keys, for some and for none. All three cases failed before it.

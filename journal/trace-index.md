@@ -48,6 +48,9 @@ None got 429, a node was killed, one export in a hundred was followed by half of
 | Fewer marks | Each of them decides some case of nesting. |
 | Shorter keys | Even a fingerprint of 8 bytes leaves room for only one mark. |
 
+[A patch](span-index/compact-trace-keys.patch) moves the traces' keys into the pages of the marks' index, at 5 bytes in place of 19. By arithmetic that holds about 90,000 spans a second.
+It was never compiled or run, does nothing for long traces, and must be adapted to `EntryIndex.find`, which now takes many keys.
+
 ## What it costs
 
 - A span of a known trace, and one in 100,000 others, waits for a read unless its entries are cached. Traffic in which most traces go on for over ten seconds was not measured.

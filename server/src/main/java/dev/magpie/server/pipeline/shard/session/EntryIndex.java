@@ -3,6 +3,7 @@ package dev.magpie.server.pipeline.shard.session;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.SpanIds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -51,13 +52,18 @@ final class EntryIndex {
   }
 
   /** May give an entry more than once. */
-  void find(long prefix, LongConsumer entries) {
-    long hash = hashOf(prefix);
+  void find(long[] prefixes, LongConsumer entries) {
+    if (prefixes.length == 0 || bytes() == 0) {
+      return;
+    }
+    long[] hashes = new long[prefixes.length];
+    Arrays.setAll(hashes, i -> hashOf(prefixes[i]));
+    int[] scratch = new int[hashes.length];
     for (int i = 0; i < pages.size(); i++) {
-      pages.get(i).find(hash, entries);
+      pages.get(i).find(hashes, scratch, entries);
     }
     if (buffer != null) {
-      buffer.find(hash, entries);
+      buffer.find(hashes, scratch, entries);
     }
   }
 

@@ -66,11 +66,27 @@ final class KeyBuffer {
     chains[chain] = at + 1;
   }
 
-  void find(long hash, LongConsumer entries) {
-    for (int at = chains[chainOf(hash)] - 1; at >= 0; at = nextOf(at)) {
-      if (hashAt(at) == hash) {
-        entries.accept(firstEntry + offsetAt(at));
+  /** It walks all chains a step at a time, so that their misses of the cache overlap. */
+  void find(long[] hashes, int[] places, LongConsumer entries) {
+    long[] sought = hashes.clone();
+    int left = 0;
+    for (long hash : hashes) {
+      sought[left] = hash;
+      places[left] = chains[chainOf(hash)] - 1;
+      left += places[left] >= 0 ? 1 : 0;
+    }
+    while (left > 0) {
+      int goOn = 0;
+      for (int i = 0; i < left; i++) {
+        int at = places[i];
+        if (hashAt(at) == sought[i]) {
+          entries.accept(firstEntry + offsetAt(at));
+        }
+        sought[goOn] = sought[i];
+        places[goOn] = nextOf(at);
+        goOn += nextOf(at) >= 0 ? 1 : 0;
       }
+      left = goOn;
     }
   }
 

@@ -76,7 +76,25 @@ final class KeyPage {
     return (int) (hash >>> (KeyBuffer.HASH_BITS - bucketBits));
   }
 
-  void find(long hash, LongConsumer entries) {
+  /**
+   * A search misses the processor's cache two or three times. So all buckets are first touched in
+   * loops without branches, whose misses overlap.
+   */
+  void find(long[] hashes, int[] scratch, LongConsumer entries) {
+    for (int i = 0; i < hashes.length; i++) {
+      scratch[i] = intAt(bucketOf(hashes[i], bucketBits));
+    }
+    int last = intAt(1 << bucketBits) - 1;
+    for (int i = 0; i < hashes.length; i++) {
+      scratch[i] =
+          intAt(Math.min(last, scratch[i])) ^ intAt(Math.min(last, scratch[i] + KEYS_PER_BUCKET));
+    }
+    for (long hash : hashes) {
+      find(hash, entries);
+    }
+  }
+
+  private void find(long hash, LongConsumer entries) {
     int bucket = bucketOf(hash, bucketBits);
     int least = (int) hash << entryBits;
     int low = intAt(bucket);

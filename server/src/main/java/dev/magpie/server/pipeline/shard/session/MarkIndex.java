@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /**
  * Says which entries of the log have the nesting marks that a batch seeks by id, for spans with a
@@ -63,15 +63,25 @@ final class MarkIndex {
   /** Those that may have a mark that these spans seek by id. They may be of other sources. */
   NavigableSet<Long> entriesFor(SpanIds spans, boolean sourceHasInner) {
     NavigableSet<Long> entries = new TreeSet<>();
-    LongConsumer found = entries::add;
-    for (int record = 0; record < spans.records(); record++) {
-      Use use = spans.useOf(record);
-      if (use == Use.SEEK_OUTER || (use == Use.SEEK_INNER && sourceHasInner)) {
-        (use == Use.SEEK_OUTER ? outer : inner).find(spans.prefixOf(record), found);
-        lasting.find(spans.prefixOf(record), found);
-      }
+    long[] ofOuter = prefixesOf(spans, Use.SEEK_OUTER);
+    outer.find(ofOuter, entries::add);
+    lasting.find(ofOuter, entries::add);
+    if (sourceHasInner) {
+      long[] ofInner = prefixesOf(spans, Use.SEEK_INNER);
+      inner.find(ofInner, entries::add);
+      lasting.find(ofInner, entries::add);
     }
     return entries;
+  }
+
+  private static long[] prefixesOf(SpanIds spans, Use use) {
+    LongStream.Builder prefixes = LongStream.builder();
+    for (int record = 0; record < spans.records(); record++) {
+      if (spans.useOf(record) == use) {
+        prefixes.add(spans.prefixOf(record));
+      }
+    }
+    return prefixes.build().toArray();
   }
 
   /** It has all the marks that it took with this entry or a later one. */

@@ -30,6 +30,7 @@ class EntryIndexTest {
     assertThat(
             IntStream.range(0, keys).filter(i -> !find(prefixes[i]).contains((long) i / perEntry)))
         .isEmpty();
+    assertThat(find(prefixes)).hasSize(keys / perEntry);
   }
 
   @Test
@@ -56,9 +57,9 @@ class EntryIndexTest {
     }
   }
 
-  private Set<Long> find(long prefix) {
+  private Set<Long> find(long... prefixes) {
     Set<Long> entries = new HashSet<>();
-    index.find(prefix, entries::add);
+    index.find(prefixes, entries::add);
     return entries;
   }
 
