@@ -87,6 +87,7 @@ Read these first:
 | [overload](overload.md) † | Why did overload spread? | Long queues looked like failure, and empty nodes like fit ones. Now backlogs stay with the senders. † Overload [no longer moves logs](one-detector.md). |
 | [fair-shares](fair-shares.md) † | Who is refused under overload? | Whoever holds the most, by dynamic thresholds for tokens and sources. † Batches now [wait for credit](flow-control.md). |
 | [first-takeover](first-takeover.md) | Can a first takeover be as quick as a later one? | Not yet. Nodes rehearse a fence and a replay; the voters' leader is still a cold heir. |
+| [takeover-and-the-compilers](takeover-and-the-compilers.md) | What is left of a takeover? | The timeout, the wait for senders, and a replay that lacks a processor. A low priority for the JIT gains too little. |
 | [where-a-takeover-spends-its-time](where-a-takeover-spends-its-time.md) | Why does one failure at peak cost seconds? | The replay and the backlog compete for full processors. The heap is now taken at the start, and the survivors share the logs. |
 | [flow-control](flow-control.md) | Why did a backlog slow Magpie down? | Batches were refused and sent again. Now they wait in their sockets for credit, oldest window first. |
 | [draining](draining.md) | When may a node's disk be erased? | When no manifest lists it, and each heeds the numbered drain. |
