@@ -42,7 +42,7 @@ Five nodes had two cores each on an idle AMD EPYC, with 6,000 sources. The publi
 | Also `standby = "follow"`, and steps of 10 ms in a new owner's first 300 ms | | 1.40 | 3.5 |
 
 The gain lies within the noise. It would cost a call of `renice` that cannot be undone, so it was not kept. C2 still took 1.0 to 1.9 cores in that second.
-With `follow`, three groups served by 386 ms and the fourth at 671, and yet the result was no earlier. The script mistook that run's logs, so its seals are not known. **So removing the replay is not enough by itself,** and summaries shipped in mid-window were not built.
+With `follow`, three groups served by 386 ms and the fourth at 671, and yet the result was no earlier. Most of that run's trace lines are missing from its logs, so its seals are not known. **So removing the replay is not enough by itself,** and summaries shipped in mid-window were not built.
 The next trace should follow the senders, from an heir's first batch to its seal.
 
 ## The other faults
@@ -58,3 +58,6 @@ One run each. The three-node runs had 3.5 M events/s and two cores for a node, b
 | One of five fails in a threefold surge, with the patch | not run | 0.88 | 1 |
 
 At most 0.04% of a window was redated, against 24% with 0.3.0, whose host was somewhat short of time. The kill was not traced.
+
+`rehearse.py --nodes 5 --window 1` ran on seven cores of a busy machine. Its latest result took 0.50 s in the rolling restart and 0.40 s in the rolling upgrade, where the goal is 1 s.
+Through the crash of all pods it lost nothing, but 59,350 of the run's 886,000 events were redated, and 31 windows were marked as cut short. That was not traced.
