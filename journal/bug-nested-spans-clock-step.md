@@ -49,7 +49,21 @@ Above about 20,000 spans a second no copies were made, and a pair counted twice 
 
 ## Cost
 
-A root with `flags` and a source takes one more SHA-256, and 48 bytes in the log in place of 32. That is what a span without `flags` takes, for which a million a second needed 8 cores and not 6. It was not measured again.
+By arithmetic, a heap of 2 GB indexes the marks of about 350,000 spans a second without `flags`, or 600,000 with them. Beyond that, a batch that seeks a partner reads entries. Roots with `flags` seek none unless their source has inner spans.
+So the million a second without `flags` that the span index reached is given up.
+
+One node and its load shared three cores of a very busy machine, once each: `span-index/run.py --nodes 1 --cores 3 -Drate=300000 -Dsources=6000 -Dthreads=200 -Dno-flags=true -Dsteps=true`.
+Neither run kept up. Both counted exactly the spans that were confirmed, and no outer span from across a step.
+
+| Search | Seconds | Saved a second, in the third quarter | Cores | Each span | Stepped pairs |
+|---|--:|--:|--:|--:|--:|
+| A key at a time | 130 | about 155,000 | 2.86 | 18 µs | 298 |
+| A batch at a time, so that misses of the cache overlap | 90 | about 187,000 | 2.12 | 11 µs | 191 |
+
+The guess had been 1 µs for the search, but a key at a time it took over a third of a profile. The machine's load differed between the runs, so they show the gain only roughly.
+Before the fix a span without `flags` took 8.1 µs on five quiet nodes. At 11 µs, 300,000 a second would need a third of their ten cores. **Five nodes were not measured again.**
+
+Since the first fix, a root with `flags` and a source takes one more SHA-256, and 48 bytes in the log in place of 32. That is what a span without `flags` takes, for which a million a second needed 8 cores and not 6. It was not measured again.
 An arbiter keeps two marks for such a root too, so by arithmetic it takes 350 spans a second, as it did without `flags`, and not 700.
 
 ## Test

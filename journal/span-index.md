@@ -12,7 +12,7 @@ A million a second would be 380 million fingerprints: 240 MB a group, where it h
 3. So the heap keeps only *runs*: one source's earliest and latest time in up to 64 neighbouring entries, and which of those entries it has.
 4. A batch is compared only with the entries of the runs that its times overlap, and a source's next export overlaps the last one at most.
 5. Times are compared only within a source, so a wrong clock costs nothing.
-6. A nested span's partner ends after that span starts, which picks the runs for its marks; the source's latest run is always among them, in case its clock was just set.
+6. A nested span's partner ends after that span starts, which picks the runs for its marks; the source's latest run is always among them, in case its clock was just set. The last minute's marks are now [found by id](bug-nested-spans-clock-step.md#the-second-fix).
 7. The last seconds' entries are cached, and a batch that needs others is put aside while they are read, with sources taking turns.
 8. Runs go into checkpoints and age by seals, so a new owner reads nothing more before it serves.
 9. Entries are not trimmed while a run names them, unless the disks are full; a span that needs a lost or trimmed entry is rejected as too old.
