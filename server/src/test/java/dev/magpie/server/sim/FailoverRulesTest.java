@@ -178,13 +178,13 @@ class FailoverRulesTest {
             "true ?"),
         new Rule(
             "trouble is over once results have caught up",
-            "Stutter.norDoesLongTrouble",
+            "Stutter.longTroubleThatResults",
             CONTROLLER,
             "overdueMs < 0",
             "false"),
         new Rule(
             "so is an owner's stall",
-            "Stutter.norDoesALongCommonStall",
+            "Stutter.aLongCommonStallThatResults",
             DETECTOR,
             "stalls = stalls.settledBy(loop.nowMs() - agoMs);",
             ""),
@@ -196,7 +196,7 @@ class FailoverRulesTest {
             "overdueMs"),
         new Rule(
             "an owner's stall is over once senders have had their time to catch up with it",
-            "Stutter.norDoesACommonStallEarlier",
+            "Stutter.aCommonStallEarlier",
             DETECTOR,
             "stalls.plus(Math.max(stalledMs, lateMs),",
             "stalls.plus(60_000,"),

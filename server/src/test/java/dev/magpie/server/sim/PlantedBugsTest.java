@@ -51,7 +51,7 @@ class PlantedBugsTest {
             new Edit(
                 SERVER + "pipeline/shard/BatchSaver.java",
                 "answers.add(() -> letter.answer().complete(dating));",
-                "letter.answer().complete(dating);")),
+                "letter.answer().complete(dating); answers.add(() -> {});")),
         new Bug(
             "merging a shard twice",
             List.of(COUNTED_ONCE),
