@@ -352,6 +352,8 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
+              <!-- Only the server's tests, which have their own line, last long enough for C2 to pay. -->
+              <argLine>${argLine} -XX:TieredStopAtLevel=1 -XX:+UseParallelGC</argLine>
               <systemPropertyVariables>
                 <seeds>10</seeds>
                 <repetitions>1</repetitions>

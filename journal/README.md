@@ -183,6 +183,7 @@ Read these first:
 | [seeds-before-the-release](seeds-before-the-release.md) | What did 22,000 new seeds find in 0.3.0? | Five had late results: two from open bugs, and three because the check is stricter than the rules. |
 | [chance-failures](chance-failures.md) | Why did tests fail by chance? | Sleeps that stood for conditions, shared ports, and the collector. |
 | [sorting-the-tests](sorting-the-tests.md) | Which tests belong in the quick run, and how does the full one stay short? | All but those tagged slow, with two seeds each, and one real cluster. |
+| [quick-tests](quick-tests.md) | How does the quick run get back from 23 minutes of CPU time to 10? | One seed for each scenario, not the two of sorting-the-tests, and the dearest classes only in the full run. |
 | [layout](layout.md) | How do the server's folders show an event's way? | Contracts apart from what fulfils them, one job to a folder, and a test for both. |
 | [repeats](repeats.md) | Which repeated code was merged, and which was kept? | Merged within a module; kept where a checker must stand apart. |
 | [shorter-documents](shorter-documents.md) | What belongs in the manual, and what in the journal? | The manual has today's behaviour and the main arguments. Rare rules and old runs are in the five entries below. |

@@ -21,6 +21,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Tag;
 
 /**
  * Who takes a log over, when, and when nobody does, on machines where replays and folds take time.
@@ -255,6 +256,7 @@ class FailoverScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  @Tag("slow")
   void anOwnerWhoseGroupsHangBrieflyKeepsThemButNotIfThatLasts() {
     Simulation world = cluster(5, 1000);
     Host owner = world.ownerOf(GROUP);
@@ -294,6 +296,7 @@ class FailoverScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  @Tag("slow")
   void aPublisherThatIsBusyWithABacklogKeepsItsLog() {
     Simulation world = cluster(4, 10_000);
     world.hosts.forEach(host -> host.workTakes(0, 30));
@@ -422,6 +425,7 @@ class FailoverScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
+  @Tag("slow")
   void aNodeThatKeepsFailingIsGivenLogsEverMoreSeldom() {
     Simulation world = cluster(3, 1000);
     Host flaky = world.hosts.get(seed % 3);
@@ -701,6 +705,7 @@ class FailoverScenariosTest {
 
   /** Another node's slow replies make its standbys bear each pause, at first or for good. */
   @RepeatedTest(SEEDS)
+  @Tag("slow")
   void anOwnerThatStandsStillAgainAndAgainHoldsNoWindowForLong() {
     Simulation world = cluster(5, 10_000);
     // It is never done, so each window is awaited for as long as the owner's pauses allow.

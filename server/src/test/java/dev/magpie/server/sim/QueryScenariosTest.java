@@ -45,6 +45,7 @@ class QueryScenariosTest {
   }
 
   @Test
+  @Tag("slow")
   void everyFilterGivesTheExactEventsAlsoOfSendersWithWrongClocks() {
     world.addSource(200, -4000);
     world.addSource(200, 900);

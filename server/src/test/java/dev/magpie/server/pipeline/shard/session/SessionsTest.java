@@ -872,6 +872,7 @@ class SessionsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "fleet"})
+  @Tag("slow")
   void aSourceThatSendsTooManySpansLeavesRoomForTheOthers(String token) {
     IntFunction<Batch> flood =
         i -> thousandSpans("otlp-255", i, 10).sentWith(token, TokenLimits.NONE);
