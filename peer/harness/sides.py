@@ -7,7 +7,6 @@ import plan as plans
 
 PEER = Path(__file__).resolve().parents[1]
 CLUSTER_ID = "bWFncGllLXBlZXItY2x1cw"
-VOTERS = 3
 
 # Magpie's launcher asks for huge pages, so every process gets them.
 JAVA = ["java", "-XX:+UseTransparentHugePages", "-Xlog:disable"]
@@ -129,8 +128,9 @@ class Magpie(Side):
         return ["env", f"MAGPIE_CA={self.secrets}/ca.pem", f"MAGPIE_TOKEN_FILE={self.secrets}/{scope}.token", *command]
 
     def server(self, index):
+        seats = 5 if len(self.servers) >= 5 else 3
         voters = ", ".join(
-            f'{{ id = "n{i}", host = "{self.servers[i]}", port = {self.port(i, 0)} }}' for i in range(VOTERS)
+            f'{{ id = "n{i}", host = "{self.servers[i]}", port = {self.port(i, 0)} }}' for i in range(seats)
         )
         lines = [f'id = "n{index}"', f'machine = "m{index}"', 'data_dir = "data"', f"voters = [{voters}]"]
         lines += [f'host = "{self.servers[index]}"', f"port = {self.port(index, 0)}"]
@@ -199,7 +199,7 @@ class FlinkOnKafka(Side):
             "listeners": listener + (f",CONTROLLER://{self.address(index, 1)}" if votes else ""),
             "advertised.listeners": listener,
             "controller.listener.names": "CONTROLLER",
-            "controller.quorum.voters": ",".join(f"{i}@{self.address(i, 1)}" for i in range(VOTERS)),
+            "controller.quorum.voters": ",".join(f"{i}@{self.address(i, 1)}" for i in range(seats)),
             "log.dirs": self.folder / "data",
         }
         if self.disk == "fsync":
