@@ -7,6 +7,7 @@ import plan as plans
 
 PEER = Path(__file__).resolve().parents[1]
 CLUSTER_ID = "bWFncGllLXBlZXItY2x1cw"
+CONTROLLERS = 3
 
 # Magpie's launcher asks for huge pages, so every process gets them.
 JAVA = ["java", "-XX:+UseTransparentHugePages", "-Xlog:disable"]
@@ -191,7 +192,7 @@ class FlinkOnKafka(Side):
             self.write(name, {**common, **self.settings(name, more)})
 
     def broker(self, index):
-        votes = index < VOTERS
+        votes = index < CONTROLLERS
         listener = f"PLAINTEXT://{self.address(index, 0)}"
         more = {
             "node.id": index,
