@@ -73,12 +73,12 @@ class BusyProcessorsScenariosTest {
     world.scheduler.runFor(2 * WINDOW_MS);
   }
 
-  /** Of ten windows, a few may meet a pause and wait for the clients' next tries. */
+  /** Some meet a pause and wait for the clients' next tries. Of only ten, half may by chance. */
   private void assertMostResultsArePromptAfter90Seconds() {
     world.scheduler.runFor(90_000);
-    assertThat(resultsWithin(world, 10 * WINDOW_MS))
+    assertThat(resultsWithin(world, 50 * WINDOW_MS))
         .extracting(Model.Published::lateMs)
         .filteredOn(ms -> ms <= PROMPT_MS)
-        .hasSizeGreaterThan(5);
+        .hasSizeGreaterThanOrEqualTo(30);
   }
 }

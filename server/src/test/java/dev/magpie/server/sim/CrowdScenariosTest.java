@@ -42,6 +42,31 @@ class CrowdScenariosTest {
     assertThat(large.partners).isLessThanOrEqualTo(MOST_PARTNERS);
   }
 
+  /** Each node calls at most 20 times a second, and a call is one question to each node. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 40})
+  void whileAllGroupsCallTheRollANodeSendsAtMostFortyMessagesASecondForEachNode(int nodes) {
+    Simulation world = settled(1, planOf(nodes, new Layout(2000, nodes, 1, nodes)));
+    Fleet.Sender sender = new Fleet(world).add(1, true);
+    world.scheduler.runFor(6000);
+    sender.dead = true;
+    world.hosts.forEach(host -> host.paused.lastFor(3000));
+    world.scheduler.runFor(4000);
+    resetCounts(world);
+    world.scheduler.runFor(1000);
+
+    long most =
+        world.hosts.stream()
+            .mapToLong(
+                host ->
+                    world.hosts.stream()
+                        .mapToLong(other -> requestsBetween(world, host, other, "RollCall"))
+                        .sum())
+            .max()
+            .orElseThrow();
+    assertThat(most).isBetween((long) nodes, 40L * nodes);
+  }
+
   @Test
   void whenEveryNodeIsReadFewAskThePublisherAndNoneIsBehind() {
     Simulation world = settled(5, planOf(200, new Layout(2000, 4, 4, 4)));
@@ -153,10 +178,23 @@ class CrowdScenariosTest {
         nodes, nodes, new ClusterSettings(layout, "auto", "auto", 500, 8000, 60_000), 600_000);
   }
 
+  private static void resetCounts(Simulation world) {
+    for (Host from : world.hosts) {
+      for (Host to : world.hosts) {
+        world.network.link(from, to).requests = 0;
+        world.network.link(from, to).requestsByKind.clear();
+      }
+    }
+  }
+
+  private static long requestsBetween(Simulation world, Host one, Host other, String kind) {
+    return (long) world.network.link(one, other).requestsByKind.count(kind)
+        + world.network.link(other, one).requestsByKind.count(kind);
+  }
+
   private static Busiest busiestOf(int nodes) {
     Simulation world = settled(nodes, planOf(nodes));
-    world.hosts.forEach(
-        from -> world.hosts.forEach(to -> world.network.link(from, to).requests = 0));
+    resetCounts(world);
     assertCompleteFor(world, MEASURED_MS, PROMPT_MS);
     long mostRequests = 0;
     long mostPartners = 0;
@@ -167,7 +205,9 @@ class CrowdScenariosTest {
         long between =
             world.network.link(host, other).requests + world.network.link(other, host).requests;
         requests += between;
-        partners += between > 0 && host.index >= world.plan.voters() ? 1 : 0;
+        // Simulated senders pick any node for each batch, which says nothing about the cluster.
+        long forwards = requestsBetween(world, host, other, "Forward");
+        partners += between > forwards && host.index >= world.plan.voters() ? 1 : 0;
       }
       mostRequests = Math.max(mostRequests, requests * 1000 / MEASURED_MS);
       mostPartners = Math.max(mostPartners, partners);

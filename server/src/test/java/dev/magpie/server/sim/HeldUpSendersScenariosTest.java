@@ -67,7 +67,17 @@ class HeldUpSendersScenariosTest {
       machine.disk.slow.lastFor(500);
     }
     world.scheduler.runFor(500);
-    source.strandAt(world.hosts.get(0), 5000);
+    // The disks hang for 3 to 6 s. It goes on a second after its groups give receipts again.
+    Source probe = new Source(world, "fleet-12", "probe", 0);
+    probe.retryWithin(200);
+    probe.send(List.of());
+    world.scheduler.every(
+        10,
+        () -> {
+          if (!probe.isAnsweredUpTo(world.scheduler.nowMs())) {
+            source.strandAt(world.hosts.get(0), 1000);
+          }
+        });
 
     assertNothingIsRedated();
   }

@@ -24,11 +24,12 @@ class LateSenderScenariosTest {
     addPunctualSender(world);
     world.hosts.forEach(host -> host.paused.lastFor(5000));
     lateMs.set(1000);
-    world.scheduler.runFor(5000 + 8000);
+    long wokeMs = world.scheduler.timeOfDayMs() + 5000;
 
+    assertThat(resultsWithin(world, 5000 + 8000))
+        .anyMatch(one -> one.result().startMs() > wokeMs && one.lateMs() > 1000);
     assertThat(resultsWithin(world, 4 * 5000 - 6000))
         .extracting(Model.Published::lateMs)
-        .anyMatch(ms -> ms > 1000)
         .allMatch(ms -> ms < 500 + 3000);
     assertCompleteFor(world, 5000, PROMPT_MS);
   }

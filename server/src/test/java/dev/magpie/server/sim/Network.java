@@ -1,5 +1,7 @@
 package dev.magpie.server.sim;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.contracts.log.LogException;
@@ -21,6 +23,7 @@ final class Network {
     double loss;
     long delayMs;
     long requests;
+    final Multiset<String> requestsByKind = HashMultiset.create(0);
 
     Link(Scheduler scheduler) {
       cut = new Spell(scheduler);
@@ -85,6 +88,7 @@ final class Network {
         handle(asker);
       } else if (!asker.host.dropsRequests.test(request)) {
         link(asker.host, to).requests++;
+        link(asker.host, to).requestsByKind.add(request.getClass().getNestHost().getSimpleName());
         send(asker.host, to, this::arrive);
       }
       return answer;

@@ -88,6 +88,8 @@ final class ClosingRule {
   private long backpressureMs = NEVER;
   // When a punctual sender's watermark was last behind. It can overtake its backlog.
   private long behindMs = NEVER;
+  // Likewise, when one without watermarks was last quiet.
+  private long unheardMs = NEVER;
   private RollCall.Findings elsewhere = RollCall.Findings.NONE;
   private final List<Outage> outages = new ArrayList<>();
   // For each open window, when a punctual sender's late events last came.
@@ -206,6 +208,7 @@ final class ClosingRule {
    */
   Verdict judge(long window, Awaited awaited, boolean marksAreUsed, long nowMs) {
     behindMs = awaited.heldUp() && nowMs >= dueMs(window) ? nowMs : behindMs;
+    unheardMs = awaited.quiet() ? nowMs : unheardMs;
     if (overtakenWindow == NEVER
         && awaited.overtaken()
         && !awaited.established()
@@ -224,8 +227,10 @@ final class ClosingRule {
     long endMs = layout.endOf(window);
     boolean mayBeHeld = followsTrouble(window) || window <= backlogWindow;
     long heldMs = mayBeHeld ? Math.min(quietMs(window, awaited), limitMs(window, awaited)) : NEVER;
-    if (awaited.quiet()) {
-      heldMs = Math.max(heldMs, unservedMs(window));
+    if (awaited.unmarked()) {
+      // A sender that waited for another group ceases to be quiet with any batch of its backlog.
+      long throughMs = Math.max(unheardMs, lastArrivalMs(window)) + BACKLOG_GAP_MS;
+      heldMs = Math.max(heldMs, Math.min(unservedMs(window), throughMs));
     }
     long latestMs = Math.max(dueMs(window), heldMs);
     if (mayBeHeld && awaited.overtaken() && window == overtakenWindow) {

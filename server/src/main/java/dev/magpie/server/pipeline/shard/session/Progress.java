@@ -45,13 +45,17 @@ final class Progress {
    * One that falls silent is awaited for one more window, by when its last has only a part of its
    * usual events. So the window before that counts too.
    */
+  private long eventsBeforeSilence() {
+    return Math.max(usualEvents(), eventsWindowBefore);
+  }
+
   Laggard asLaggard(String source) {
     return new Laggard(
         source,
         doneBelow,
         sendsWatermarks(),
         markSequence < expected ? markMs : Long.MIN_VALUE,
-        Math.max(usualEvents(), eventsWindowBefore),
+        eventsBeforeSilence(),
         events);
   }
 
@@ -88,7 +92,7 @@ final class Progress {
    */
   double owedEvents(long window, Session session, Layout layout) {
     double unheard = ((double) layout.endOf(window) - markMs) / layout.windowMs();
-    double owed = Math.max(1, usualEvents()) * Math.min(1, unheard);
+    double owed = Math.max(1, eventsBeforeSilence()) * Math.min(1, unheard);
     return lacksBatchOf(session) ? Double.MAX_VALUE : owed;
   }
 
