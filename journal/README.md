@@ -37,6 +37,7 @@ Read these first:
 | [logs-and-groups](logs-and-groups.md) | A log for each shard, for each node, or 16? | 16: no dearer than 4, and quicker to take over. |
 | [late-events](late-events.md) † | Where does a late event go? | Into the oldest open window, and its receipt says so. † The grace is no longer [given again](watermarks.md) after a takeover. |
 | [closing-rule](closing-rule.md) | How long does a window wait for senders that Magpie held up? | By one rule of five sentences. No deadline of a result cuts it short. |
+| [roll-call-cost](roll-call-cost.md) | Does the roll call flood a large cluster? | Its cost for a node grows with the cluster, but is small at 40 nodes. Not changed. |
 | [watermarks](watermarks.md) † | When does a window close? | When its senders are done, but for 0.1% of its events; and late if Magpie held them up. † [One rule](closing-rule.md) replaced its holds. |
 | [cut-short](cut-short.md) | How does a reader learn that a window closed without its events? | Each seal logs who was still awaited and whether the group was interrupted, and the root judges the share. |
 | [session-quota](session-quota.md) † | Can one sender fill the table of sessions? | Not under one name: a source may hold a tenth of what is free. † Now [a third, in bytes, and tokens have shares too](session-memory.md). |

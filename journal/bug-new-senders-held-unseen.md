@@ -48,3 +48,8 @@ One report to each group that has waiting batches: ten a second under a backlog,
 ## Test
 
 `NewSenderScenariosTest`, of whose seven cases five failed before, and `AnnouncedBatchesTest`.
+
+## Seen since
+
+On full processors, a cold cluster with TLS got its very first senders 1.3 s before a window's end, and gave their first receipts 4.5 s after it. That window was empty and unmarked.
+It was not traced. The senders may have been in their handshakes, when no node has a batch yet, or a node's report may have been late.

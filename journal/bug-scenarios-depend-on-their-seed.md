@@ -1,6 +1,6 @@
 # Some scenarios pass only with their own random numbers
 
-Status: open.
+Status: open for the cases in the last section.
 
 A simulation draws all delays from one generator. So one more request to the voters, anywhere, gives every later step other numbers.
 At cde0c247, readers of windows before the cluster's first asked the voters in another way and waited longer for them. Four tests that have nothing to do with that then failed:
@@ -16,3 +16,35 @@ The readers' request is now as it was before, which is also cheaper. The first t
 None of the three shows a lost event or a false bound. Each is either a fault of the closing rule, or a test that demands more than is promised, and we have not found out which. That commit repeats them.
 
 The last scenario that proved to depend on its seed showed a missing `cut_short`. Scenarios should run with several seeds each.
+
+## With other numbers
+
+`-Dsalt=N` now changes every seed, and the soak uses it. One salt of all scenarios took 1,700 CPU-seconds on a busy machine. So we ran nine classes of the closing rule with 12 salts, of which 8 had a failure, and most others with three.
+We did not give each link and disk a generator of its own. The order of the tasks in one millisecond would still pass any change on, and it would only hide these cases.
+
+The rule was wrong in four ways:
+
+| Scenario | Cause | Fix |
+|---|---|---|
+| A silent sender of over 1% (2 of 12) | **Its second window lacked `cut_short`.** What it owed was judged by its last window, which was nearly empty, so one group found it negligible | The window before counts too, as it did for its weight. Then 0 of 14 |
+| A slow takeover, without watermarks | The last roll call had found a group unserved, and the next was slow because of the dead node. The window closed in between | The finding holds until the next call ends, for 3 s at most. Still 4 of 12 |
+| The same | The backlog's first batch ended the sender's silence, and the window closed on the rest | Waiting for this window's arrivals left 2 of 14, since a later window's batch can come first. With half a second after the silence too, 0 of 15 |
+| A backlog of five minutes | Its last events came before their window was due, and so did not count as arrivals. Three were redated | Behind a backlog, events count that are late by themselves. Then 0 of 12 |
+
+These tests were wrong:
+
+| Scenario | Why | Now |
+|---|---|---|
+| `Backlog` | Its sender's own pauses could exceed the grace, so the mark was by the rule | It is punctual once it has caught up |
+| `HeldUpSenders`, a group without an owner | 7,999 ms by the true time is 8,000 by the cluster's | It allows for the clocks' 50 ms |
+| `HeldUpSenders`, hanging disks (1 of 12) | The sender stayed away for 5.5 s, even if the disks hung for only 3 | It returns a second after the receipts do |
+| `QuietSenders`, a pause before a stop (2 of 12) | The sender kept trying the stopped node, and never said that it was done | It leaves that node, and ends its backlog |
+| `BusyProcessors` (1 of 12) | 33 to 41 of 50 results are prompt, so six of ten was a matter of luck | 30 of 50. That can still fail, by estimate in one run of a hundred |
+| `LateSender` (3 of 14) | It demanded a late result over 8 s after the pause, though a constant lag gets only one round | It demands one in the first 8 s |
+| `Watermark`, full memory (1 of 5) | Redated events filled the present window, which must stay open | In the same time the backlog is saved or all overdue windows are published. Then it must be saved |
+| `Crowd`, the busiest node (2 of 2) | 92 of a node's 100 partners forwarded batches, since simulated senders pick any node | Those are no partners. Their requests still count |
+
+## Still open
+
+None of these was traced: `Watermark.afterACrashOfAll...` (1 of 3 salts; it passed once the numbers had shifted again), `ResultsLogOutage.afterALongOutage...` (two salts), `Failover.theHeirsOfAPublisherThatHung...` and `Restore` (one each).
+`FailoverRulesTest` and the scenarios of clocks, exports, storage and elasticity have had no whole sweep.
