@@ -20,7 +20,7 @@ import java.util.TreeMap;
  *   <li>It is held beyond the grace only after trouble, or behind a backlog that is shrinking.
  *   <li>It then closes when its senders are done, or once neither trouble nor a punctual sender's
  *       events have come for as long as senders pause between tries.
- *   <li>It is held for at most 3 s, or five times an outage, or until {@code partial_after} for an
+ *   <li>It is held for at most 3 s, or five times an outage that it met or whose backlog still arrives, or until {@code partial_after} for an
  *       outage elsewhere, unless batches that a fault held up still wait for credit; and never
  *       beyond {@code max_wait}.
  *   <li>A sender becomes punctual by keeping up with a window that closes on time, and ceases to be
@@ -152,6 +152,10 @@ final class ClosingRule {
 
   /** A punctual sender's events of this time have come, and count in this window. */
   void noteArrival(long window, long eventMs, long nowMs) {
+    // What is dated long before the outage is no backlog of it, and may go on coming for ever.
+    if (!outages.isEmpty() && outages.stream().allMatch(one -> eventMs < one.beganMs - maxWaitMs)) {
+      return;
+    }
     // The end of a backlog comes before its window is due, though each event is late.
     boolean ofBacklog = window <= backlogWindow && nowMs >= eventMs + graceMs + BACKLOG_GAP_MS;
     if (ofBacklog || eventMs < troubleMs || nowMs >= dueMs(layout.windowOf(eventMs))) {
@@ -307,7 +311,10 @@ final class ClosingRule {
             ? dueMs + RETRY_MS
             : Math.min(dueMs + RETRY_MS, troubleMs + 2 * (CATCH_UP - 1) * pauseMs);
     for (Outage outage : outages) {
-      limitMs = Math.max(limitMs, outage.caughtUpMs(dueMs));
+      // A window that began after the outage can only be waiting behind its backlog.
+      long backlogEndsMs =
+          outage.endedMs >= sinceMs ? Long.MAX_VALUE : lastArrivalMs(window) + PATIENCE_MS;
+      limitMs = Math.max(limitMs, Math.min(outage.caughtUpMs(dueMs), backlogEndsMs));
     }
     if (elsewhere.outageMs() >= sinceMs) {
       long partialMs = layout.endOf(window) + partialAfterMs;

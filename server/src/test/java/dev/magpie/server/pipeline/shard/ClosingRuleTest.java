@@ -58,6 +58,27 @@ class ClosingRuleTest {
   }
 
   @Test
+  void anOutageWhoseBacklogIsInDoesNotLetGapsHoldLaterWindows() {
+    outage(-60_000, -30_000);
+    LongConsumer gap = nowMs -> rule.noteGap(nowMs - 300, nowMs);
+    LongConsumer misdated = nowMs -> rule.noteArrival(WINDOW, 0, nowMs);
+    assertThat(closeAt(HELD_UP, -2000, gap.andThen(misdated))).isEqualTo(500 + 3000);
+  }
+
+  @Test
+  void aLaterWindowWaitsWhileTheBacklogOfAnOutageArrives() {
+    outage(-60_000, -30_000);
+    LongConsumer backlog =
+        nowMs -> {
+          rule.noteGap(nowMs - 300, nowMs);
+          if (nowMs <= END_MS + 20_000) {
+            rule.noteArrival(WINDOW, END_MS - 50_000, nowMs);
+          }
+        };
+    assertThat(closeAt(HELD_UP, -2000, backlog)).isEqualTo(20_000 + ClosingRule.PATIENCE_MS);
+  }
+
+  @Test
   void backpressureAloneHoldsAWindowForThreeSeconds() {
     LongConsumer held = rule::noteBackpressure;
     assertThat(closeAt(HELD_UP, 0, held.andThen(this::arrive))).isEqualTo(500 + 3000);
