@@ -101,7 +101,7 @@ final class RangeReaders {
           if (from == to && rollup.windows() == 1) {
             checkAgainstResult(rollup);
           }
-          if (rollup.missing().stream().anyMatch(run -> PASSING.contains(run.reason()))) {
+          if (rollup.missing().stream().anyMatch(this::mayChange)) {
             return;
           }
           if (earlier == null) {
@@ -113,6 +113,11 @@ final class RangeReaders {
           }
         },
         this::checkRefusal);
+  }
+
+  private boolean mayChange(Missing run) {
+    return PASSING.contains(run.reason())
+        || (model.restoresAnOldBackup && run.reason().equals(Missing.BEFORE_FIRST));
   }
 
   private void checkAgainstResult(Rollup rollup) {

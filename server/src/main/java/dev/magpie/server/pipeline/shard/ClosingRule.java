@@ -20,9 +20,9 @@ import java.util.TreeMap;
  *   <li>It is held beyond the grace only after trouble, or behind a backlog that is shrinking.
  *   <li>It then closes when its senders are done, or once neither trouble nor a punctual sender's
  *       events have come for as long as senders pause between tries.
- *   <li>It is held for at most 3 s, or five times an outage that it met or whose backlog still arrives, or until {@code partial_after} for an
- *       outage elsewhere, unless batches that a fault held up still wait for credit; and never
- *       beyond {@code max_wait}.
+ *   <li>It is held for at most 3 s, or five times an outage that it met or whose backlog still
+ *       arrives, or until {@code partial_after} for an outage elsewhere, unless batches that a
+ *       fault held up still wait for credit; and never beyond {@code max_wait}.
  *   <li>A sender becomes punctual by keeping up with a window that closes on time, and ceases to be
  *       so when one closes without it. The sessions keep track of that.
  * </ol>
