@@ -57,6 +57,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 
 - [After a short outage, a gap ends the wait for a backlog without watermarks](bug-young-backlog-cut-short.md)
 - [On busy processors, an outage held windows for minutes after its end](bug-old-outage-holds-later-windows.md)
+- [Results stay late long after the backlog of an outage is in](bug-outage-allowance-outlives-backlog.md)
 - [A sender that has never been on time can pass for punctual](bug-late-sender-passes-for-punctual.md)
 - [An old refusal made a prompt answer look like a stall](bug-old-refusal-counts-as-stall.md)
 - [On busy processors, one sender can keep every result 3.5 s late](bug-short-pauses-keep-results-late.md)
