@@ -8,15 +8,16 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A valid batch of events, kept as the bytes that the client sent. The same bytes travel between
- * nodes. The pass that checks them also leaves their {@link EventNumbers} as the log will hold
- * them.
+ * A valid batch of events, kept as the bytes that the client sent, but with any packed names spelt
+ * out. The same bytes travel between nodes. The pass that checks them also leaves their {@link
+ * EventNumbers} as the log will hold them.
  *
  * <pre>
  * batch = 1 source session sequence settledBelow                 events
  *       | 2 source session sequence settledBelow stamp           events
  *       | 3 source session sequence settledBelow stamp watermark events
  *       | 4 source session sequence settledBelow stamp watermark columns
+ *       | 5 the same, with {@link PackedNames} in place of merchant*
  * events = regionCount region* eventCount event* [eventCount flags*]
  * event = merchant regionIndex timeStep latency
  * columns = regionCount region* eventCount numbers merchantCount merchant* merchantIndex* padding
@@ -55,6 +56,7 @@ public final class Batch implements BatchHead {
   static final int STAMPED_VERSION = 2;
   static final int WATERMARKED_VERSION = 3;
   static final int COLUMNS_VERSION = 4;
+  static final int PACKED_VERSION = 5;
 
   /**
    * What a row takes at least. Columns take no less, since limits on bytes must also limit work.
@@ -85,7 +87,6 @@ public final class Batch implements BatchHead {
 
   /** Works the label out, unless it is given. */
   private Batch(byte[] bytes, @Nullable BatchLabel given, TokenLimits limits) {
-    this.bytes = bytes;
     this.limits = limits;
     this.spans = SpanIds.NONE;
     ByteSource in = new ByteSource(bytes);
@@ -111,7 +112,7 @@ public final class Batch implements BatchHead {
     }
     regions = List.of(names);
     // Columns are padded to a byte for each event, but their head counts towards that.
-    long stated = version == COLUMNS_VERSION ? in.unsigned() : in.count();
+    long stated = version >= COLUMNS_VERSION ? in.unsigned() : in.count();
     if (stated < 0 || stated > bytes.length) {
       throw ByteSource.malformed("there are more events than bytes");
     }
@@ -120,13 +121,17 @@ public final class Batch implements BatchHead {
     if (size > MAX_EVENTS) {
       throw tooLarge();
     }
+    if (version == PACKED_VERSION) {
+      int merchantsOffset = eventsOffset + new EventNumbers(in, bytes, size).length();
+      bytes = PackedNames.unpack(new ByteSource(bytes, merchantsOffset), bytes, size);
+      in = new ByteSource(bytes, eventsOffset);
+    }
+    this.bytes = bytes;
     EventSurvey survey;
-    if (version == COLUMNS_VERSION) {
+    if (version >= COLUMNS_VERSION) {
       numbers = new EventNumbers(in, bytes, size);
       listed = new ListedMerchants(in, bytes, size);
-      if (bytes.length != paddedLength(in.position(), size)) {
-        throw ByteSource.malformed("the padding has the wrong length");
-      }
+      checkPadding(bytes, in.position(), size);
       merchants = listed.names;
       // Pieces and replays are rows, so columns may hold no more than those can.
       rowBytes = listed.checkPlaces(size) + MAX_ROW_OVERHEAD * size;
@@ -148,7 +153,7 @@ public final class Batch implements BatchHead {
     earliestMs = survey.earliestMs();
     latestMs = survey.latestMs();
     if (given == null && id.isRaw()) {
-      survey = survey.withDigestOf(bytes, regionsOffset, version == COLUMNS_VERSION);
+      survey = survey.withDigestOf(bytes, regionsOffset, version >= COLUMNS_VERSION);
     }
     label = given != null ? given : labelOf(id, stampMs, watermarkMs, survey);
   }
@@ -201,6 +206,12 @@ public final class Batch implements BatchHead {
 
   static int paddedLength(int length, int events) {
     return Math.max(length + Bits.PADDING, MIN_EVENT_BYTES * events);
+  }
+
+  static void checkPadding(byte[] bytes, int length, int events) {
+    if (bytes.length != paddedLength(length, events)) {
+      throw ByteSource.malformed("the padding has the wrong length");
+    }
   }
 
   private EventSurvey surveyWith(long[] regionHashes) {
@@ -264,7 +275,7 @@ public final class Batch implements BatchHead {
       }
       events = (int) Math.max(0, Math.min(MAX_EVENTS, in.unsigned()));
       if (events > 0) {
-        if (version != COLUMNS_VERSION) {
+        if (version < COLUMNS_VERSION) {
           in.skip(in.count());
           in.unsigned();
         }
@@ -278,7 +289,7 @@ public final class Batch implements BatchHead {
 
   private static long readVersion(ByteSource in) {
     long version = in.unsigned();
-    if (version < VERSION || version > COLUMNS_VERSION) {
+    if (version < VERSION || version > PACKED_VERSION) {
       throw ByteSource.malformed("unknown batch version");
     }
     return version;

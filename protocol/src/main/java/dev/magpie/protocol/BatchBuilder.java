@@ -187,7 +187,13 @@ public final class BatchBuilder {
     int[] merchants = EventRows.read(events.array(), 0, events.size(), size, arrays);
     arrays.listFlags(flags, 0, Math.min(size, flags.length));
     EventNumbers.of(arrays, size, regions.size()).writeTo(out);
-    ListedMerchants.write(events.array(), merchants, arrays.spare, out);
+    // Names are read by whole words. Only a trimmed array lacks the room.
+    int room = events.size() + Long.BYTES;
+    byte[] rows =
+        events.array().length < room ? Arrays.copyOf(events.array(), room) : events.array();
+    if (ListedMerchants.write(rows, merchants, arrays.spare, out)) {
+      out.array()[0] = Batch.PACKED_VERSION;
+    }
     byte[] padded = new byte[Batch.paddedLength(out.size(), size)];
     System.arraycopy(out.array(), 0, padded, 0, out.size());
     return padded;

@@ -87,6 +87,12 @@ public final class ByteSink {
     unsigned(latencyUs);
   }
 
+  /** See {@link Bits#pack}. */
+  void column(long[] values, int count, long base, int width) {
+    reserve(Bits.bytesOf(count, width) + Bits.PADDING);
+    size = Bits.pack(values, count, base, width, bytes, size);
+  }
+
   public ByteSink raw(ByteSink other) {
     return raw(other.bytes, 0, other.size);
   }

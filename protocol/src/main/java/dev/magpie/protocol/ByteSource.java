@@ -69,6 +69,15 @@ public final class ByteSource {
     return (int) count;
   }
 
+  /** A number in {@code [0, most]}. */
+  int atMost(int most) {
+    long value = unsigned();
+    if (value < 0 || value > most) {
+      throw malformed("a column is too large");
+    }
+    return (int) value;
+  }
+
   public String text() {
     int length = count();
     return new String(bytes, skip(length), length, UTF_8);
@@ -100,6 +109,14 @@ public final class ByteSource {
   public int skip(int length) {
     position += length;
     return position - length;
+  }
+
+  /** As {@link #skip}, for a length that may point past the end. */
+  int take(int length) {
+    if (length > bytes.length - position) {
+      throw malformed("a length points past the end");
+    }
+    return skip(length);
   }
 
   static Refusal malformed(String fault) {

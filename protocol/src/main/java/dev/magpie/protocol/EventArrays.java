@@ -15,6 +15,7 @@ final class EventArrays {
   // As EventNumbers lists them.
   final long[] flagged;
   int flaggedCount;
+  private byte[] text = {};
 
   EventArrays(int room) {
     timesMs = new long[room];
@@ -35,6 +36,16 @@ final class EventArrays {
     }
     arrays.flaggedCount = 0;
     return arrays;
+  }
+
+  /** At least so many bytes for names, with any content. Valid until this thread asks again. */
+  static byte[] text(int needed) {
+    EventArrays arrays = OF_THREAD.get();
+    if (needed > Words.USUAL_NAME_BYTES * MOST_KEPT) {
+      return new byte[needed];
+    }
+    arrays.text = arrays.text.length < needed ? new byte[needed + needed / 2] : arrays.text;
+    return arrays.text;
   }
 
   /** From a byte of {@link EventFlags} for each of so many events. */

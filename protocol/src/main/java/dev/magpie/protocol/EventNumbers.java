@@ -46,10 +46,10 @@ public final class EventNumbers {
     from = in.position();
     firstMs = in.signed();
     leastStep = in.signed();
-    latencyWidth = atMost(MAX_LATENCY_WIDTH, in);
-    regionWidth = atMost(Character.SIZE, in);
-    stepWidth = atMost(Bits.MAX_WIDTH, in);
-    flaggedCount = atMost(size, in);
+    latencyWidth = in.atMost(MAX_LATENCY_WIDTH);
+    regionWidth = in.atMost(Character.SIZE);
+    stepWidth = in.atMost(Bits.MAX_WIDTH);
+    flaggedCount = in.atMost(size);
     latenciesAt = in.skip(Bits.bytesOf(size, latencyWidth));
     regionsAt = in.skip(Bits.bytesOf(size, regionWidth));
     stepsAt = in.skip(Bits.bytesOf(size, stepWidth));
@@ -58,14 +58,6 @@ public final class EventNumbers {
     if (end + Bits.PADDING > bytes.length) {
       throw ByteSource.malformed("a column does not end");
     }
-  }
-
-  private static int atMost(int most, ByteSource in) {
-    long value = in.unsigned();
-    if (value < 0 || value > most) {
-      throw ByteSource.malformed("a column is too large");
-    }
-    return (int) value;
   }
 
   /** The values must have been checked. */

@@ -49,7 +49,7 @@ final class ListedMerchants {
     return names;
   }
 
-  private static int widthFor(int count) {
+  static int widthFor(int count) {
     return Bits.widthOf(Math.max(0, count - 1));
   }
 
@@ -92,8 +92,9 @@ final class ListedMerchants {
    *
    * @param merchants a {@link Slice} of the rows for each event. It is overwritten
    * @param places working memory for as many
+   * @return whether the names are {@link PackedNames}
    */
-  static void write(byte[] rows, int[] merchants, long[] places, ByteSink out) {
+  static boolean write(byte[] rows, int[] merchants, long[] places, ByteSink out) {
     int slotBits = Bits.widthOf(merchants.length) + 1;
     // Each holds 1 + a place in the list, or 0.
     char[] slots = new char[1 << slotBits];
@@ -108,12 +109,13 @@ final class ListedMerchants {
       places[i] = slots[slot] - 1L;
     }
     out.unsigned(count);
-    for (int i = 0; i < count; i++) {
+    boolean packed = PackedNames.write(rows, merchants, count, out);
+    for (int i = 0; i < count && !packed; i++) {
       int length = Slice.length(merchants[i]);
       out.unsigned(length).raw(rows, Slice.offset(merchants[i]), length);
     }
-    byte[] column = new byte[Bits.bytesOf(merchants.length, widthFor(count)) + Bits.PADDING];
-    out.raw(column, 0, Bits.pack(places, merchants.length, 0, widthFor(count), column, 0));
+    out.column(places, merchants.length, 0, widthFor(count));
+    return packed;
   }
 
   /** Of its first, middle and last bytes. */

@@ -28,7 +28,7 @@ public final class BatchFuzzer {
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
       int start = event.merchantOffset();
       assertThat(event.merchant().getBytes(UTF_8))
-          .isEqualTo(Arrays.copyOfRange(bytes, start, start + event.merchantLength()));
+          .isEqualTo(Arrays.copyOfRange(batch.bytes(), start, start + event.merchantLength()));
       assertThat(event.timeMs()).isBetween(batch.earliestMs(), batch.latestMs());
     }
   }

@@ -1,5 +1,6 @@
 package dev.magpie.server.pipeline.shard.entry;
 
+import dev.magpie.protocol.Digits;
 import dev.magpie.protocol.Slice;
 import dev.magpie.protocol.Words;
 import java.util.Arrays;

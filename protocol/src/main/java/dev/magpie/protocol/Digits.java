@@ -1,8 +1,5 @@
-package dev.magpie.server.pipeline.shard.entry;
+package dev.magpie.protocol;
 
-import dev.magpie.protocol.ByteSink;
-import dev.magpie.protocol.ByteSource;
-import dev.magpie.protocol.Words;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Each pair of eight-byte words becomes one, with the first's digits in the low halves of its
  * bytes. The words that hold anything else follow as they are.
  */
-final class Digits {
+public final class Digits {
   private static final long ONES = 0x0101_0101_0101_0101L;
   private static final long LOW_HALVES = 0x0F * ONES;
   private static final int PAIR_BYTES = 2 * Long.BYTES;
@@ -25,8 +22,8 @@ final class Digits {
   private Digits() {}
 
   /** Null if it would not save a quarter. The text is padded in place to whole pairs. */
-  static byte @Nullable [] pack(byte[] text, int size) {
-    int pairs = (size + PAIR_BYTES - 1) / PAIR_BYTES;
+  public static byte @Nullable [] pack(byte[] text, int size) {
+    int pairs = padded(size) / PAIR_BYTES;
     Arrays.fill(text, size, pairs * PAIR_BYTES, (byte) '0');
     ByteSink head = new ByteSink(16).unsigned(pairs);
     byte[] packed = Arrays.copyOf(head.array(), head.size() + Long.BYTES * pairs);
@@ -54,24 +51,28 @@ final class Digits {
     return values;
   }
 
+  static int padded(int size) {
+    return (size + PAIR_BYTES - 1) / PAIR_BYTES * PAIR_BYTES;
+  }
+
   /** With its padding. */
-  static int plainSize(byte[] packed) {
+  public static int plainSize(byte[] packed) {
     return PAIR_BYTES * new ByteSource(packed).count();
   }
 
-  /** Fills the start of the array. */
-  static byte[] unpack(byte[] packed, byte[] text) {
+  /** Fills the start of the array, or throws a {@link Refusal}. */
+  public static byte[] unpack(byte[] packed, byte[] text) {
     ByteSource in = new ByteSource(packed);
     int pairs = in.count();
-    int from = in.skip(Long.BYTES * pairs);
+    int from = in.take(Long.BYTES * pairs);
     for (int pair = 0; pair < pairs; pair++) {
       long word = Words.get(packed, from + Long.BYTES * pair);
       Words.set(text, PAIR_BYTES * pair, Words.hexDigits(word & LOW_HALVES));
       Words.set(text, PAIR_BYTES * pair + Long.BYTES, Words.hexDigits(word >>> 4 & LOW_HALVES));
     }
     while (in.hasMore()) {
-      int index = (int) in.unsigned();
-      Words.set(text, Long.BYTES * index, Words.get(packed, in.skip(Long.BYTES)));
+      int index = in.atMost(2 * pairs - 1);
+      Words.set(text, Long.BYTES * index, Words.get(packed, in.take(Long.BYTES)));
     }
     return text;
   }
