@@ -10,6 +10,9 @@ import java.nio.ByteBuffer;
  * event loop.
  */
 final class DirectWriter {
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_QUICKACK = 12;
+
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(1024);
 
   /** Returns how many of the bytes the socket has taken, which may be none. */
@@ -17,11 +20,15 @@ final class DirectWriter {
     if (bytes.length > buffer.capacity() || !socket.isOpen()) {
       return 0;
     }
+    int sent = 0;
     try {
-      return socket.send(buffer.put(0, bytes), 0, bytes.length);
+      sent = socket.send(buffer.put(0, bytes), 0, bytes.length);
+      // After one answer that took over 40 ms, Linux would acknowledge the next request in a packet
+      // of its own, and not wait for that one's answer. See journal/packets-and-bytes.md.
+      socket.setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
     } catch (IOException broken) {
-      // The channel's own write fails too, and closes it.
-      return 0;
+      // The channel's own read or write fails too, and closes it.
     }
+    return sent;
   }
 }
