@@ -20,8 +20,11 @@ public record Capacity(long nodeBytes, long groupBytes, long bufferedBytes) {
   /** So many busy groups keep a node's threads at work. */
   private static final int BUSY_GROUPS = 3;
 
-  /** What a group's owner lets wait for its log. */
-  private static final long MOST_GROUP_BYTES = 16 << 20;
+  /**
+   * A group's owner lets 12.5 MB of one token wait for its log, and refuses more. This leaves some
+   * of that for what other nodes forward.
+   */
+  private static final long MOST_GROUP_BYTES = 10 << 20;
 
   public static Capacity of(HeapShares heap, boolean ownsShards, int threads, Layout layout) {
     // A node without shards has their share to spare.

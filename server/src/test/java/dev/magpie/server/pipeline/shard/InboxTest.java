@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.contracts.runtime.Backlog;
+import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.pipeline.credit.Capacity;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +19,20 @@ class InboxTest {
   private static final long ROOM_BYTES = 2 << 20;
 
   private final Inbox inbox = new Inbox(() -> {});
+
+  /** Or its owner would refuse batches that it has just given credit to, and read. */
+  @Test
+  void takesAllThatHasCreditOnALargeNode() {
+    Capacity credit =
+        Capacity.of(new HeapShares(8L << 30), true, 8, new Layout(10_000, 256, 16, 16));
+    List<Event> events = Collections.nCopies(750, new Event(0, "m", "r", 0));
+    Inbox inbox = new Inbox(() -> {});
+    for (long granted = 0; granted < credit.groupBytes(); ) {
+      Batch batch = Batch.of(new BatchId("api-" + granted, "s", 0), events);
+      assertThat(inbox.post(batch, Long.MAX_VALUE)).isNotDone();
+      granted += Backlog.weightOf(batch.wireBytes(), batch.size());
+    }
+  }
 
   @Test
   void itHoldsNoMoreThanItsRoomAndAllOfThatAgainOnceItHasAnswered() {
