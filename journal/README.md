@@ -138,7 +138,7 @@ Read these first:
 | Entry | Question | Decided |
 |---|---|---|
 | [forty machines](forty-machines.md) | What breaks first on the way to 150 M events a second? | They held 50 M. Half of each machine went to the network's tunnels. |
-| [packets and bytes](packets-and-bytes.md) | What do those tunnels charge for? | Mostly for packets, and not for bytes as the entry above guessed. |
+| [packets and bytes](packets-and-bytes.md) | What do those tunnels charge for? | Mostly for packets, and not for bytes as the entry above guessed. Clients now send 8 bytes an event, and credit no longer exceeds the inbox. |
 | [backup](backup.md) | Where do restored windows go? | Into a log of their own, for the time before the cluster's first window. |
 | [complaints about other systems](complaints-about-other-systems.md) | What do their users report? | Nine kinds of fault, each with the tests that rule it out here. |
 | [security](security.md) † | How are six ports secured? | One TLS hook for all of Netty's, and tokens in a file. † Sessions now have [limits for each source and each token](session-memory.md). |
