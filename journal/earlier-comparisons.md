@@ -2,6 +2,7 @@
 
 These figures stood in [the comparison](../docs/benchmarks/comparison.md) and [the error bounds](../docs/design/error-bounds.md) until 0.4.0, when the runs were repeated.
 The errors of the counts came out the same. GK summaries had become smaller, most of all in deep trees: a balanced tree had 2.8 times the tuples of a chain, and now has 2.5 times.
+Counts and latencies together now took 83 ns an event, not 68. That run had one shared core instead of two of its own, and the cause was not traced.
 
 ## Speed
 
