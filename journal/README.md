@@ -194,3 +194,4 @@ Read these first:
 | [what-the-seeds-reach](what-the-seeds-reach.md) | How often does the simulation reach its rare paths? | The rarest in 280 seeds of 100,000. |
 | [changes-in-0-3](changes-in-0-3.md) | What changed in 0.3.0 and 0.2.0? | Every change, with its new fields and files. |
 | [earlier-comparisons](earlier-comparisons.md) | How did the summaries compare before 0.4.0? | 68 ns an event, where DataSketches took 98 to 198. |
+| [review-of-0-4](review-of-0-4.md) | Are the last changes of 0.4.0 safe, and its tests as strict? | Reading found no loss. Nine scenarios or checks demand less. |
