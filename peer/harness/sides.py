@@ -200,7 +200,7 @@ class FlinkOnKafka(Side):
             "listeners": listener + (f",CONTROLLER://{self.address(index, 1)}" if votes else ""),
             "advertised.listeners": listener,
             "controller.listener.names": "CONTROLLER",
-            "controller.quorum.voters": ",".join(f"{i}@{self.address(i, 1)}" for i in range(seats)),
+            "controller.quorum.voters": ",".join(f"{i}@{self.address(i, 1)}" for i in range(CONTROLLERS)),
             "log.dirs": self.folder / "data",
         }
         if self.disk == "fsync":
