@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
   // It reads an external BookKeeper, with the ZooKeeper of that.
   private static final String MIGRATION = "dev.magpie.server.node.migrate..";
-  private static final JavaClasses MAGPIE =
+  static final JavaClasses MAGPIE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.magpie");

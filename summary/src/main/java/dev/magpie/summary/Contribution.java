@@ -53,8 +53,8 @@ public final class Contribution {
         settings,
         window,
         shards,
-        Folded.leaf(counters, counterDepth, Gauge.COUNTERS),
-        Folded.leaf(latencies.size(), latencyDepth, Gauge.LATENCY).with(latencies));
+        Folded.leaf(counters, counterDepth, Gauges.COUNTERS),
+        Folded.leaf(latencies.size(), latencyDepth, Gauges.LATENCY).with(latencies));
   }
 
   private Contribution(
@@ -130,7 +130,7 @@ public final class Contribution {
     long[] weights = recorders.stream().mapToLong(ShardRecorder::events).toArray();
     List<Folded<CounterSummary>> counters =
         ShardRecorder.countsOf(recorders, MERGE_KEEP).stream()
-            .map(counts -> Folded.leaf(counts, 0, Gauge.COUNTERS))
+            .map(counts -> Folded.leaf(counts, 0, Gauges.COUNTERS))
             .toList();
     return new Contribution(
         settings,
@@ -139,7 +139,7 @@ public final class Contribution {
             .map(one -> ShardSet.of(one.shard()))
             .reduce(ShardSet.of(), ShardSet::plus),
         foldCounters(counters, weights, settings, Stage.GROUP),
-        Folded.leaf(size, 0, Gauge.LATENCY).with(latencies));
+        Folded.leaf(size, 0, Gauges.LATENCY).with(latencies));
   }
 
   private static Folded<CounterSummary> foldCounters(
@@ -149,7 +149,7 @@ public final class Contribution {
         settings.counterShape().plan(weights),
         (inputs, share) -> CounterSummary.merge(inputs, MERGE_KEEP),
         stage,
-        Gauge.COUNTERS);
+        Gauges.COUNTERS);
   }
 
   static MergePlan.Merge<LatencySummary> mergeAt(Stage stage) {
@@ -177,7 +177,7 @@ public final class Contribution {
     while (leaves.size() < plan.leaves()) {
       leaves.add(leaf.apply(leaves.size(), sizes.next()));
     }
-    return Folded.of(leaves, plan, (inputs, share) -> sizes.next(), stage, Gauge.LATENCY)
+    return Folded.of(leaves, plan, (inputs, share) -> sizes.next(), stage, Gauges.LATENCY)
         .with(fold.root());
   }
 

@@ -36,9 +36,7 @@ public record RangeLimits(SortedMap<String, Use> byRegion) {
   }
 
   public long heapBytes() {
-    return byRegion.keySet().stream()
-        .mapToLong(name -> 72 + SuspectSummary.bytesOfName(name.length()))
-        .sum();
+    return byRegion.keySet().stream().mapToLong(name -> 72 + Names.heapBytes(name.length())).sum();
   }
 
   public void writeTo(WireWriter out) {

@@ -87,7 +87,7 @@ public record SourceSummary(List<Line> lines, Outcomes unlisted) {
 
   long heapBytes() {
     return lines.stream()
-        .mapToLong(line -> LINE_BYTES + SuspectSummary.bytesOfName(line.source.length()))
+        .mapToLong(line -> LINE_BYTES + Names.heapBytes(line.source.length()))
         .sum();
   }
 

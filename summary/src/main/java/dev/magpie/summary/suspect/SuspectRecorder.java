@@ -145,7 +145,7 @@ public final class SuspectRecorder {
   }
 
   private static long bytesOfSource(int nameLength) {
-    return MAP_ENTRY_BYTES + EXACT_LINE_BYTES + SuspectSummary.bytesOfName(nameLength);
+    return MAP_ENTRY_BYTES + EXACT_LINE_BYTES + Names.heapBytes(nameLength);
   }
 
   /** The most that so many merchants add to {@link #reservedMerchantBytes} of one kind. */

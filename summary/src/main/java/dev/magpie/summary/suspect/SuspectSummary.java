@@ -88,12 +88,8 @@ public record SuspectSummary(
         + failedMerchants.heapBytes()
         + sources.heapBytes()
         + limits.keySet().stream()
-            .mapToLong(name -> Limits.BYTES + bytesOfName(name.length()))
+            .mapToLong(name -> Limits.BYTES + Names.heapBytes(name.length()))
             .sum();
-  }
-
-  static long bytesOfName(int length) {
-    return 48 + 2L * length;
   }
 
   public byte[] toBytes() {
