@@ -93,6 +93,14 @@ public record Context(
     return settings.layout();
   }
 
+  /**
+   * The format in which this node must write and speak. It rises once an upgrade is finalized, on
+   * each node at its own moment, so a node must read the new format before it may write it.
+   */
+  public int format() {
+    return peers.format();
+  }
+
   /** For how long events are kept: the longest that any member has been told. */
   public long retentionMs() {
     return SharedSettings.longest(

@@ -3,6 +3,7 @@ package dev.magpie.server.sim;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.Member;
@@ -51,6 +52,9 @@ final class Host {
 
   /** Of its next life. */
   HeapShares heap = new HeapShares(2L << 30);
+
+  /** A scenario of an upgrade begins with an older one, and raises it. */
+  int format = Version.RELEASE.newestFormat();
 
   /** Which of its requests to other nodes are lost. */
   Predicate<Object> dropsRequests = request -> false;

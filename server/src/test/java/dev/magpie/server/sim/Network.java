@@ -49,6 +49,11 @@ final class Network {
   Peers peersOf(Life life) {
     return new Peers() {
       @Override
+      public int format() {
+        return life.host.format;
+      }
+
+      @Override
       public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
         Host to = hosts.get(Integer.parseInt(address, 1, address.length(), 10));
         return new Call<>(life, to, request).start(timeoutMs);

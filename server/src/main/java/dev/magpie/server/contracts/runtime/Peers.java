@@ -1,5 +1,6 @@
 package dev.magpie.server.contracts.runtime;
 
+import dev.magpie.protocol.Version;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
@@ -60,6 +61,11 @@ public interface Peers {
    */
   default boolean hasCluster() {
     return true;
+  }
+
+  /** The format in which this node must write and speak. It only rises. */
+  default int format() {
+    return Version.RELEASE.oldestFormat();
   }
 
   /**

@@ -111,6 +111,11 @@ public final class NettyPeers implements Peers, AutoCloseable {
     format = inForce;
   }
 
+  @Override
+  public int format() {
+    return format.getAsInt();
+  }
+
   /** Null until this node or its data directory has joined one. */
   public @Nullable String clusterId() {
     return clusterId;
@@ -172,6 +177,11 @@ public final class NettyPeers implements Peers, AutoCloseable {
   public Peers servingOnly(Predicate<String> members) {
     return new Peers() {
       @Override
+      public int format() {
+        return NettyPeers.this.format();
+      }
+
+      @Override
       public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
         return NettyPeers.this.ask(address, request, timeoutMs);
       }
@@ -206,7 +216,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
         timer = listener.eventLoop();
       } else {
         PeerLink link = link(new Lane(address, request.bulky()));
-        link.send(format.getAsInt(), clusterId, ownAddress, request, reply);
+        link.send(format(), clusterId, ownAddress, request, reply);
         requests.increment();
         timer = link.loop();
       }
