@@ -140,4 +140,4 @@ def otlp_answers(record):
         for answer in export["attempts"]:
             if answer["status"]:
                 yield unless(rejected_in(answer) == export["rejected"] if answer["status"] == 200
-                             else answer["status"] in (429, 503) and answer["retry_after"], "wrong answer", export["rejected"], answer)
+                             else answer["status"] == 503 and answer["retry_after"], "wrong answer", export["rejected"], answer)

@@ -10,7 +10,7 @@ public final class Names {
   /** Returns the name, or throws a {@link Refusal} that blames the field. */
   public static String check(String field, String name) {
     int bytes = 0;
-    for (int i = 0; i < name.length(); ) {
+    for (int i = 0; i < name.length() && bytes <= MAX_BYTES; ) {
       int point = name.codePointAt(i);
       // Encoding would turn a lone surrogate into '?', and so count it under another name.
       if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {

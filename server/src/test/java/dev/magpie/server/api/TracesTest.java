@@ -460,7 +460,7 @@ class TracesTest extends ServedApi {
                 resource("api-2", "eu", span),
                 resource("api-3", "eu", span)));
 
-    assertThat(messageOf(answer, status)).isEqualTo("not now");
+    assertThat(messageOf(answer, 503)).isEqualTo("not now");
     assertThat(answer.headers().firstValue("Retry-After")).hasValue("1");
   }
 

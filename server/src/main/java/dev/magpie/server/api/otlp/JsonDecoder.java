@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.google.common.primitives.Doubles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.CodingErrorAction;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class JsonDecoder implements Decoder {
   // Keys are the caller's to choose, so they stay out of tables that outlive the request.
   private static final JsonFactory FACTORY =
-      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .build();
+  private static final byte[] BOM = "\uFEFF".getBytes(UTF_8);
   private static final int MAX_NUMBER_CHARS = 32;
   private static final BigDecimal TWO_TO_THE_63 = new BigDecimal(BigInteger.ONE.shiftLeft(63));
   private static final BigDecimal TWO_TO_THE_64 = new BigDecimal(BigInteger.ONE.shiftLeft(64));
@@ -33,10 +39,11 @@ final class JsonDecoder implements Decoder {
   private @Nullable String fault;
 
   JsonDecoder(byte[] body) throws IOException {
+    int start = Arrays.equals(Arrays.copyOf(body, BOM.length), BOM) ? BOM.length : 0;
     json =
         FACTORY.createParser(
             new InputStreamReader(
-                new ByteArrayInputStream(body),
+                new ByteArrayInputStream(body, start, body.length - start),
                 UTF_8
                     .newDecoder()
                     .onMalformedInput(CodingErrorAction.REPLACE)

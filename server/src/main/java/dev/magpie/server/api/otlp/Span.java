@@ -67,9 +67,13 @@ final class Span {
     return isId(spanId);
   }
 
+  boolean hasParent() {
+    return isId(parentId);
+  }
+
   /** Older SDKs do not say where a parent is. */
   boolean mayHaveLocalParent() {
-    return isId(parentId) && (flags & PARENT_IS_REMOTE) == 0;
+    return hasParent() && (flags & PARENT_IS_REMOTE) == 0;
   }
 
   boolean hasLocalParent() {

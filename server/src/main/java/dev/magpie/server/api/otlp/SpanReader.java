@@ -2,6 +2,7 @@ package dev.magpie.server.api.otlp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
@@ -26,6 +27,9 @@ final class SpanReader {
 
   /** Spans of other kinds are kept only for {@link Nesting}, which does without further ones. */
   private static final int MAX_OTHER_SPANS = 20_000;
+
+  /** OTLP's have at most 16. */
+  private static final int MAX_ID_BYTES = 64;
 
   private static final List<String> KINDS =
       Stream.of("UNSPECIFIED", "INTERNAL", "SERVER", "CLIENT", "PRODUCER", "CONSUMER")
@@ -253,18 +257,19 @@ final class SpanReader {
       span.merchant = ofSpan.get(span.keys.merchant());
       span.region = ofSpan.get(span.keys.region());
     }
-    span.sampled |= Sampling.isStatedBy(ofSpan);
+    // A trace state is inherited, so only that of a trace's first span is surely the service's own.
+    span.sampled = (span.sampled && !span.hasParent()) || Sampling.isStatedBy(ofSpan);
     servers.add(span);
   }
 
   private void readField(Field field, Span span) throws IOException {
     switch (field) {
-      case TRACE_ID -> span.traceId = in.id();
-      case SPAN_ID -> span.spanId = in.id();
+      case TRACE_ID -> span.traceId = readId();
+      case SPAN_ID -> span.spanId = readId();
       case KIND -> span.kind = in.constant(KINDS);
       case START -> span.startNanos = in.number();
       case END -> span.endNanos = in.number();
-      case PARENT_ID -> span.parentId = in.id();
+      case PARENT_ID -> span.parentId = readId();
       case STATUS -> in.message(STATUS, code -> span.failed = in.constant(STATUS_CODES) == ERROR);
       case FLAGS -> span.flags = in.number();
       case TRACE_STATE -> span.sampled = Sampling.isStatedBy(in.text());
@@ -286,6 +291,12 @@ final class SpanReader {
             || field == Field.TRACE_STATE
             || field == Field.STATUS;
     span.fault = span.fault != null || optional ? span.fault : fault;
+  }
+
+  /** A parent's id is hashed again for each span below it, so a long one is shortened. */
+  private byte[] readId() throws IOException {
+    byte[] id = in.id();
+    return id.length <= MAX_ID_BYTES ? id : Hashing.sha256().hashBytes(id).asBytes();
   }
 
   private void readAttributeOf(Resource resource) throws IOException {

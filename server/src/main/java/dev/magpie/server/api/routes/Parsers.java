@@ -170,21 +170,33 @@ final class Parsers {
     if (!places.tryTake(caller, 0, 1)) {
       throw busy();
     }
-    long queuedNanos = System.nanoTime();
     // Time is a part of the turn, so that no body is passed over for ever.
-    long turn = queuedNanos + Math.min(16, places.turnOf(caller)) * (patienceNanos / 8);
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            if (System.nanoTime() - queuedNanos > patienceNanos) {
-              throw busy();
-            }
-            return parse.get();
-          } finally {
-            places.giveBack(caller, 1);
-          }
-        },
-        work -> threads.execute(new Job(turn, work)));
+    long turn = System.nanoTime() + Math.min(16, places.turnOf(caller)) * (patienceNanos / 8);
+    CompletableFuture<Boolean> taken = new CompletableFuture<>();
+    CompletableFuture<Boolean> inTime = new CompletableFuture<>();
+    CompletableFuture<T> parsed =
+        inTime.thenApply(
+            mayParse -> {
+              try {
+                if (!mayParse) {
+                  throw busy();
+                }
+                return parse.get();
+              } finally {
+                places.giveBack(caller, 1);
+              }
+            });
+    // A thread or the timer takes the job, whichever is first. Only a thread may parse.
+    Job job = new Job(turn, () -> inTime.complete(taken.complete(true)));
+    threads.execute(job);
+    taken
+        .orTimeout(patienceMs, MILLISECONDS)
+        .exceptionally(
+            timeout -> {
+              threads.remove(job);
+              return inTime.complete(false);
+            });
+    return parsed;
   }
 
   private static Refusal busy() {

@@ -114,7 +114,9 @@ public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
     }
     Encoding encoding = requireNonNullElse(encodingOf(head.headers()), Encoding.JSON);
     String detail = detailOf(response);
-    return new Response(response.status(), response.headers(), encoding.failure(detail), null)
+    // OTLP allows both for an overload, but Python's SDK retries only 503.
+    int status = response.status() == 429 ? 503 : response.status();
+    return new Response(status, response.headers(), encoding.failure(detail), null)
         .with("Content-Type", encoding.contentType());
   }
 

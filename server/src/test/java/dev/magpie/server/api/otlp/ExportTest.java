@@ -10,6 +10,7 @@ import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -273,6 +274,40 @@ class ExportTest {
   void aSpanHasFailedIfItsStatusIsAnError(String fields, boolean failed) {
     assertThat(read(span(1, "m", fields)).takeBatches().get(0).events().get(0).failed())
         .isEqualTo(failed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {REMOTE, UNSTATED})
+  void aTraceStateThatMayBeTheCallersIsNoSignOfSampling(int flags) {
+    String state = ", 'traceState': 'ot=th:8'";
+    String inner = span(2, "m", under(1, LOCAL) + state);
+
+    assertThat(read(inner, span(1, "m", under(9, flags) + state)).report().message())
+        .doesNotContain("sampled");
+    assertThat(read(inner).report().message()).isEmpty();
+  }
+
+  @Test
+  void aByteOrderMarkOrABareNanCostsNoSpan() {
+    String json =
+        """
+        \uFEFF{'resourceSpans': [{'scopeSpans': [{'spans': [%s]}], 'resource': {'attributes': [
+          %s, {'key': 'a', 'value': {'doubleValue': NaN}},
+          {'key': 'b', 'value': {'doubleValue': -Infinity}}]}}]}""";
+
+    assertThat(merchantsOf(parse(json.formatted(GOOD, REGION)))).containsExactly("good");
+  }
+
+  @Test
+  @Tag("slow")
+  void noShapeOfParentsAndNoHugeValueTakesLong() {
+    for (byte huge = 0; huge < ExportFuzzer.HUGE_VALUES; huge++) {
+      ExportFuzzer.fuzzerTestOneInput(new byte[] {0, huge, 0});
+    }
+    for (byte shape = 1; shape < ExportFuzzer.SHAPES; shape++) {
+      ExportFuzzer.fuzzerTestOneInput(new byte[] {shape, -1, 0});
+      ExportFuzzer.fuzzerTestOneInput(new byte[] {shape, -1, 2});
+    }
   }
 
   private static String under(int parent, int flags) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Request;
+import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.pipeline.credit.Credits;
 import dev.magpie.server.pipeline.credit.TestCredits;
 import dev.magpie.server.security.Grant;
@@ -56,6 +57,24 @@ class ParsersTest {
     }
 
     assertThat(light.join()).isEqualTo("light");
+  }
+
+  @Test
+  void aBodyThatWaitsIsRefusedOnTimeThoughNoThreadIsFree() {
+    Parsers impatient = new Parsers(new Limits(200, 1, 64 << 20, 12_000, 1, 1), () -> credits);
+    CompletableFuture<Boolean> gate = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> parses = new ArrayList<>();
+    try {
+      for (int i = 0; i <= HeapShares.ofThisProcess().parsers(); i++) {
+        parses.add(impatient.run(requestWith(""), gate::join));
+      }
+      assertThat(CompletableFuture.anyOf(parses.toArray(CompletableFuture[]::new)))
+          .failsWithin(Duration.ofSeconds(20))
+          .withThrowableThat()
+          .withMessageContaining("too much to parse");
+    } finally {
+      gate.complete(true);
+    }
   }
 
   /** The percent sign takes a number that differs from body to body. */
