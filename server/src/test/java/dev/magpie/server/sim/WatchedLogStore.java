@@ -183,6 +183,11 @@ final class WatchedLogStore implements LogStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> exists(String log) {
+    return store.exists(log);
+  }
+
+  @Override
   public CompletableFuture<Long> firstIndex(String log) {
     return flaky(store.firstIndex(log))
         .thenApply(first -> Math.max(first, logs.trimOf(log).knownBelow));

@@ -80,6 +80,9 @@ public interface LogStore {
    */
   boolean canFence(String log);
 
+  /** Whether any writer has taken the log before the call. Without one, it is not repaired. */
+  CompletableFuture<Boolean> exists(String log);
+
   /** The index of the oldest entry that is not trimmed. It may lag behind a recent trim. */
   CompletableFuture<Long> firstIndex(String log);
 

@@ -247,6 +247,11 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Boolean> exists(String log) {
+    return manifests.readLatest(log).thenApply(now -> now.manifest().open() != null);
+  }
+
+  @Override
   public CompletableFuture<Long> firstIndex(String log) {
     Manifest known = manifests.known(log);
     CompletableFuture<Long> read =

@@ -6,6 +6,7 @@ import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,11 @@ public final class SideLog {
   /** All entries below this index are durable. It is 0 until the log is first taken over. */
   public long end() {
     return end;
+  }
+
+  /** See {@link LogWriter#confirmEnd}. The log must be ready. */
+  public CompletableFuture<Long> confirmEnd() {
+    return Objects.requireNonNull(writer).confirmEnd();
   }
 
   /** Null while it has no writer. Thread-safe. */

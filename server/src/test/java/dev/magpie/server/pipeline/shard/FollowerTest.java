@@ -280,6 +280,11 @@ class FollowerTest {
     }
 
     @Override
+    public CompletableFuture<Boolean> exists(String log) {
+      return completedFuture(true);
+    }
+
+    @Override
     public CompletableFuture<Long> firstIndex(String log) {
       return completedFuture(0L);
     }
