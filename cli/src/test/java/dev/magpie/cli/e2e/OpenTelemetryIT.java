@@ -159,8 +159,8 @@ class OpenTelemetryIT {
   }
 
   /**
-   * Two requests are traced twice, one of them in two exports. A third comes from a caller that
-   * samples.
+   * Two requests are traced twice, one of them in two exports. A third begins a trace that is
+   * sampled.
    */
   @Test
   void aNestedSpanIsNoRequestAndASampledOneLeavesNoMerchantCertain() throws Exception {
@@ -196,10 +196,9 @@ class OpenTelemetryIT {
             .isTrue();
         apart.end();
         TraceState oneIn16 = TraceState.builder().put("ot", "th:f").build();
-        SpanContext caller =
-            SpanContext.createFromRemoteParent(
-                "f".repeat(32), "1".repeat(16), TraceFlags.getSampled(), oneIn16);
-        serve(tracer, Span.wrap(caller), "sampled");
+        SpanContext noParent =
+            SpanContext.create("0".repeat(32), "0".repeat(16), TraceFlags.getSampled(), oneIn16);
+        serve(tracer, Span.wrap(noParent), "sampled");
         assertThat(provider.forceFlush().join(PATIENCE.toMillis(), MILLISECONDS).isSuccess())
             .isTrue();
       }
