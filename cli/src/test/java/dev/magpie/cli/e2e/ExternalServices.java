@@ -1,6 +1,8 @@
 package dev.magpie.cli.e2e;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.lab.local.PortRange;
+import dev.magpie.protocol.Json;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,6 +22,7 @@ import org.apache.bookkeeper.meta.MetadataDrivers;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.server.EmbeddedServer;
 import org.apache.bookkeeper.server.conf.BookieConfiguration;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 
@@ -57,6 +60,14 @@ final class ExternalServices implements AutoCloseable {
       all.addAll(entriesBelow(path + "/" + child));
     }
     return all;
+  }
+
+  /** As an operator does to go back to 0.3. */
+  void liftFence(String definition) throws Exception {
+    try (ZooKeeper client = new ZooKeeper(zooKeeper(), 10_000, event -> {})) {
+      ObjectNode fields = Json.read(client.getData(definition, false, null), ObjectNode.class);
+      client.setData(definition, Json.toBytes(fields.put("format", 8)), -1);
+    }
   }
 
   void startBookie(int number) throws Exception {

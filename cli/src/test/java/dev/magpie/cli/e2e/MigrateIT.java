@@ -90,19 +90,35 @@ class MigrateIT {
     }
   }
 
+  /** These machines are new, so going back to 0.3 restores none of their folders. */
+  @Test
+  void nothingOfAMigrationIsUsedAfterGoingBackFromIt(@TempDir Path old) throws Exception {
+    unzip(old);
+    try (Rig rig = Rig.withOneVoter(3, 16);
+        ExternalServices services = new ExternalServices(old)) {
+      for (int bookie = 1; bookie <= 3; bookie++) {
+        services.startBookie(bookie);
+      }
+      List<String> migrate = migrateFrom(services);
+      assertDone(rig, migrate);
+
+      services.liftFence("/shared/magpie/charter");
+      assertRefused(rig, migrate, 1, "the voters hold the copy of an earlier migration");
+
+      rig.node(1).wipe();
+      assertRefused(rig, migrate, 2, "holds the logs of an earlier migration");
+
+      for (LocalNode node : rig.cluster.nodes()) {
+        node.wipe();
+      }
+      assertDone(rig, migrate);
+    }
+  }
+
   /** The first try lacks a bookie, after which no node can start. The second is killed. */
   private static void migrateAtTheThirdTry(Rig rig, ExternalServices services) throws Exception {
     List<String> before = services.entriesBelow("/shared");
-    List<String> migrate =
-        List.of(
-            // The release has fewer of BookKeeper's libraries than the tests have.
-            "-cp",
-            Path.of("target/lib/*").toAbsolutePath().toString(),
-            Magpie.class.getName(),
-            "migrate",
-            "--zookeeper=" + services.zooKeeper() + "/shared/magpie",
-            "--bookkeeper=" + services.ledgers(),
-            "--config");
+    List<String> migrate = migrateFrom(services);
     LocalNode copier = rig.node(1);
     services.startBookie(1);
     services.startBookie(2);
@@ -119,11 +135,37 @@ class MigrateIT {
     eventually(() -> assertThat(copier.logTail(1000)).contains("Moved log"));
     rig.cluster.kill();
 
-    exits = start(migrate, rig.cluster.nodes());
+    assertDone(rig, migrate);
+    assertThat(services.entriesBelow("/shared")).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  private static void assertDone(Rig rig, List<String> migrate) throws Exception {
+    Map<String, CompletableFuture<Integer>> exits = start(migrate, rig.cluster.nodes());
     for (LocalNode node : rig.cluster.nodes()) {
       assertThat(exitOf(exits, node)).as(node.logTail(20)).isZero();
     }
-    assertThat(services.entriesBelow("/shared")).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  /** The other nodes may wait for the one that refuses. */
+  private static void assertRefused(Rig rig, List<String> migrate, int node, String reason)
+      throws Exception {
+    Map<String, CompletableFuture<Integer>> exits = start(migrate, rig.cluster.nodes());
+    assertThat(exitOf(exits, rig.node(node))).as(rig.node(node).logTail(5)).isOne();
+    assertThat(rig.node(node).logTail(20)).contains(reason);
+    assertThat(exits.values()).noneMatch(exit -> exit.getNow(1) == 0);
+    rig.cluster.kill();
+  }
+
+  private static List<String> migrateFrom(ExternalServices services) {
+    return List.of(
+        // The release has fewer of BookKeeper's libraries than the tests have.
+        "-cp",
+        Path.of("target/lib/*").toAbsolutePath().toString(),
+        Magpie.class.getName(),
+        "migrate",
+        "--zookeeper=" + services.zooKeeper() + "/shared/magpie",
+        "--bookkeeper=" + services.ledgers(),
+        "--config");
   }
 
   private static Map<String, CompletableFuture<Integer>> start(

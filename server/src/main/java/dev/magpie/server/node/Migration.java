@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One node's part in {@code magpie migrate}. It runs its voter and its storage, and takes no
  * events. The voter in the first seat does the copying, and the others wait for the definition to
- * say that it is done.
+ * say that it is done. Each compares the copy with its source, since it may be an earlier one.
  */
 final class Migration {
   /** Only a node that runs the migration answers. */
@@ -70,18 +70,20 @@ final class Migration {
       while (!store.hasCluster()) {
         pauseFor(copier() + " to copy the metadata");
       }
+      store.requireCopyOf(zookeeper);
+      store.claimFolder();
       if (!store.namesBookKeeper()) {
         finish(store);
       } else if (bookkeeper == null) {
         throw new IllegalArgumentException(
             "the cluster's logs are in an external BookKeeper; name it with --bookkeeper");
       } else {
-        moveLogs(store, bookkeeper);
+        moveLogs(store, zookeeper, bookkeeper);
       }
     }
   }
 
-  private void moveLogs(MetadataMigration store, String bookkeeper)
+  private void moveLogs(MetadataMigration store, @Nullable String zookeeper, String bookkeeper)
       throws JoinRefused, IOException, InterruptedException, ExecutionException {
     try (Metadata member =
         Metadata.joinToMigrate(config, peers, seatKeeper::servers, seatKeeper.seating()::seats)) {
@@ -96,6 +98,7 @@ final class Migration {
           waitFor("the logs to be copied");
           List<String> logs = Context.allLogsOf(config.settings().layout());
           LogMigration.run(bookkeeper, member.clusterId(), logs, storage.logs());
+          store.requireCopyOf(zookeeper);
           store.forgetBookKeeper();
         }
         while (store.namesBookKeeper()) {

@@ -1,8 +1,11 @@
 package dev.magpie.server.engine.metadata;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.contracts.cluster.Documents.Document;
 import dev.magpie.server.contracts.runtime.Futures;
@@ -11,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -68,14 +72,42 @@ final class ExternalZooKeeper implements AutoCloseable {
     if (format != FORMAT && format != FENCED) {
       throw new JoinRefused("that cluster has format " + format + ", and only 0.3's can be moved");
     }
-    call(
-        () ->
-            curator.setData().forPath(DEFINITION, Json.toBytes(definition.put("format", FENCED))));
+    if (format == FORMAT) {
+      byte[] fenced = Json.toBytes(definition.put("format", FENCED));
+      call(() -> curator.setData().forPath(DEFINITION, fenced));
+    }
     awaitNoNodes();
     return Json.toBytes(definition.put("format", FORMAT));
   }
 
-  void awaitNoNodes() throws IOException, InterruptedException {
+  /**
+   * A checksum of all entries with their versions. The definition is among them, so it also changes
+   * if the fence is lifted, or lifted and set again.
+   */
+  String digest() throws IOException, InterruptedException {
+    // Its server may lag. A transaction passes through the leader, and this one changes nothing.
+    call(
+        () ->
+            curator
+                .transaction()
+                .forOperations(curator.transactionOp().check().forPath(DEFINITION)));
+    awaitNoNodes();
+    Map<String, Document> entries = new TreeMap<>(entries());
+    Stat stat = new Stat();
+    byte[] definition = call(() -> curator.getData().storingStatIn(stat).forPath(DEFINITION));
+    entries.put(Metadata.DEFINITION, new Document(definition, stat.getVersion()));
+    Hasher hasher = Hashing.sha256().newHasher();
+    entries.forEach(
+        (path, entry) ->
+            hasher
+                .putString(path + '\n', UTF_8)
+                .putInt(entry.version())
+                .putInt(entry.bytes().length)
+                .putBytes(entry.bytes()));
+    return hasher.hash().toString();
+  }
+
+  private void awaitNoNodes() throws IOException, InterruptedException {
     for (long began = System.nanoTime(); ; Thread.sleep(250)) {
       List<String> present =
           call(() -> curator.getChildren().forPath("/" + StoredDirectory.PRESENT));
@@ -92,7 +124,7 @@ final class ExternalZooKeeper implements AutoCloseable {
 
   /**
    * All but the definition, by their paths below the root, and each folder before its content. Call
-   * it after {@link #fence}, whose write has brought this session up to date.
+   * it after {@link #digest}, which has brought this session up to date.
    */
   Map<String, Document> entries() throws IOException {
     Map<String, Document> entries = new LinkedHashMap<>();
