@@ -85,9 +85,9 @@ public final class Node implements AutoCloseable {
       Identity.of(config.dataDir()).map(Identity::clusterId).ifPresent(peers::belongTo);
       InnerPorts.confirm();
       own(DataDirLock.acquire(config.dataDir()));
-      new UpgradeFromFormat8(peers).raiseFolder(config);
-      Identity.of(config.dataDir()).ifPresent(folder -> peers.speak(folder::format));
       seating = new Seating(config);
+      new UpgradeFromFormat8(peers).raiseFolder(config, seating.holders());
+      Identity.of(config.dataDir()).ifPresent(folder -> peers.speak(folder::format));
       timeFile = own(new TimeFile(config.dataDir()));
       clock =
           new ClusterClock(

@@ -7,14 +7,21 @@ import dev.magpie.protocol.Version;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.Documents.Document;
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.NoAnswer;
 import dev.magpie.server.contracts.runtime.Peers;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,8 +30,8 @@ import org.slf4j.LoggerFactory;
  * Takes a data folder and a cluster of Magpie 0.3.0 into format 9, which reads all that it stored.
  * That release cannot run beside this one, so each step first waits for its nodes to stop.
  *
- * <p>The waits only spare the operator a mistake. A node of 0.3.0 that they miss can do no harm:
- * peers refuse its requests, storage nodes its keys, and voters its writes.
+ * <p>Peers refuse the requests of a node of 0.3.0 that is left over, storage nodes its keys, and
+ * voters its writes.
  */
 public final class UpgradeFromFormat8 {
   private static final Logger LOG = LoggerFactory.getLogger(UpgradeFromFormat8.class);
@@ -36,6 +43,13 @@ public final class UpgradeFromFormat8 {
 
   @Peers.Named("upgrade.release")
   record ReleaseQuery() implements Peers.Request<Release> {}
+
+  /** What runs at a voter's address. */
+  private enum Found {
+    OLD_RELEASE,
+    NEW_RELEASE,
+    NOTHING
+  }
 
   private final Peers peers;
   private String obstacle = "";
@@ -52,18 +66,39 @@ public final class UpgradeFromFormat8 {
   /**
    * Marks a folder of format 8 as one of 9, which 0.3.0 refuses. Call it with the folder locked,
    * before anything else in it is written. While it waits, the node can still go back.
+   *
+   * <p>Silence shows nothing. A voter counts as it was last found, and those that were never found
+   * must be too few for a quorum.
+   *
+   * @param seated the voters as the folder knows them
    */
-  public void raiseFolder(NodeConfig config) throws IOException, InterruptedException {
+  public void raiseFolder(NodeConfig config, List<Endpoint> seated)
+      throws IOException, InterruptedException {
     Identity old = Identity.of(config.dataDir()).orElse(null);
     if (old == null || !appliesTo(old.format())) {
       return;
     }
+    // In a copy of the cluster, only the configuration has the copy's addresses.
+    Map<String, Endpoint> voters = new TreeMap<>();
+    Stream.concat(seated.stream(), config.voters().stream())
+        .forEach(voter -> voters.put(voter.id(), voter));
+    Map<String, Found> found = new HashMap<>();
     while (true) {
-      List<String> running = answering(config.voters(), UpgradeFromFormat8::isOfAnOldNode);
-      if (running.isEmpty()) {
+      found.putAll(lookAt(voters.values()));
+      List<String> running =
+          voters.keySet().stream().filter(id -> found.get(id) == Found.OLD_RELEASE).toList();
+      List<String> silent =
+          seated.stream().map(Endpoint::id).filter(id -> !found.containsKey(id)).toList();
+      // The folder may have missed handovers, which only the configuration then knows.
+      if (running.isEmpty()
+          && (silent.size() <= seated.size() / 2 || mostAreUpgraded(config.voters(), found))) {
         break;
       }
-      waitFor(running + " to stop running Magpie 0.3.0. This node's data is still untouched");
+      waitFor(
+          (running.isEmpty()
+                  ? silent + " to answer, since they may still run Magpie 0.3.0"
+                  : running + " to stop running Magpie 0.3.0")
+              + ". This node's data is still untouched");
     }
     new Identity(old.clusterId(), old.nodeId(), TO).writeTo(Identity.fileIn(config.dataDir()));
     LOG.info("{} is now in format {}", config.dataDir(), TO);
@@ -88,7 +123,7 @@ public final class UpgradeFromFormat8 {
       if (!present.isEmpty()) {
         waitFor(
             present.stream().sorted().toList() + " to stop running Magpie 0.3.0, or to time out");
-      } else if (answering(all, Objects::isNull).size() <= all.size() / 2) {
+      } else if (!mostAreUpgraded(all, lookAt(all))) {
         waitFor("most voters to be upgraded");
       } else if (store
           .write(Metadata.DEFINITION, ClusterDefinition.inFormat(TO, stored), stored.version())
@@ -99,22 +134,37 @@ public final class UpgradeFromFormat8 {
     return definition;
   }
 
-  private static boolean isOfAnOldNode(@Nullable Throwable failure) {
-    return failure != null && String.valueOf(failure.getMessage()).contains(ANSWER_OF_OLD_NODE);
+  private static boolean mostAreUpgraded(List<Endpoint> voters, Map<String, Found> found) {
+    return voters.stream().filter(voter -> found.get(voter.id()) == Found.NEW_RELEASE).count()
+        > voters.size() / 2;
   }
 
-  /** {@code outcome} is given the request's failure, or null if it was answered. */
-  private List<String> answering(List<Endpoint> nodes, Predicate<@Nullable Throwable> outcome) {
-    List<CompletableFuture<@Nullable String>> asked =
-        nodes.stream()
-            .map(
-                node ->
-                    peers
-                        .ask(node.peerAddress(), new ReleaseQuery(), ASK_MS)
-                        .<@Nullable String>handle(
-                            (release, failure) -> outcome.test(failure) ? node.id() : null))
-            .toList();
-    return asked.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList();
+  /** By id, without those that are silent. */
+  private Map<String, Found> lookAt(Collection<Endpoint> voters) {
+    Map<String, Found> found = new ConcurrentHashMap<>();
+    Futures.all(
+            voters.stream()
+                .map(
+                    voter ->
+                        peers
+                            .ask(voter.peerAddress(), new ReleaseQuery(), ASK_MS)
+                            .handle((release, failure) -> meaningOf(failure))
+                            .thenAccept(it -> it.ifPresent(what -> found.put(voter.id(), what))))
+                .toList())
+        .join();
+    return found;
+  }
+
+  private static Optional<Found> meaningOf(@Nullable Throwable failure) {
+    if (failure == null) {
+      return Optional.of(Found.NEW_RELEASE);
+    }
+    if (String.valueOf(failure.getMessage()).contains(ANSWER_OF_OLD_NODE)) {
+      return Optional.of(Found.OLD_RELEASE);
+    }
+    return Loop.cause(failure) instanceof NoAnswer none && none.portClosed()
+        ? Optional.of(Found.NOTHING)
+        : Optional.empty();
   }
 
   private void waitFor(String what) throws InterruptedException {

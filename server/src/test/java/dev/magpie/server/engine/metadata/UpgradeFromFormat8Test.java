@@ -1,8 +1,12 @@
 package dev.magpie.server.engine.metadata;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.Version;
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.Documents.Document;
 import dev.magpie.server.contracts.runtime.NoAnswer;
@@ -31,33 +35,17 @@ import org.junit.jupiter.api.io.TempDir;
 class UpgradeFromFormat8Test {
   @Test
   void aFolderStaysInFormat8WhileAVoterStillRunsVersion030(@TempDir Path dir) throws Exception {
-    try (Rig rig = new Rig(dir, 1)) {
-      NodeConfig config = rig.config(Rig.endpoint("n"));
-      Path data = Files.createDirectories(config.dataDir());
-      new Identity("c", "n", 8).writeTo(Identity.fileIn(data));
-      List<Integer> formats = new ArrayList<>();
-      Peers oldVoter =
-          new Peers() {
-            @Override
-            public <R> CompletableFuture<R> ask(String address, Request<R> request, long ms) {
-              formats.add(formatOf(data));
-              String reason =
-                  formats.size() < 3
-                      ? "it runs Magpie 0.3.0, which speaks only format 8"
-                      : "it cannot be dialled";
-              return CompletableFuture.failedFuture(new NoAnswer(address, reason));
-            }
+    assertRaisedAfterTheLastLook(dir, "oo-");
+  }
 
-            @Override
-            public <R, Q extends Request<R>> void serve(
-                Class<Q> type, Function<Q, CompletableFuture<R>> handler) {}
-          };
+  @Test
+  void aVoterOfVersion030ThatFallsSilentHasNotStopped(@TempDir Path dir) throws Exception {
+    assertRaisedAfterTheLastLook(dir, "o---", "o-nn", "o??n");
+  }
 
-      new UpgradeFromFormat8(oldVoter).raiseFolder(config);
-
-      assertThat(formats).containsExactly(8, 8, 8);
-      assertThat(formatOf(data)).isEqualTo(9);
-    }
+  @Test
+  void votersThatWereNeverHeardMayHaveAQuorumOfVersion030(@TempDir Path dir) throws Exception {
+    assertRaisedAfterTheLastLook(dir, "nnn", "??-", "???");
   }
 
   @Test
@@ -108,6 +96,42 @@ class UpgradeFromFormat8Test {
                         CreateMode.PERSISTENT))
             .isInstanceOf(NoAuthException.class);
       }
+    }
+  }
+
+  /** Each voter has a letter for each look: old release, new release, closed port or silence. */
+  private static void assertRaisedAfterTheLastLook(Path dir, String... voters) throws Exception {
+    try (Rig rig = new Rig(dir, voters.length)) {
+      NodeConfig config = rig.config(Rig.endpoint("n"));
+      Path data = Files.createDirectories(config.dataDir());
+      new Identity("c", "n", 8).writeTo(Identity.fileIn(data));
+      List<String> addresses = rig.voters.stream().map(Endpoint::peerAddress).toList();
+      List<Integer> formats = new ArrayList<>();
+      Peers scripted =
+          new Peers() {
+            @Override
+            public <R> CompletableFuture<R> ask(String address, Request<R> request, long ms) {
+              int look = formats.size() / voters.length;
+              formats.add(formatOf(data));
+              return switch (voters[addresses.indexOf(address)].charAt(look)) {
+                case 'o' ->
+                    failedFuture(
+                        new NoAnswer(address, "it runs Magpie 0.3.0, which speaks only format 8"));
+                case 'n' -> completedFuture(request.replyType().cast(Version.RELEASE));
+                case '-' -> failedFuture(new NoAnswer(address, "Connection refused", true));
+                default -> failedFuture(new NoAnswer(address, ms + " ms passed"));
+              };
+            }
+
+            @Override
+            public <R, Q extends Request<R>> void serve(
+                Class<Q> type, Function<Q, CompletableFuture<R>> handler) {}
+          };
+
+      new UpgradeFromFormat8(scripted).raiseFolder(config, rig.voters);
+
+      assertThat(formats).containsOnly(8).hasSize(voters.length * voters[0].length());
+      assertThat(formatOf(data)).isEqualTo(9);
     }
   }
 
