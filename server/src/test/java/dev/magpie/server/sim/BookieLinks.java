@@ -63,9 +63,13 @@ final class BookieLinks implements Bookies {
   }
 
   @Override
-  public CompletableFuture<List<LedgerEntry>> read(String node, long ledger, long from, long to) {
+  public CompletableFuture<Optional<List<LedgerEntry>>> tryRead(
+      String node, long ledger, long from, long to) {
     return call(
-        node, true, List.of(), (bookie, reply) -> reply.accept(bookie.read(ledger, from, to)));
+        node,
+        true,
+        Optional.empty(),
+        (bookie, reply) -> reply.accept(Optional.of(bookie.read(ledger, from, to))));
   }
 
   @Override

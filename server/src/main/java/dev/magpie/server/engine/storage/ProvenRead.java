@@ -2,6 +2,7 @@ package dev.magpie.server.engine.storage;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.engine.storage.fleet.Bookies;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
 import dev.magpie.server.engine.storage.manifest.Stretch;
@@ -38,23 +39,24 @@ final class ProvenRead {
     this.to = to;
   }
 
+  /** Fails if the member does not answer. */
   static CompletableFuture<Row> of(
       Bookies bookies, String node, Stretch stretch, long from, long to) {
+    ProvenRead read = new ProvenRead(bookies, node, stretch, from, to);
     return stretch.needsProof()
-        ? new ProvenRead(bookies, node, stretch, from, to).readOn(1)
-        : bookies
-            .read(node, stretch.segment().ledger(), from, to)
-            .thenApply(entries -> new Row(entries, true));
+        ? read.readOn(1)
+        : read.ask(from, to).thenApply(entries -> new Row(entries, true));
+  }
+
+  private CompletableFuture<List<LedgerEntry>> ask(long first, long end) {
+    return bookies
+        .tryRead(node, stretch.segment().ledger(), first, end)
+        .thenApply(answer -> answer.orElseThrow(() -> new LogException(node + " does not answer")));
   }
 
   private CompletableFuture<Row> readOn(long ahead) {
     long next = from + chain.size();
-    return bookies
-        .read(
-            node,
-            stretch.segment().ledger(),
-            next,
-            Math.min(stretch.entries(), Math.max(next, to) + ahead))
+    return ask(next, Math.min(stretch.entries(), Math.max(next, to) + ahead))
         .thenCompose(
             entries -> {
               boolean unbroken = extend(entries);

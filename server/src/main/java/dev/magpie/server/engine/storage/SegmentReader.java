@@ -59,6 +59,8 @@ public final class SegmentReader {
     private final long to;
 
     private final Set<String> emptyHanded = ConcurrentHashMap.newKeySet();
+    // Those of them that did not answer in time, and so may have the entries.
+    private final Set<String> silent = ConcurrentHashMap.newKeySet();
     // By holder, the row of tombstones with which its answer began.
     private final Map<String, List<LedgerEntry>> tombstones = new ConcurrentHashMap<>();
     // The answers of holders with a vote that they could not prove.
@@ -85,7 +87,12 @@ public final class SegmentReader {
       String node = holders.get(turn);
       CompletableFuture<List<LedgerEntry>> answer =
           ProvenRead.of(fleet.bookies(), node, stretch, from, to)
-              .thenApply(row -> row.proven() ? row.entries() : seconded(node, row.entries()));
+              .thenApply(row -> row.proven() ? row.entries() : seconded(node, row.entries()))
+              .exceptionally(
+                  silence -> {
+                    silent.add(node);
+                    return List.of();
+                  });
       Futures.doneOrAfter(
               answer.thenAccept(entries -> answered(node, entries)), loop, ASK_ANOTHER_MS)
           .thenRun(() -> ask(turn + 1));
@@ -121,10 +128,11 @@ public final class SegmentReader {
       }
       emptyHanded.add(holder);
       if (!tombstones.isEmpty()
-          && holders.stream().allMatch(n -> emptyHanded.contains(n) || !health.of(n).isUp())) {
+          && holders.stream().allMatch(n -> lacksThem(n) || !health.of(n).isUp())) {
         lostOnAll().thenAccept(result::complete);
       } else if (emptyHanded.size() == holders.size()) {
-        List<String> down = holders.stream().filter(node -> !health.of(node).isUp()).toList();
+        List<String> down =
+            holders.stream().filter(node -> !lacksThem(node) || !health.of(node).isUp()).toList();
         String entry = "entry " + Math.max(segment.first(), segment.indexOf(from));
         result.completeExceptionally(
             new LogException(
@@ -134,6 +142,10 @@ public final class SegmentReader {
                     : "waiting for storage node %s, to read %s"
                         .formatted(String.join(" or ", down), entry)));
       }
+    }
+
+    private boolean lacksThem(String holder) {
+      return emptyHanded.contains(holder) && !silent.contains(holder);
     }
 
     /** A holder that lacks the row's first entry may have a later one, so it is asked for each. */
@@ -160,10 +172,15 @@ public final class SegmentReader {
     private CompletableFuture<Boolean> noneHas(List<String> nodes, long entry) {
       return Futures.valuesOf(
               nodes.stream()
-                  .map(node -> fleet.bookies().read(node, segment.ledger(), entry, entry + 1))
+                  .map(node -> fleet.bookies().tryRead(node, segment.ledger(), entry, entry + 1))
                   .toList())
           .thenApply(
-              read -> read.stream().flatMap(List::stream).allMatch(LedgerEntry::isTombstone));
+              read ->
+                  read.stream()
+                      .allMatch(
+                          its ->
+                              its.isPresent()
+                                  && its.get().stream().allMatch(LedgerEntry::isTombstone)));
     }
   }
 }

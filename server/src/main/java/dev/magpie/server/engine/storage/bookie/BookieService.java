@@ -1,6 +1,7 @@
 package dev.magpie.server.engine.storage.bookie;
 
 import dev.magpie.protocol.Json;
+import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.engine.storage.bookie.GuardedBookie.Found;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Reply;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Request;
@@ -39,6 +40,8 @@ import org.slf4j.event.Level;
 final class BookieService implements LocalBookie, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BookieService.class);
   private static final int READ_BYTES = 2 << 20;
+  // A slow disk must answer with a short row before the reader gives up, or no try would succeed.
+  private static final long READ_MS = 500;
   private static final int MAX_WAITING_REQUESTS = 100_000;
   private static final long MAX_WAITING_BYTES = 64 << 20;
 
@@ -137,6 +140,7 @@ final class BookieService implements LocalBookie, AutoCloseable {
 
   private List<ByteBuf> readRow(Request request) {
     List<ByteBuf> row = new ArrayList<>();
+    long beganNanos = System.nanoTime();
     try (OpenFiles open = new OpenFiles()) {
       for (long bytes = 0; row.size() < request.argument(); ) {
         ByteBuf entry = bookie.find(request.ledger(), request.entryId() + row.size(), open).entry();
@@ -149,6 +153,9 @@ final class BookieService implements LocalBookie, AutoCloseable {
           break;
         }
         row.add(entry);
+        if (Futures.millisSince(beganNanos) > READ_MS) {
+          break;
+        }
       }
     } catch (IOException e) {
       LOG.debug("Could not carry out all of {}", request, e);

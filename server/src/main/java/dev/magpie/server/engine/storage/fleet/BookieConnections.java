@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -153,17 +154,19 @@ public final class BookieConnections implements Bookies {
   }
 
   @Override
-  public CompletableFuture<List<LedgerEntry>> read(String node, long ledger, long from, long to) {
-    CompletableFuture<ByteBuf> answer = new CompletableFuture<>();
-    CompletableFuture<List<LedgerEntry>> entries =
-        answer.thenApplyAsync(body -> rowIn(body, ledger, from), readers);
+  public CompletableFuture<Optional<List<LedgerEntry>>> tryRead(
+      String node, long ledger, long from, long to) {
+    CompletableFuture<Optional<ByteBuf>> answer = new CompletableFuture<>();
+    CompletableFuture<Optional<List<LedgerEntry>>> entries =
+        answer.thenApplyAsync(its -> its.map(body -> rowIn(body, ledger, from)), readers);
     int count = (int) Math.min(to - from, MAX_READ_ENTRIES);
     send(
         node,
         requestTo(node, Operation.READ, ledger, from, count, 0),
         null,
-        (outcome, body) -> answer.complete(body.retain()));
-    return entries.exceptionally(closedMeanwhile -> List.of());
+        (outcome, body) ->
+            answer.complete(outcome == Reply.DONE ? Optional.of(body.retain()) : Optional.empty()));
+    return entries.exceptionally(closedMeanwhile -> Optional.empty());
   }
 
   /** Releases the body. */

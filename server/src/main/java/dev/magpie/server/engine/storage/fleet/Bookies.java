@@ -2,6 +2,7 @@ package dev.magpie.server.engine.storage.fleet;
 
 import dev.magpie.server.engine.storage.fleet.Fleet.Report;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +69,17 @@ public interface Bookies extends AutoCloseable {
   /** Once the bookie has answered, it takes no more appends to the ledger. */
   CompletableFuture<Answer> fenceAndRead(String node, long ledger, long entryId);
 
-  /** As many intact entries of {@code [from, to)} as the bookie gives in a row, maybe none. */
-  CompletableFuture<List<LedgerEntry>> read(String node, long ledger, long from, long to);
+  /**
+   * As many intact entries of {@code [from, to)} as the bookie gives in a row, maybe none. Absent
+   * if it has not answered, which says nothing of what it has.
+   */
+  CompletableFuture<Optional<List<LedgerEntry>>> tryRead(
+      String node, long ledger, long from, long to);
+
+  /** The same, for a caller that concludes nothing from getting none. */
+  default CompletableFuture<List<LedgerEntry>> read(String node, long ledger, long from, long to) {
+    return tryRead(node, ledger, from, to).thenApply(answer -> answer.orElse(List.of()));
+  }
 
   /** Asks about one of the log's ledgers, without fencing it. */
   CompletableFuture<Extent> extent(String node, String log, long ledger);
