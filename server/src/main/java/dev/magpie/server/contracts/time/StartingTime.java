@@ -37,8 +37,14 @@ final class StartingTime {
     waitAfresh();
   }
 
-  /** The time at which a voter may start now, unless it must wait for more answers. */
+  /**
+   * The time at which a voter may start now, unless it must wait for more answers. The last voters
+   * get their time from when a quorum answers, however long this one has waited for that.
+   */
   OptionalLong from(Poll poll) {
+    if (!poll.hasQuorum()) {
+      waitAfresh();
+    }
     long waitedMs = loop.nowMs() - waitingSinceMs;
     OptionalLong clock = clockToStartFrom(poll, waitedMs);
     return clock.isPresent() && (poll.rememberedMs().isEmpty() || waitedMs >= LEAST_PATIENCE_MS)
