@@ -48,7 +48,7 @@ public final class GiveUpCommand implements Callable<Integer> {
     }
     String path = DrainCommand.pathOf(node) + "/give-up";
     try (Activity activity = new Activity("Giving up on " + node)) {
-      url.named().readOnce(api -> api.send("POST", path, new byte[0]));
+      url.named().readOnce(api -> api.patient().send("POST", path, new byte[0]));
     }
     json.print(Map.of("given_up", node), "");
     spec.commandLine().getErr().println("The cluster no longer waits for " + node + ".");

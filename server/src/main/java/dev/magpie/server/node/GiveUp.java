@@ -6,14 +6,19 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.NoAnswer;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.engine.metadata.voter.Seating;
 import dev.magpie.server.engine.metadata.voter.VoterRequests;
 import dev.magpie.server.failover.placement.Drains;
 import dev.magpie.server.node.NodeBackend.Joined;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -34,7 +39,19 @@ record GiveUp(
 
   record Finding(boolean sound) {}
 
+  /**
+   * Asks a third node whether it hears that one. One that does not know the question counts as
+   * silent.
+   */
+  @Peers.Named("node.second-opinion")
+  record SecondOpinion(String node, String address) implements Peers.Request<Opinion> {}
+
+  record Opinion(boolean runs) {}
+
   private static final long CHECKUP_MS = 1000;
+  // The session of a dead node lasts six seconds, and as long again after an election.
+  private static final int LOOKS_AT_SESSION = 60;
+  private static final long LOOK_PAUSE_MS = 250;
   private static final int SURVEYS = 4;
   private static final long SURVEY_PAUSE_MS = 500;
   private static final long GIVE_UP_TIMEOUT_S = 20;
@@ -46,6 +63,16 @@ record GiveUp(
             checkup.node().equals(self)
                 ? completedFuture(new Finding(sound.getAsBoolean()))
                 : failedFuture(Refusal.unavailable("this is " + self)));
+    peers.serve(
+        SecondOpinion.class,
+        asked ->
+            peers
+                .ask(asked.address(), new Checkup(asked.node()), CHECKUP_MS)
+                .handle((its, failure) -> new Opinion(failure == null || notUnderstood(failure))));
+  }
+
+  private static boolean notUnderstood(Throwable failure) {
+    return Loop.cause(failure) instanceof NoAnswer none && none.notUnderstood();
   }
 
   /** Nothing is done until the name has been checked, since neither step can be undone. */
@@ -141,15 +168,69 @@ record GiveUp(
   private CompletableFuture<Void> refuseIfSound(String node, String address) {
     return peers
         .ask(address, new Checkup(node), CHECKUP_MS)
-        .handle((its, silence) -> Optional.ofNullable(its))
-        .thenCompose(
-            answer ->
-                answer.isEmpty()
-                    ? completedFuture(null)
+        .handle(
+            (its, failure) ->
+                failure != null
+                    ? refuseUnlessGone(node, address, failure)
                     : servesAllItsCopies(node)
-                        .thenCompose(
-                            all ->
-                                all ? refuseRunning(node, answer.get()) : completedFuture(null)));
+                        .thenCompose(all -> all ? refuseRunning(node, its) : completedFuture(null)))
+        .thenCompose(verdict -> verdict);
+  }
+
+  /** That this node gets no finding says little. The other may go on giving receipts. */
+  private CompletableFuture<Void> refuseUnlessGone(String node, String address, Throwable failure) {
+    if (notUnderstood(failure)) {
+      throw Refusal.conflict(
+          "%s is running, but has another release or is still starting (%s). Restart it with this release if it was missed in an upgrade"
+              .formatted(node, Futures.messageOf(failure)));
+    }
+    Map<String, String> others = new TreeMap<>();
+    seating.holders().forEach(voter -> others.put(voter.id(), voter.peerAddress()));
+    if (joined.isDone()) {
+      view().members().forEach((id, member) -> others.put(id, member.peerAddress()));
+    }
+    others.remove(node);
+    SecondOpinion question = new SecondOpinion(node, address);
+    return Futures.all(
+            others.entrySet().stream()
+                .map(other -> refuseIfHeardBy(other.getKey(), other.getValue(), question))
+                .toList())
+        .thenCompose(
+            unheard ->
+                hasQuorum() ? refuseWhilePresent(node, LOOKS_AT_SESSION) : completedFuture(null));
+  }
+
+  private CompletableFuture<Void> refuseIfHeardBy(
+      String other, String address, SecondOpinion question) {
+    return peers
+        .ask(address, question, 2 * CHECKUP_MS)
+        .exceptionally(silence -> new Opinion(false))
+        .thenAccept(
+            its -> {
+              if (its.runs()) {
+                throw Refusal.conflict(
+                    "%s is running, since %s hears it. Mend its links, or stop it first if its disk is gone for good"
+                        .formatted(question.node(), other));
+              }
+            });
+  }
+
+  /** The voters may hear a node whose port for peers nobody reaches. */
+  private CompletableFuture<Void> refuseWhilePresent(String node, int looks) {
+    if (!view().present().contains(node)) {
+      return completedFuture(null);
+    }
+    if (looks == 0) {
+      throw Refusal.conflict(
+          node
+              + " still has a session with the voters. Mend its links, or stop it first if its disk"
+              + " is gone for good");
+    }
+    return Futures.after(LOOK_PAUSE_MS).thenCompose(later -> refuseWhilePresent(node, looks - 1));
+  }
+
+  private ClusterView view() {
+    return joined.join().metadata().directory().view();
   }
 
   private CompletableFuture<Void> refuseRunning(String node, Finding its) {

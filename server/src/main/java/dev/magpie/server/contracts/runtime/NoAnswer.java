@@ -18,4 +18,13 @@ public final class NoAnswer extends RuntimeException {
   public boolean portClosed() {
     return portClosed;
   }
+
+  /**
+   * Whether a node runs there, and has said that it does not know the request or its format. Every
+   * release says so in these words.
+   */
+  public boolean notUnderstood() {
+    String message = String.valueOf(getMessage());
+    return message.contains("speaks only format") || message.contains("it does not serve");
+  }
 }
