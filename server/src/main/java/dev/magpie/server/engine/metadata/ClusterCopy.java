@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,7 @@ final class ClusterCopy {
   /**
    * Reads nothing yet.
    *
-   * @param usable today's voters, if the configuration lists them or they have answered
+   * @param usable today's voters that this node may use; those that it lists count as that too
    * @param known all seats as this node knows them, since the metadata has none until one changes
    */
   ClusterCopy(
@@ -166,6 +167,11 @@ final class ClusterCopy {
   }
 
   private boolean isUsable(String id) {
-    return usable.stream().anyMatch(voter -> voter.id().equals(id));
+    return Stream.concat(usable.stream(), known.stream().map(Endpoint::of).filter(this::isListed))
+        .anyMatch(voter -> voter.id().equals(id));
+  }
+
+  private boolean isListed(Endpoint voter) {
+    return config.voters().stream().anyMatch(one -> one.peerAddress().equals(voter.peerAddress()));
   }
 }

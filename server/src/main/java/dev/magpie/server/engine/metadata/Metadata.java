@@ -234,6 +234,10 @@ public final class Metadata implements AutoCloseable {
     return evicted;
   }
 
+  public void evict(String reason) {
+    evicted.complete(new JoinRefused(reason));
+  }
+
   /** Marks the data folder again if its marks were deleted. May wait for the disk. */
   public void restoreFiles() {
     firstStart.restore();

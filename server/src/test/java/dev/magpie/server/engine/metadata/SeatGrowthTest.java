@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two voters are added to a stopped cluster. By their ids, they would come before the others. */
 @Timeout(180)
@@ -24,6 +25,7 @@ class SeatGrowthTest {
   private static final String[] THREE = {"a", "b", "v0"};
   private static final String[] FIVE = {"a", "b", "v0", "v1", "v2"};
   private static final String NOT_HERE = "seats were added on";
+  private static final String OUTGROWN = "from before the cluster had 3 voters";
 
   @TempDir Path dir;
   private VoterCluster cluster;
@@ -51,6 +53,76 @@ class SeatGrowthTest {
     grow(THREE, "v0");
     startListing(THREE, "v0");
     cluster.assertNothingLost(THREE);
+  }
+
+  @Test
+  void theFirstVoterDoesNotServeAloneIfItsConfigurationHasGoneBackToo() throws Exception {
+    Path old = growToThree();
+
+    restoreFirstVoter(old);
+    cluster.awaitWaiting("v0", OUTGROWN);
+
+    cluster.stop("v0");
+    grow(THREE, "v0");
+    startListing(THREE, "v0");
+    cluster.assertNothingLost(THREE);
+  }
+
+  @Test
+  void aFirstVoterThatServesThePastStopsForGoodOnceAnotherVoterIsBack() throws Exception {
+    Path old = growToThree();
+    cluster.stopAll();
+    restoreFirstVoter(old);
+    Metadata past = cluster.node("v0").join();
+
+    startListing(THREE, "a");
+    await("its node must stop", past.evicted()::isDone);
+    await("its voter has stopped", () -> cluster.node("v0").waitingFor().contains(OUTGROWN));
+
+    cluster.stopAll();
+    cluster.start("v0");
+    cluster.awaitWaiting("v0", OUTGROWN);
+
+    cluster.stopAll();
+    Rig.delete(cluster.dataDir("v0"));
+    startListing(THREE, THREE);
+    cluster.assertNothingLost(THREE);
+  }
+
+  /** Its configuration still lists the single voter. */
+  @Test
+  void aNodeWithoutAVoteStopsAFirstVoterThatServesThePastAndDoesNotUseIt() throws Exception {
+    Path old = growToThree();
+    cluster.node("v0").join();
+    cluster.start("n");
+    cluster.node("n").join();
+    cluster.awaitNoted("n", "a");
+    cluster.stopAll();
+    restoreFirstVoter(old);
+    cluster.awaitServing("v0");
+
+    cluster.start("n");
+
+    await(
+        "the voter has stopped",
+        () -> {
+          assertThat(cluster.node("n").seatKeeper.servers()).doesNotContain(cluster.endpoint("v0"));
+          return cluster.node("v0").waitingFor().contains(OUTGROWN);
+        });
+    assertThat(cluster.node("n").seatKeeper.seating().holders()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It has the files of a single voter after a power cut, and hears the same",
+      withExceptions = AssertionError.class)
+  void aFirstVoterThatNobodyReachesDoesNotServeThePast() throws Exception {
+    Path old = growToThree();
+    cluster.stopAll();
+
+    restoreFirstVoter(old);
+
+    cluster.awaitWaiting("v0", OUTGROWN);
   }
 
   @Test
@@ -165,6 +237,23 @@ class SeatGrowthTest {
     cluster.write("v0", 5);
     cluster.awaitNoted("v0", "v0");
     cluster.stopAll();
+  }
+
+  /** Gives the first voter's disk from before. */
+  private Path growToThree() throws Exception {
+    foundAndStop(1);
+    Path old = cluster.backUp("v0");
+    grow(THREE, "v0");
+    startListing(THREE, THREE);
+    cluster.write("a", 5);
+    cluster.assertNothingLost(THREE);
+    return old;
+  }
+
+  private void restoreFirstVoter(Path old) throws IOException {
+    cluster.stop("v0");
+    Rig.copy(old, cluster.dataDir("v0"));
+    cluster.start("v0");
   }
 
   private void grow(String[] voters, String... nodes) throws Exception {

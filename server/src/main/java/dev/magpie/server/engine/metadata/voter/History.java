@@ -71,6 +71,11 @@ record History(int seats, List<Epoch> epochs, long committed, long grownAfter) {
         .equals(other.find(other.lastEpoch()).map(Epoch::mark));
   }
 
+  /** Whether both have served, and began with the very same epoch. */
+  boolean hasOriginOf(History other) {
+    return hasServed() && other.hasServed() && epochs.get(0).mark() == other.epochs.get(0).mark();
+  }
+
   long lastServedEpoch() {
     return getEpochFromZxid(committed);
   }
@@ -171,7 +176,7 @@ record History(int seats, List<Epoch> epochs, long committed, long grownAfter) {
     if (served == null) {
       return false;
     }
-    if (hasServed() && epochs.get(0).mark() != other.epochs.get(0).mark()) {
+    if (hasServed() && !hasOriginOf(other)) {
       return true;
     }
     if (lastEpoch() < served.number() || hasForgotten(served.number())) {

@@ -272,6 +272,10 @@ final class OtherVoters {
                         .ask(member, ask, HEIRS_MS)
                         .thenAccept(
                             its -> {
+                              // A copy of the cluster from before it grew knows these members too.
+                              if (isOurs(its.clusterId(), its.history())) {
+                                noteSeatCount(its.told());
+                              }
                               if (isAnUnknownHeir(its)) {
                                 seating.learnFrom(its);
                                 found.accept(member, its.recordedHandover());
@@ -318,6 +322,7 @@ final class OtherVoters {
 
   /** Takes in what a node that asks us knows, unless it is of another history. */
   CompletableFuture<Boolean> learn(Standing.Ask ask) {
+    noteSeatCount(ask);
     // An empty replacement may take the seat of a process that is still alive.
     if (isOfACopy(ask, ask.history().hasServed() ? 0 : ask.number())) {
       return CompletableFuture.failedFuture(
@@ -329,6 +334,13 @@ final class OtherVoters {
     return isOurs(ask.clusterId(), ask.history())
         ? learnRoster(seating.learnFrom(ask, !ask.roster().isEmpty(), false), ask.roster())
         : CompletableFuture.completedFuture(false);
+  }
+
+  /** Even if the histories conflict, as they do once a single voter has served the past. */
+  private void noteSeatCount(Standing.Ask teller) {
+    if (none() && !teller.seats().isEmpty() && history.get().hasOriginOf(teller.history())) {
+      seating.count().learn(teller.history().seats());
+    }
   }
 
   /**

@@ -122,14 +122,24 @@ public final class SeatKeeper implements AutoCloseable {
 
   /**
    * The voters whose metadata this node may use. In a copy of the cluster, the disks also name real
-   * voters. So one that the configuration does not list must first have answered this node.
+   * voters. So one that the configuration does not list must first have answered this node. So must
+   * the first voter of a cluster that has grown, since it may be back with a disk on which it is
+   * alone.
    */
   public List<Endpoint> servers() {
     return seating.holders().stream().filter(voter -> mayUse(voter.peerAddress())).toList();
   }
 
   private boolean mayUse(String address) {
-    return seating.introductionTo(address) == null || welcomeAt.contains(address);
+    return welcomeAt.contains(address)
+        || (seating.introductionTo(address) == null && !mayServeAlone(address));
+  }
+
+  /** This node's own voter goes by the same count. */
+  private boolean mayServeAlone(String address) {
+    return seating.count().known() > 1
+        && !address.equals(config.self().peerAddress())
+        && address.equals(seating.holders().get(0).peerAddress());
   }
 
   /** Whether the node has a seat, if this is the latest guidance. */
@@ -236,9 +246,21 @@ public final class SeatKeeper implements AutoCloseable {
         } catch (IOException e) {
           LOG.debug("Cannot act on the change of voters yet", e);
         }
+        leaveIfOutgrown();
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** All that the node has read since it joined is of the past, and only a new run forgets that. */
+  private void leaveIfOutgrown() {
+    Voter now = voter;
+    Metadata member = metadata;
+    if (now != null && now.isOutgrown() && member != null) {
+      member.evict(
+          "this node has served alone with a disk from before voters were added; see "
+              + WaitReason.ADDING_VOTERS);
     }
   }
 
@@ -403,6 +425,7 @@ public final class SeatKeeper implements AutoCloseable {
    */
   private void exchangeWith(Directory directory) {
     List<Seat> told = directory.view().guidance().seats();
+    seating.count().learn(told.size());
     seating.learn(told, true);
     if (serves() && telling.isDone()) {
       seating.claimAddress(told);
@@ -503,7 +526,12 @@ public final class SeatKeeper implements AutoCloseable {
   }
 
   private void noteReception(String address, @Nullable Standing its, @Nullable Throwable failure) {
-    if (its != null) {
+    if (its != null && seating.count().outgrows(its.seats().size())) {
+      welcomeAt.remove(address);
+      if (its.clusterId() != null && its.clusterId().equals(clusterId)) {
+        peers.ask(address, new SeatCount.Outgrown(seating.count().known()), ASK_MS);
+      }
+    } else if (its != null) {
       welcomeAt.add(address);
     } else if (failure != null
         && Loop.cause(failure) instanceof Refusal refusal

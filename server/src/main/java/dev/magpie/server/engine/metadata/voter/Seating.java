@@ -49,6 +49,7 @@ public final class Seating {
 
   private final Endpoint self;
   private final KeptFile file;
+  private final SeatCount count;
   // The addresses of the voters in the configuration, also as those voters give them.
   private final Set<String> listed = ConcurrentHashMap.newKeySet();
   // Empty if the disk knew the seats.
@@ -72,6 +73,7 @@ public final class Seating {
     self = config.self();
     Path path = fileOf(config);
     file = new KeptFile(path);
+    count = new SeatCount(config.dataDir());
     config.voters().forEach(voter -> listed.add(voter.peerAddress()));
     seats = firstSeatsOf(config.voters());
     List<Seat> kept = ListFile.read(path, Seat[].class);
@@ -121,6 +123,10 @@ public final class Seating {
 
   public List<Seat> seats() {
     return seats;
+  }
+
+  SeatCount count() {
+    return count;
   }
 
   boolean isListed(String address) {
@@ -177,8 +183,8 @@ public final class Seating {
   }
 
   /** From now on no list of another length is believed, and one of this length is kept on disk. */
-  void fixCount(int count) {
-    fixedCount = count;
+  void fixCount(int served) {
+    fixedCount = served;
   }
 
   /** {@code recorded}: the seats in the database of this node's voter. */
@@ -218,7 +224,10 @@ public final class Seating {
     }
     // The added voters are needed before any voter is proven again, so they cannot wait for that.
     boolean grown = teller.history().hasGrownTo(heard.size());
-    boolean same = credible ? learn(heard, inForce || grown) : agree(seats, heard);
+    // Nor can an empty voter, whose configuration does not tell which voters were added.
+    boolean knowsOrder =
+        fixedCount == 0 && teller.history().hasServed() && nodesOf(heard).equals(nodesOf(seats));
+    boolean same = credible ? learn(heard, inForce || grown || knowsOrder) : agree(seats, heard);
     if (same && grown) {
       grownCount = heard.size();
     }
@@ -302,6 +311,7 @@ public final class Seating {
       return true;
     }
     if ((fixedCount > 0 && heard.size() != fixedCount)
+        || count.outgrows(heard.size())
         || (grownCount == seats.size() && isStartOf(heard, seats))) {
       return false;
     }
@@ -348,6 +358,7 @@ public final class Seating {
    * saved only in the place of other seats.
    */
   void save(List<Seat> now) throws IOException {
+    count.save();
     boolean unconfirmed = now.equals(configured) && now.size() != fixedCount;
     if (!now.equals(saved) && !(unconfirmed && saved.isEmpty())) {
       file.write(ListFile.bytesOf(now));
@@ -358,6 +369,7 @@ public final class Seating {
   /** Saves again what was saved last, if that was deleted. May wait for the disk. */
   void restoreFile() {
     file.restore();
+    count.restoreFile();
   }
 
   static long lastHandover(List<Seat> seats) {
@@ -380,6 +392,10 @@ public final class Seating {
         || (agree(claimed, known)
             && IntStream.range(0, known.size())
                 .allMatch(i -> claimed.get(i).handover() <= known.get(i).handover()));
+  }
+
+  private static List<String> nodesOf(List<Seat> seats) {
+    return seats.stream().map(Seat::node).sorted().toList();
   }
 
   private static boolean isStartOf(List<Seat> shorter, List<Seat> longer) {

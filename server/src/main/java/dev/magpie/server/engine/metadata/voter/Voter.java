@@ -7,6 +7,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.Seat;
+import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Threads;
 import dev.magpie.server.contracts.runtime.TickSchedule;
@@ -43,6 +44,8 @@ public final class Voter implements AutoCloseable {
   private static final long STOP_MS = 5000;
   // Long enough for the membership to stop one of two processes with the same id.
   private static final long REPLACED_MS = 10_000;
+  // Other nodes ask at least once a second, and a dial into the void takes them another.
+  private static final long LISTEN_MS = 2500;
 
   static {
     ZooKeeperGlobals.install();
@@ -80,6 +83,7 @@ public final class Voter implements AutoCloseable {
   private final Thread thread = Threads.daemon("voter", this::keep);
   // Apart from that thread, which may wait for the disk.
   private final ScheduledExecutorService poller = Threads.scheduler("voter-witness");
+  private final long startNanos = System.nanoTime();
   private volatile @Nullable GuardedPeer peer;
   private volatile Supplier<History> history;
   private volatile boolean closed;
@@ -128,6 +132,12 @@ public final class Voter implements AutoCloseable {
     peers.serve(Standing.Ask.class, voter::answer);
     peers.serve(
         Standing.Vouch.class, vouch -> CompletableFuture.completedFuture(voter.accept(vouch)));
+    peers.serve(
+        SeatCount.Outgrown.class,
+        told -> {
+          seating.count().learn(told.seats());
+          return CompletableFuture.completedFuture(new SeatCount.Noted());
+        });
     voter.thread.start();
     voter.fitness.start();
     TickSchedule.atEach(voter.poller, POLL_MS, dueMs -> voter.poll());
@@ -169,6 +179,11 @@ public final class Voter implements AutoCloseable {
   /** Whether the seat is still this node's. */
   boolean isSeated() {
     return place.equals(otherVoters.seating().place());
+  }
+
+  /** Whether this is a single voter whose cluster has got others since its disk was written. */
+  boolean isOutgrown() {
+    return otherVoters.seating().count().outgrows(place.seats());
   }
 
   /** Whether voters that have caught up hold a history that conflicts with ours. Blocks. */
@@ -361,6 +376,11 @@ public final class Voter implements AutoCloseable {
       Thread.sleep(ROUND_MS);
       return;
     }
+    if (isOutgrown()) {
+      reason.isOutgrown();
+      Thread.sleep(ROUND_MS);
+      return;
+    }
     try {
       runServer(failures);
     } finally {
@@ -398,7 +418,9 @@ public final class Voter implements AutoCloseable {
       }
       // An election before then could not be accepted, and would only use up epochs.
       awaitEnough(fresh);
-      if (!otherVoters.none() && lastHeard.values().stream().noneMatch(Standing::proven)) {
+      if (otherVoters.none()) {
+        listenForAddedVoters(database);
+      } else if (lastHeard.values().stream().noneMatch(Standing::proven)) {
         awaitWordOnHeirs(fresh);
       }
       if (!isSeated()) {
@@ -505,8 +527,23 @@ public final class Voter implements AutoCloseable {
     }
   }
 
+  /**
+   * Nothing on its disk tells a single voter that it has got others since. It asks the members that
+   * it knows, and gives the rest the time to ask it.
+   */
+  private void listenForAddedVoters(Database database) throws InterruptedException {
+    if (history().hasServed() && config.copies() > 1) {
+      reason.listensForAddedVoters();
+      otherVoters.checkForHeirs(database.memberAddresses());
+      Thread.sleep(Math.max(0, LISTEN_MS - Futures.millisSince(startNanos)));
+    }
+  }
+
   /** Ends this life of the server, and with it its proof, if another voter has other writes. */
   private void checkVersion(GuardedPeer running) throws IOException {
+    if (isOutgrown()) {
+      throw new IOException("its cluster has more voters by now");
+    }
     if (otherVoters.versions().isOutvoted()) {
       throw new Damaged("the other voters have other writes at the end of its log", null);
     }

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class WaitReason {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
   private static final String ELECTING = "is electing a leader";
-  private static final String ADDING_VOTERS = "\"Adding voters\" in docs/guide/operations.md";
+  static final String ADDING_VOTERS = "\"Adding voters\" in docs/guide/operations.md";
 
   private final OtherVoters otherVoters;
   private final BooleanSupplier closed;
@@ -43,6 +43,16 @@ final class WaitReason {
     waitBecause(
         "has the data of a cluster with %d voters, but its configuration lists %d; correct that, or see %s"
             .formatted(stored, listed, ADDING_VOTERS));
+  }
+
+  void isOutgrown() {
+    waitBecause(
+        "waits because its disk and its configuration are from before the cluster had %d voters; see %s"
+            .formatted(otherVoters.seating().count().known(), ADDING_VOTERS));
+  }
+
+  void listensForAddedVoters() {
+    text = "listens whether voters were added since its disk was written";
   }
 
   void doubtsHandover(Set<String> doubted) {
