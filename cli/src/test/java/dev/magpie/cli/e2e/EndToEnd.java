@@ -15,7 +15,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)
 @Execution(ExecutionMode.CONCURRENT)
-@ExtendWith(EndToEnd.Turns.class)
+@ExtendWith({EndToEnd.Turns.class, NodeReports.class})
 @interface EndToEnd {
   /** Tests that take a minute or more go first, or the run would end with one of them alone. */
   boolean lengthy() default false;

@@ -110,7 +110,9 @@ class KafkaBridgeIT {
       signal(bridge, "CONT");
       awaitMembers(2);
 
-      Random random = new Random();
+      long seed = new Random().nextLong();
+      System.out.println("KafkaBridgeIT has the seed " + seed);
+      Random random = new Random(seed);
       for (int round = 0; round < 2; round++) {
         Process next = bridge(options);
         awaitMembers(3);

@@ -27,7 +27,6 @@ import dev.magpie.server.contracts.cluster.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -335,16 +334,11 @@ final class Rig implements AutoCloseable {
               .walk(frames -> frames.filter(f -> f.getClassName().endsWith("IT")).findFirst())
               .map(StackWalker.StackFrame::getMethodName)
               .orElse("cluster");
-      Path kept =
-          Files.createDirectories(Path.of("target", "node-logs", test + "-" + layout.spread()));
-      for (LocalNode node : cluster.nodes()) {
-        if (Files.exists(node.logFile())) {
-          Files.copy(
-              node.logFile(),
-              kept.resolve(node.id() + ".log"),
-              StandardCopyOption.REPLACE_EXISTING);
-        }
-      }
+      Path kept = Path.of("target", "node-logs", test, cluster.dir().getFileName().toString());
+      NodeReports.expectIn(kept, layout.toString());
+      cluster.keepLogsIn(kept);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -124,6 +124,9 @@ final class TortureIT {
   }
 
   private static JsonNode summaryOf(String name, ProcessBuilder command) throws Exception {
+    List<String> words = command.command();
+    NodeReports.expectIn(
+        OUT.resolve(name), String.join(" ", words.subList(words.indexOf("torture"), words.size())));
     Process process = command.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     assertThat(process.waitFor()).as(output).isZero();

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -329,6 +330,24 @@ public final class LocalCluster {
     nodes.forEach(LocalNode::sendKill);
     for (LocalNode node : nodes) {
       node.kill();
+    }
+  }
+
+  /**
+   * Copies each node's log into a folder, with a dump of its threads. Call it just before the end.
+   */
+  public void keepLogsIn(Path folder) throws IOException, InterruptedException {
+    Files.createDirectories(folder);
+    for (LocalNode node : nodes) {
+      if (Files.exists(node.logFile())) {
+        Files.copy(
+            node.logFile(),
+            folder.resolve(node.id() + ".log"),
+            StandardCopyOption.REPLACE_EXISTING);
+        // The signal ends a JVM that has only just been started.
+        node.onOwnExit(status -> {});
+        Files.writeString(folder.resolve(node.id() + ".threads"), node.dumpThreads());
+      }
     }
   }
 

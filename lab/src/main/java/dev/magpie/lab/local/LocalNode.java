@@ -38,6 +38,8 @@ public final class LocalNode {
   private static final String MAIN_CLASS = "dev.magpie.cli.Magpie";
   private static final long EXIT_MS = 30_000;
   private static final long PORT_RELEASE_MS = 3_000;
+  private static final long DUMP_MS = 5_000;
+  private static final String END_OF_DUMP = "JNI global refs";
   private static final int POLL_MS = 10;
   private static final int KILLED_STATUS = 128 + 9;
 
@@ -213,6 +215,24 @@ public final class LocalNode {
       in.skipNBytes(Math.max(logStart, Files.size(logFile()) - (1 << 16)));
       List<String> all = new String(in.readAllBytes(), UTF_8).lines().toList();
       return String.join("\n", all.subList(Math.max(0, all.size() - lines), all.size()));
+    }
+  }
+
+  /** What the JVM adds to the log when asked for its threads. Empty if it is down or paused. */
+  String dumpThreads() throws IOException, InterruptedException {
+    if (!isRunning() || isPaused()) {
+      return "";
+    }
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DUMP_MS);
+    try (InputStream log = Files.newInputStream(logFile())) {
+      log.skipNBytes(Files.size(logFile()));
+      signal("QUIT");
+      StringBuilder dump = new StringBuilder();
+      while (dump.indexOf(END_OF_DUMP) < 0 && isRunning() && System.nanoTime() < deadline) {
+        Thread.sleep(POLL_MS);
+        dump.append(new String(log.readAllBytes(), UTF_8));
+      }
+      return dump.toString();
     }
   }
 

@@ -23,7 +23,6 @@ import dev.magpie.server.contracts.log.StorageEngine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -99,14 +98,7 @@ public record Torture(
           recorder.finish(PATIENCE_MS);
         }
       } finally {
-        for (LocalNode node : cluster.nodes()) {
-          if (Files.exists(node.logFile())) {
-            Files.copy(
-                node.logFile(),
-                out.resolve(node.id() + ".log"),
-                StandardCopyOption.REPLACE_EXISTING);
-          }
-        }
+        cluster.keepLogsIn(out);
       }
     }
     return file;
