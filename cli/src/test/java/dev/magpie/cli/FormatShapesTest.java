@@ -54,6 +54,7 @@ class FormatShapesTest {
           "Presence$Run",
           "Reservation$Stored",
           "Retirement",
+          "Revisions$Stored",
           "Seat",
           "StoredRegions$Regions",
           "TimeFloor$Level",

@@ -52,6 +52,23 @@ public record Context(
   /** And this one, only if a backup was restored. */
   public static final String RESTORED_LOG = "restored";
 
+  /** And this one for each log of summaries, only if one was too large for an entry. */
+  public static String chunksLogOf(String log) {
+    return log + "-chunks";
+  }
+
+  /** The logs that the owner of the results log writes beside it. */
+  public static final List<String> SIDE_LOGS =
+      List.of(
+          SUMMARIES_LOG,
+          BLOCKS_LOG,
+          OVERFLOW_LOG,
+          HISTORY_LOG,
+          RESTORED_LOG,
+          chunksLogOf(SUMMARIES_LOG),
+          chunksLogOf(BLOCKS_LOG),
+          chunksLogOf(HISTORY_LOG));
+
   public static String groupLog(int group) {
     return "group-" + group;
   }
@@ -63,12 +80,9 @@ public record Context(
         .toList();
   }
 
-  /** Those, and the logs that the owner of the results log writes beside it. */
+  /** Those, and the side logs. */
   public static List<String> allLogsOf(Layout layout) {
-    return Stream.concat(
-            logsOf(layout).stream(),
-            Stream.of(SUMMARIES_LOG, BLOCKS_LOG, OVERFLOW_LOG, HISTORY_LOG, RESTORED_LOG))
-        .toList();
+    return Stream.concat(logsOf(layout).stream(), SIDE_LOGS.stream()).toList();
   }
 
   public static FoldSettings foldSettings(ClusterSettings settings) {

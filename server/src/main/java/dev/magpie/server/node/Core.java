@@ -110,7 +110,7 @@ public final class Core {
     replays = new Replays(context, control);
     restores = new Restores(context, documents, feed);
     past = new RestoredPast(context, documents, rollupLoop, feed);
-    rollups = new Rollups(context, rollupLoop, feed, past);
+    rollups = new Rollups(context, documents, rollupLoop, feed, past);
     queries = new Queries(context, control, scanThreads, feed);
     NodeFold.serve(context, control, groups);
     SecondRound.serve(context, groups);

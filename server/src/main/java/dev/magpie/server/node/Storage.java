@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The logs as this node reaches them, and its own share of their copies if it holds one. */
@@ -28,13 +30,8 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
   private static final long MIN_SEGMENT_AGE_MS = 2000;
   private static final long MAX_SEGMENT_AGE_MS = Durations.parseMs("1h");
   private static final Set<String> LOGS_OF_RESULTS =
-      Set.of(
-          Context.RESULTS_LOG,
-          Context.SUMMARIES_LOG,
-          Context.BLOCKS_LOG,
-          Context.OVERFLOW_LOG,
-          Context.HISTORY_LOG,
-          Context.RESTORED_LOG);
+      Stream.concat(Stream.of(Context.RESULTS_LOG), Context.SIDE_LOGS.stream())
+          .collect(Collectors.toUnmodifiableSet());
 
   static StorageFolder folderOf(NodeConfig config) {
     return new StorageFolder(
@@ -85,7 +82,7 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
 
   /** Logs are trimmed by whole segments, so this is how long data may outlive its retention. */
   private static Duration segmentAge(NodeConfig config, String log) {
-    if (log.equals(Context.HISTORY_LOG)) {
+    if (log.equals(Context.HISTORY_LOG) || log.equals(Context.chunksLogOf(Context.HISTORY_LOG))) {
       // It gets an entry an hour, and keeps them for over a year.
       return Duration.ofDays(1);
     }

@@ -4,16 +4,20 @@ import static dev.magpie.protocol.Durations.FOREVER_MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.failover.takeover.LogState;
 import dev.magpie.server.node.Core;
+import dev.magpie.server.pipeline.rollup.LatencyQuestion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -248,6 +252,44 @@ class MemoryScenariosTest {
       world.await("it is read", 5000, read::isDone);
       assertThat(read.join().get(0)).isEqualTo(json);
     }
+  }
+
+  @Test
+  void aSummaryThatIsTooLargeForAnEntryIsInRollupsThoughThePublisherCrashes() {
+    Simulation world = cluster(0, Plan.of(3, 10_000, 8000), node -> 2000 * MB);
+    world.scheduler.runFor(11_000 - world.scheduler.timeOfDayMs() % 10_000);
+    long nowMs = world.scheduler.timeOfDayMs();
+    long window = world.plan.layout().windowOf(nowMs);
+    Source source = new Source(world, "wide", "t", 0);
+    world.sources.add(source);
+    // A summary names each region that has failures twice.
+    List<Event> events =
+        IntStream.range(0, 12_000)
+            .mapToObj(i -> new Event(nowMs, "m" + i, "%0128d".formatted(i), 1, true))
+            .toList();
+    Lists.partition(events, 1000).forEach(source::send);
+    Host publisher = world.ownerOf(Context.RESULTS_LOG);
+    int[] chunks = {0};
+    world.logs.checker.onSecondCopy =
+        (log, writer) -> {
+          if (log.equals("summaries-chunks") && ++chunks[0] == 2) {
+            publisher.crash();
+          }
+        };
+
+    world.await("the large window is published", 30_000, () -> world.model.latest() >= window);
+    world.start(publisher);
+    recover(world);
+
+    var result = world.model.published().get((int) (window - world.model.firstWindow)).result();
+    assertThat(result.events()).isGreaterThanOrEqualTo(events.size());
+    for (Host host : world.hosts) {
+      var read =
+          requireNonNull(host.core()).rollups().rollup(window, window, LatencyQuestion.USUAL);
+      world.await("it is read", 5000, read::isDone);
+      assertThat(Json.read(read.join().json(), Rollup.class).events()).isEqualTo(result.events());
+    }
+    assertThat(chunks[0]).isGreaterThan(4);
   }
 
   /** Up to 1,024 latencies a region are kept exactly, and these take five bytes each. */

@@ -220,7 +220,7 @@ final class Model {
       storeBlock(entry);
     } else if (log.equals(Context.OVERFLOW_LOG)) {
       chunks.add(entry);
-    } else if (!log.equals(Context.HISTORY_LOG) && !log.equals(Context.RESTORED_LOG)) {
+    } else if (!Context.SIDE_LOGS.contains(log)) {
       durableEventsOrResult(log, entry);
     }
   }

@@ -1,13 +1,9 @@
 package dev.magpie.server.pipeline.publish;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import dev.magpie.protocol.ByteSink;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.DurableMark;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.failover.takeover.OwnerTerm;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +26,6 @@ final class Overflow {
   /** For a result with its summary and the baseline. It leaves room in the entry for all else. */
   private static final int MAX_INLINE_BYTES = 3 << 20;
 
-  private static final int CHUNK_BYTES = 1 << 20;
-  private static final long RETRY_PAUSE_MS = 100;
-
   private final OwnerTerm term;
   private final SideLog log;
 
@@ -54,46 +47,14 @@ final class Overflow {
   void put(byte[] json, int besideBytes, Consumer<Ref> then) {
     if (json.length + besideBytes <= MAX_INLINE_BYTES) {
       then.accept(new Ref(log.end(), 0));
-    } else if (log.isOpen()) {
-      // Even if the disks are nearly full, since nothing is trimmed until it is published.
-      append(json, besideBytes, new Ref(log.end(), json.length), 0, then);
     } else {
-      term.schedule(RETRY_PAUSE_MS, () -> put(json, besideBytes, then));
+      new Chunks(term, log, new byte[0], json, first -> then.accept(new Ref(first, json.length)))
+          .write();
     }
-  }
-
-  private void append(byte[] json, int besideBytes, Ref ref, int offset, Consumer<Ref> then) {
-    if (offset == json.length) {
-      then.accept(ref);
-      return;
-    }
-    // The log may have replaced a failed writer since the last chunk.
-    if (!log.isOpen()) {
-      put(json, besideBytes, then);
-      return;
-    }
-    int end = Math.min(json.length, offset + CHUNK_BYTES);
-    log.append(
-        Arrays.copyOfRange(json, offset, end),
-        index -> term.schedule(0, () -> append(json, besideBytes, ref, end, then)),
-        () -> term.schedule(0, () -> put(json, besideBytes, then)));
   }
 
   /** The result whose entry names these chunks. Thread-safe. */
   static CompletableFuture<byte[]> read(LogStore logs, Ref ref) {
-    long end = ref.index() + (ref.bytes() + CHUNK_BYTES - 1) / CHUNK_BYTES;
-    return read(logs, ref.index(), end, new ByteSink(ref.bytes()));
-  }
-
-  private static CompletableFuture<byte[]> read(LogStore logs, long from, long end, ByteSink json) {
-    if (from == end) {
-      return completedFuture(json.toBytes());
-    }
-    return logs.read(Context.OVERFLOW_LOG, from, end)
-        .thenCompose(
-            chunks -> {
-              chunks.forEach(chunk -> json.raw(chunk, 0, chunk.length));
-              return read(logs, from + chunks.size(), end, json);
-            });
+    return new Chunks.Reader(logs, Context.OVERFLOW_LOG, 0).read(ref.index(), ref.bytes());
   }
 }

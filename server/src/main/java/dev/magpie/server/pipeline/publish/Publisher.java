@@ -176,6 +176,7 @@ public final class Publisher {
 
   /** If it fails, the next one makes up for it. */
   private void trim() {
+    summaries.trimChunksBelow(feed.summariesTrimmableBelow());
     long oldest = feed.resultsTrimmableBelow();
     context.logs().trim(Context.RESULTS_LOG, oldest - context.firstWindow());
     if (oldest > context.firstWindow()) {
@@ -435,7 +436,7 @@ public final class Publisher {
       WindowResult result, Contribution best, WindowPart root) {
     return store(
         usual.baseline().assess(result, best, root.suspects()),
-        SummaryWriter.summaryOf(best, root.counts()));
+        SummaryWriter.summaryOf(best, root.counts(), context.heap()));
   }
 
   /** The result and the summary must come from one root. The summary is stored meanwhile. */

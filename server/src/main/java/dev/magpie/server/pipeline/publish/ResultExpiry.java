@@ -59,7 +59,7 @@ final class ResultExpiry {
         .after(
             results.thenCombine(summaries, Expired::new),
             found -> {
-              expired = expired.max(found);
+              expired = expired.max(feed.summaryHold().limit(found));
               searching = false;
             },
             laterOneMakesUp -> searching = false);

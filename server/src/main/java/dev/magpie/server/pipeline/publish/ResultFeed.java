@@ -105,6 +105,7 @@ public final class ResultFeed {
   private final AtomicReference<Expired> expired;
   // What this node itself has read from the results log, or made durable in it.
   private final AtomicReference<Expired> logged;
+  private final SummaryHold summaryHold = new SummaryHold();
   private final AtomicLong latest;
   private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
   // When each of the last runs of results became known here, by its first window.
@@ -176,6 +177,10 @@ public final class ResultFeed {
   /** The same for summaries. */
   public long summariesTrimmableBelow() {
     return Objects.requireNonNull(logged.get()).summariesBelow();
+  }
+
+  public SummaryHold summaryHold() {
+    return summaryHold;
   }
 
   /** How often to look for results and summaries that have expired, and to trim them. */

@@ -31,6 +31,7 @@ public final class SideLog {
   private final String name;
   private final LongUnaryOperator pastLoss;
   private volatile @Nullable LogWriter writer;
+  private boolean demanded;
   private boolean appending;
   private long end;
 
@@ -38,13 +39,53 @@ public final class SideLog {
    * @param pastLoss where to go on if the log's end has been given up from a certain index on
    */
   public SideLog(Context context, OwnerTerm term, String name, LongUnaryOperator pastLoss) {
+    this(context, term, name, pastLoss, true);
+  }
+
+  private SideLog(
+      Context context, OwnerTerm term, String name, LongUnaryOperator pastLoss, boolean demanded) {
+    this.demanded = demanded;
     this.context = context;
     this.term = term;
     this.name = name;
     this.pastLoss = pastLoss;
     term.schedule(0, () -> term.atEnd(this::close));
     term.schedule(0, () -> term.repeat(OPEN_PAUSE_MS, this::replaceFailedWriter));
-    term.schedule(OPEN_PAUSE_MS, this::open);
+    term.schedule(OPEN_PAUSE_MS, demanded ? this::open : this::openIfItExists);
+  }
+
+  /**
+   * For a log that is created only by {@link #demand}. One that exists is always taken over, since
+   * only a writer closes a segment, and only closed segments are repaired or moved.
+   */
+  public static SideLog onDemand(
+      Context context, OwnerTerm term, String name, LongUnaryOperator pastLoss) {
+    return new SideLog(context, term, name, pastLoss, false);
+  }
+
+  public void demand() {
+    if (!demanded) {
+      demanded = true;
+      open();
+    }
+  }
+
+  private void openIfItExists() {
+    if (!demanded) {
+      term.loop()
+          .after(
+              context.logs().exists(name),
+              exists -> {
+                if (exists) {
+                  demand();
+                }
+              },
+              failure -> term.schedule(OPEN_PAUSE_MS, this::openIfItExists));
+    }
+  }
+
+  public String name() {
+    return name;
   }
 
   /** Whether an entry may be appended now. It would get the index {@link #end}. */
@@ -53,7 +94,7 @@ public final class SideLog {
   }
 
   /** The same, however full the disks are. */
-  boolean isOpen() {
+  public boolean isOpen() {
     return writer != null && !appending;
   }
 

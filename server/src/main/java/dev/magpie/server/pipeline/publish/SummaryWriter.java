@@ -4,6 +4,7 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.shard.WindowCounts;
 import dev.magpie.summary.Contribution;
@@ -16,13 +17,14 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Stores each window's summary ahead of its result. Summaries have a log of their own, since they
  * are large and are kept for a day where results are kept for a month. But no result waits long for
- * that log: if it is slow or away, the summary goes into the result's own entry.
+ * that log: if it is slow or away, the summary goes into the result's own entry. Only a summary
+ * that is too large for that is waited for.
  */
 public final class SummaryWriter {
   /** An hour more than a day, so that a link to the last 24 hours stays good for a while. */
   public static final long RETENTION_MS = Durations.parseMs("25h");
 
-  /** With room to spare in a log's entry. Only many hundreds of regions can exceed it. */
+  /** With room to spare in a log's entry. A larger summary is stored in chunks. */
   public static final int MAX_BYTES = 3 << 20;
 
   /** For a summary and the baseline in a result's entry. Only thousands of regions exceed it. */
@@ -38,16 +40,21 @@ public final class SummaryWriter {
 
   private final OwnerTerm term;
   private final SideLog log;
+  private final LargeSummaries large;
+  private final long largestBytes;
 
   SummaryWriter(Context context, OwnerTerm term) {
     this.term = term;
     this.log = new SideLog(context, term, Context.SUMMARIES_LOG, SideLog.PAST_ANY_SEGMENT);
+    this.large = new LargeSummaries(context, term, Context.SUMMARIES_LOG);
+    this.largestBytes = LargeSummaries.maxBytes(context.heap());
   }
 
   /** A tuple takes about two bytes, so it is often plain that {@link #fit} would drop them. */
-  public static RangeSummary summaryOf(Contribution root, WindowCounts counts) {
-    if (root.heapBytes() > MAX_BYTES && root.histogramBytes() > MAX_BYTES) {
-      // It could not be stored, and to make it would take several copies of the root.
+  public static RangeSummary summaryOf(Contribution root, WindowCounts counts, HeapShares heap) {
+    long most = LargeSummaries.maxBytes(heap);
+    if (root.heapBytes() > most && root.histogramBytes() > most) {
+      // It could not be folded, and to make it would take several copies of the root.
       return RangeSummary.unknown(root.settings(), root.window());
     }
     if (2 * root.tuples() <= MAX_BYTES_WITH_RANKS) {
@@ -79,28 +86,46 @@ public final class SummaryWriter {
     return summary.heapBytes() > MAX_BYTES_WITH_RANKS ? summary.withoutRanks() : summary;
   }
 
-  /** Thread-safe. The future never fails, and completes promptly unless the term ends. */
+  /** Thread-safe. The future never fails, and completes unless the term ends. */
   CompletableFuture<SummaryRef> put(RangeSummary summary, int baselineBytes) {
     byte[] bytes = fit(summary).toBytes();
+    long window = summary.from();
     CompletableFuture<SummaryRef> ref = new CompletableFuture<>();
-    term.schedule(0, () -> store(bytes, baselineBytes, ref));
+    term.schedule(0, () -> store(window, bytes, baselineBytes, ref));
     return ref;
   }
 
-  private void store(byte[] bytes, int baselineBytes, CompletableFuture<SummaryRef> ref) {
-    SummaryRef here =
-        bytes.length + baselineBytes > MAX_SHARED_BYTES
-            ? SummaryRef.nowhere(log.end())
-            : new SummaryRef(SummaryRef.Place.HERE, log.end(), bytes);
+  private void store(
+      long window, byte[] bytes, int baselineBytes, CompletableFuture<SummaryRef> ref) {
+    SummaryRef here = new SummaryRef(SummaryRef.Place.HERE, log.end(), bytes);
     if (bytes.length <= TINY_BYTES) {
       ref.complete(here);
-    } else if (bytes.length > MAX_BYTES || !term.hasRoom()) {
+    } else if (!term.hasRoom()
+        || (bytes.length > MAX_BYTES && !large.canStore())
+        || bytes.length > largestBytes) {
       ref.complete(SummaryRef.nowhere(log.end()));
+    } else if (bytes.length > MAX_BYTES) {
+      large.store(window, bytes, pointer -> appendUntilDurable(pointer, ref));
+    } else if (bytes.length + baselineBytes > MAX_SHARED_BYTES) {
+      appendUntilDurable(bytes, ref);
     } else if (log.isReady()) {
       log.append(bytes, index -> ref.complete(SummaryRef.inLog(index)), () -> ref.complete(here));
       term.schedule(PATIENCE_MS, () -> ref.complete(here));
     } else {
       ref.complete(here);
     }
+  }
+
+  private void appendUntilDurable(byte[] entry, CompletableFuture<SummaryRef> ref) {
+    Runnable again = () -> term.schedule(PATIENCE_MS, () -> appendUntilDurable(entry, ref));
+    if (log.isOpen()) {
+      log.append(entry, index -> ref.complete(SummaryRef.inLog(index)), again);
+    } else {
+      again.run();
+    }
+  }
+
+  void trimChunksBelow(long window) {
+    large.trim(window);
   }
 }

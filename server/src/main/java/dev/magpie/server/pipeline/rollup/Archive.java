@@ -8,11 +8,13 @@ import com.google.common.primitives.Ints;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.pipeline.publish.LargeSummaries;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
 import dev.magpie.server.pipeline.restore.RestoredPast;
@@ -47,12 +49,12 @@ final class Archive {
   private final LossChecks losses;
   private final AtomicLong durableBlocks = new AtomicLong();
 
-  Archive(Context context, Loop loop, ResultFeed feed, RestoredPast past) {
+  Archive(Context context, Documents documents, Loop loop, ResultFeed feed, RestoredPast past) {
     this.past = past;
     this.context = context;
     this.loop = loop;
     this.feed = feed;
-    this.history = new HistoryLog(context, feed);
+    this.history = new HistoryLog(context, feed, new Revisions(documents));
     this.cache = cacheOf(context.heap().rollups(), RangeSummary::heapBytes);
     this.losses =
         new LossChecks(
@@ -146,9 +148,13 @@ final class Archive {
     return range instanceof Block block ? find(block) : find((Period) range);
   }
 
+  RangeMerger newMerger() {
+    return new RangeMerger(context);
+  }
+
   /** The one way in which a block is made, by the publisher and by readers alike. */
-  RangeSummary make(FixedRange block, List<RangeSummary> children) {
-    return keep(block, SummaryWriter.fit(RangeMerger.fold(children, context)));
+  RangeSummary make(FixedRange block, RangeMerger children) {
+    return keep(block, SummaryWriter.fit(children.fold()));
   }
 
   /** A block that calls a window lost which has come back must be made again. */
@@ -174,7 +180,7 @@ final class Archive {
     return losses.areStillLost(block.gaps());
   }
 
-  private static boolean hasLoss(RangeSummary summary) {
+  static boolean hasLoss(RangeSummary summary) {
     return summary.gaps().stream().anyMatch(RangeSummary.Gap::lost);
   }
 
@@ -227,7 +233,7 @@ final class Archive {
   }
 
   private CompletableFuture<byte[]> read(String log, long index) {
-    return context.logs().read(log, index, index + 1).thenApply(entries -> entries.get(0));
+    return LargeSummaries.read(context, log, index);
   }
 
   private Optional<RangeSummary> decode(Block block, byte[] bytes) {

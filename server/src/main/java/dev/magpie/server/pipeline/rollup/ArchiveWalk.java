@@ -6,7 +6,6 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.summary.RangeSummary;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +80,7 @@ final class ArchiveWalk {
   }
 
   private CompletableFuture<RangeSummary> make(FixedRange block) {
-    List<RangeSummary> children = new ArrayList<>();
+    RangeMerger children = archive.newMerger();
     return walk(archive.childrenOf(block), children::add)
         .thenApply(done -> archive.make(block, children));
   }

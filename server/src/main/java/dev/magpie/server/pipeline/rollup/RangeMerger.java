@@ -24,42 +24,46 @@ final class RangeMerger {
   private static final int REGION_WEIGHT = 300;
 
   private final Context context;
+  private final long maxFoldWeight;
+  private final int maxRegions;
   private final List<RangeSummary> parts = new ArrayList<>();
 
+  /** For an answer, which is the same from every node that can give it. */
   RangeMerger(Context context) {
+    this(context, 2 * MAX_WEIGHT, MAX_REGIONS);
+  }
+
+  private RangeMerger(Context context, long maxFoldWeight, int maxRegions) {
     this.context = context;
+    this.maxFoldWeight = maxFoldWeight;
+    this.maxRegions = maxRegions;
+  }
+
+  /** Folds in smaller steps where this node's memory demands it, and takes any regions. */
+  static RangeMerger forHistory(Context context) {
+    return new RangeMerger(context, context.heap().rangeFold(), Integer.MAX_VALUE);
   }
 
   /** Throws a {@link Refusal} if the fold, or what comes of it, would take too much memory. */
-  static RangeSummary fold(List<RangeSummary> parts, Context context) {
-    checkWeight(weightOf(parts), context);
-    RangeSummary all = RangeSummary.fold(parts, context.foldSettings());
-    if (all.regionCount() > MAX_REGIONS) {
-      throw tooManyRegions();
+  void add(RangeSummary part) {
+    if (parts.size() > 1 && weightOf(parts) + weightOf(List.of(part)) > maxFoldWeight) {
+      parts.add(fold());
     }
-    return all;
-  }
-
-  private static void checkWeight(long weight, Context context) {
-    if (weight > 2 * MAX_WEIGHT) {
+    parts.add(part);
+    long weight = weightOf(parts);
+    if (weight > maxFoldWeight) {
       throw tooManyRegions();
     }
     if (weight > context.heap().rangeFold()) {
       throw Refusal.unavailable("this node has too little memory to fold this range");
     }
+    if (weight > MAX_WEIGHT) {
+      parts.add(fold());
+    }
   }
 
   private static Refusal tooManyRegions() {
     return Refusal.invalid("to", "ends a range with too many regions; ask for a shorter one");
-  }
-
-  void add(RangeSummary part) {
-    parts.add(part);
-    long weight = weightOf(parts);
-    checkWeight(weight, context);
-    if (weight > MAX_WEIGHT) {
-      parts.add(fold());
-    }
   }
 
   boolean isEmpty() {
@@ -68,7 +72,10 @@ final class RangeMerger {
 
   /** Leaves it empty. */
   RangeSummary fold() {
-    RangeSummary all = fold(parts, context);
+    RangeSummary all = RangeSummary.fold(parts, context.foldSettings());
+    if (all.regionCount() > maxRegions) {
+      throw tooManyRegions();
+    }
     parts.clear();
     return all;
   }

@@ -8,6 +8,7 @@ import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.failover.takeover.OwnerTerm;
@@ -62,12 +63,13 @@ public final class Rollups {
   private final Map<Question<?>, CompletableFuture<Answer>> open = new HashMap<>();
   private final Queue<Runnable> waiting = new ArrayDeque<>();
 
-  public Rollups(Context context, Loop loop, ResultFeed feed, RestoredPast past) {
+  public Rollups(
+      Context context, Documents documents, Loop loop, ResultFeed feed, RestoredPast past) {
     this.past = past;
     this.context = context;
     this.loop = loop;
     this.feed = feed;
-    this.archive = new Archive(context, loop, feed, past);
+    this.archive = new Archive(context, documents, loop, feed, past);
   }
 
   /** Stores blocks and trims for as long as this node is the publisher. */

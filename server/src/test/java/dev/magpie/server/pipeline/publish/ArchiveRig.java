@@ -4,10 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.reflect.Reflection;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Directory;
@@ -19,6 +22,7 @@ import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.engine.storage.MemoryDocuments;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.restore.RestoredPast;
 import dev.magpie.server.pipeline.retention.Stamp;
@@ -27,6 +31,7 @@ import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardRecorder;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +48,18 @@ public final class ArchiveRig {
   /** Reads of the history's entries below this index fail as lost. */
   public long historyLostBelow;
 
+  /** Reads of these windows' results, and so of their summaries, fail as lost. */
+  public final RangeSet<Long> lostWindows = TreeRangeSet.create();
+
+  /** These logs can be neither taken over nor read. */
+  public final Set<String> logsAway = new HashSet<>();
+
+  public boolean hasRoom = true;
+  public int format = Version.RELEASE.newestFormat();
+
+  private final Documents documents = MemoryDocuments.withoutThreads();
+  // Until then it is as 0.3, which had no history.
+  private boolean hasArchived;
   private final SteppedLoop loop = new SteppedLoop();
   private final Map<String, List<byte[]>> logs = new HashMap<>();
   private final Map<String, Long> trimmed = new HashMap<>();
@@ -53,6 +70,10 @@ public final class ArchiveRig {
   private Expired expired;
 
   public ArchiveRig(long windowMs, long firstMs, long retentionMs) {
+    this(windowMs, firstMs, retentionMs, 2L << 30);
+  }
+
+  public ArchiveRig(long windowMs, long firstMs, long retentionMs, long heapBytes) {
     layout = Layout.of(windowMs, 1, 1);
     firstWindow = layout.windowOf(firstMs);
     expired = new Expired(firstWindow, firstWindow);
@@ -65,10 +86,12 @@ public final class ArchiveRig {
             Reflection.newProxy(Directory.class, (proxy, method, arguments) -> view),
             Reflection.newProxy(
                 LogStore.class, (proxy, method, arguments) -> call(method.getName(), arguments)),
-            Reflection.newProxy(Peers.class, (proxy, method, arguments) -> null),
+            Reflection.newProxy(
+                Peers.class,
+                (proxy, method, arguments) -> method.getName().equals("format") ? format : null),
             () -> 0,
             Runnable::run,
-            new HeapShares(2L << 30));
+            new HeapShares(heapBytes));
     feed = new ResultFeed(context, loop, retentionMs);
     rollups = newRollups();
   }
@@ -83,17 +106,14 @@ public final class ArchiveRig {
   }
 
   private Rollups newRollups() {
-    Documents none =
-        Reflection.newProxy(
-            Documents.class,
-            (proxy, method, arguments) ->
-                CompletableFuture.completedFuture(Documents.Document.NONE));
-    return new Rollups(context, loop, feed, new RestoredPast(context, none, loop, feed));
+    return new Rollups(
+        context, documents, loop, feed, new RestoredPast(context, documents, loop, feed));
   }
 
   /** Stores blocks and periods from now on. */
   public void archive() {
     term = new OwnerTerm(Context.RESULTS_LOG, 1, loop);
+    hasArchived = true;
     rollups.accompany(term);
     runFor(10_000);
   }
@@ -111,12 +131,18 @@ public final class ArchiveRig {
     long window = latest() + 1;
     ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
     events.accept(shard);
-    byte[] summary = RangeSummary.of(shard.seal(window), 0).toBytes();
-    expired =
-        expired.max(
-            new Expired(
-                window - feed.retentionMs() / layout.windowMs(),
-                window - SummaryWriter.RETENTION_MS / layout.windowMs()));
+    byte[] summary = SummaryWriter.fit(RangeSummary.of(shard.seal(window), 0)).toBytes();
+    Expired due =
+        new Expired(
+            window - feed.retentionMs() / layout.windowMs(),
+            window - SummaryWriter.RETENTION_MS / layout.windowMs());
+    if (hasArchived) {
+      // A real publisher looks many times in so long a window.
+      feed.summaryHold().limit(due);
+      runFor(1000);
+      due = feed.summaryHold().limit(due);
+    }
+    expired = expired.max(due);
     entriesOf(Context.RESULTS_LOG)
         .add(
             ResultEntry.of(
@@ -137,17 +163,21 @@ public final class ArchiveRig {
     return Json.read(answer.join().json(), type);
   }
 
-  private void runFor(long ms) {
+  public void runFor(long ms) {
     loop.runUntil(loop.nowMs() + ms);
   }
 
-  private List<byte[]> entriesOf(String log) {
+  public List<byte[]> entriesOf(String log) {
     return logs.computeIfAbsent(log, first -> new ArrayList<>());
   }
 
   private CompletableFuture<?> call(String method, Object[] arguments) {
     String log = (String) arguments[0];
+    if (logsAway.contains(log)) {
+      return LogException.failed("away");
+    }
     return switch (method) {
+      case "exists" -> completedFuture(logs.containsKey(log));
       case "takeOver" -> completedFuture(writerOf(entriesOf(log)));
       case "read" -> read(log, (long) arguments[1]);
       case "firstIndex" -> completedFuture(trimmedBelow(log));
@@ -163,18 +193,21 @@ public final class ArchiveRig {
     if (log.equals(Context.HISTORY_LOG) && index < historyLostBelow) {
       return failedFuture(new LostEntries(log, index, historyLostBelow));
     }
+    if (log.equals(Context.RESULTS_LOG) && lostWindows.contains(firstWindow + index)) {
+      return failedFuture(new LostEntries(log, index, index + 1));
+    }
     return index < trimmedBelow(log)
         ? LogException.failed("trimmed")
         : completedFuture(List.of(entriesOf(log).get((int) index)));
   }
 
-  private static LogWriter writerOf(List<byte[]> entries) {
+  private LogWriter writerOf(List<byte[]> entries) {
     return Reflection.newProxy(
         LogWriter.class,
         (proxy, method, arguments) ->
             switch (method.getName()) {
               case "start" -> (long) entries.size();
-              case "hasRoom" -> true;
+              case "hasRoom" -> hasRoom;
               case "append" -> completedFuture((byte[]) arguments[0]).thenAccept(entries::add);
               default -> false;
             });

@@ -10,12 +10,10 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardRecorder;
-import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class RangeMergerTest {
@@ -40,28 +38,11 @@ class RangeMergerTest {
   }
 
   @Test
-  void aBlockThatCanBeFoldedFurtherIsAlsoStored() {
-    ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
-    for (int region = 0; region < 3400; region++) {
-      String name = "r" + region;
-      for (double latencyUs = 1000; latencyUs < 1e12; latencyUs *= 1.008) {
-        shard.add("m", name, (long) latencyUs);
-      }
-    }
-    RangeSummary block = RangeSummary.of(shard.seal(0).withoutRanks(), 0);
-    assertThat(block.toBytes().length).isBetween(3 << 20, 15 << 18);
-
-    assertThat(Archivist.storedFormOf(block).length).isEqualTo(block.toBytes().length);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the eight parts of a block are folded at once, and may weigh only 64 MiB",
-      withExceptions = Refusal.class)
   void aBlockOfFarFewerRegionsThanTheLimitCanBeMade() {
-    List<RangeSummary> eight = LongStream.range(0, 8).mapToObj(this::widelySpread).toList();
+    RangeMerger eight = new RangeMerger(context);
+    LongStream.range(0, 8).mapToObj(this::widelySpread).forEach(eight::add);
 
-    assertThat(RangeMerger.fold(eight, context).regionCount()).isEqualTo(4096);
+    assertThat(eight.fold().regionCount()).isEqualTo(4096);
   }
 
   private RangeSummary widelySpread(long window) {

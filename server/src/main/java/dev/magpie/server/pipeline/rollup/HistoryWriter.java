@@ -1,0 +1,170 @@
+package dev.magpie.server.pipeline.rollup;
+
+import static dev.magpie.server.pipeline.rollup.RangeLogWriter.NOT_STORED;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.server.pipeline.publish.SideLog;
+import dev.magpie.server.pipeline.publish.SummaryHold;
+import dev.magpie.summary.RangeSummary;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores each period of the history. When an hour's windows are due to expire, it first reads the
+ * stored hour back, and stores it again if the windows have more. Belongs to the term's loop.
+ *
+ * <p>An hour that cannot be stored is waited for, since nothing else will hold its events. A longer
+ * period only saves readers work, and is left out if it is too large.
+ */
+final class HistoryWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryWriter.class);
+
+  private static final long OBSTACLE_PAUSE_MS = 60_000;
+  private static final String NEEDS_MEMORY = "this node needs a larger heap to fold it";
+  private static final String NEEDS_FORMAT = "that needs `magpie upgrade --finalize`";
+
+  private final Context context;
+  private final OwnerTerm term;
+  private final ResultFeed feed;
+  private final SummaryHold hold;
+  private final Archive archive;
+  private final HistoryLog history;
+  private final Loop archiveLoop;
+  private final Hours hours;
+  private final SideLog log;
+  private final RangeLogWriter writer;
+  private long storeFromMs = Long.MIN_VALUE;
+  private long checkFromMs = Long.MIN_VALUE;
+
+  HistoryWriter(
+      Context context, OwnerTerm term, ResultFeed feed, Archive archive, Loop archiveLoop) {
+    this.context = context;
+    this.term = term;
+    this.feed = feed;
+    this.hold = feed.summaryHold();
+    this.archive = archive;
+    this.history = archive.history();
+    this.archiveLoop = archiveLoop;
+    this.hours = Hours.of(context);
+    // A period has a fixed index, and may be made again.
+    this.log = SideLog.onDemand(context, term, Context.HISTORY_LOG, lost -> lost + 1);
+    this.writer = new RangeLogWriter(context, term, log);
+  }
+
+  /** {@code blocksBelow} is the window up to which the blocks are stored. */
+  void advance(long blocksBelow) {
+    history.noteDurable(log.end());
+    if (!history.isKept()) {
+      hold.releaseBelow(hold.dueBelow());
+      return;
+    }
+    Period next = Period.at(hours, log.end());
+    // An hour waits for its blocks while it can, or it would be folded from single windows.
+    boolean due =
+        next.to() <= feed.latest() && (next.to() < blocksBelow || next.from() < hold.dueBelow());
+    if (due) {
+      log.demand();
+    }
+    long heldFrom = Math.max(hold.releasedBelow(), archive.oldestKept());
+    Period held = new Period(hours, hours.hourOf(heldFrom), 0);
+    long nowMs = term.loop().nowMs();
+    if (!writer.isIdle()) {
+      return;
+    }
+    if (due && nowMs >= storeFromMs) {
+      fold(next, summary -> store(next, summary, () -> advance(blocksBelow)));
+    } else if (heldFrom < hold.dueBelow() && held.index() < log.end() && nowMs >= checkFromMs) {
+      writer.await(history.storedHour(held), stored -> check(held, stored));
+    }
+  }
+
+  private void fold(Period period, Consumer<Optional<RangeSummary>> then) {
+    writer.await(
+        completedFuture(period)
+            .thenComposeAsync(same -> PeriodFold.of(period, context, archive), archiveLoop),
+        then);
+  }
+
+  private void store(Period period, Optional<RangeSummary> summary, Runnable whenDurable) {
+    Optional<byte[]> entry = summary.map(RangeSummary::toBytes).filter(writer::takes);
+    if (entry.isPresent() || period.level() > 0) {
+      writer.append(period, entry.orElse(NOT_STORED), whenDurable);
+    } else {
+      storeFromMs = pause(period, summary.isEmpty() ? NEEDS_MEMORY : NEEDS_FORMAT);
+    }
+  }
+
+  private void check(Period hour, RangeSummary stored) {
+    RangeSet<Long> absent = windowsAbsentFrom(stored);
+    if (absent.isEmpty()) {
+      release(hour);
+      return;
+    }
+    fold(
+        hour,
+        fresh -> {
+          if (fresh.isEmpty()) {
+            checkFromMs = pause(hour, NEEDS_MEMORY);
+            return;
+          }
+          RangeSet<Long> stillAbsent = windowsAbsentFrom(fresh.get());
+          if (stillAbsent.equals(absent) || !absent.enclosesAll(stillAbsent)) {
+            release(hour);
+          } else if (writer.canStoreChunks()) {
+            revise(hour, fresh.get());
+          } else {
+            checkFromMs = pause(hour, NEEDS_FORMAT);
+          }
+        });
+  }
+
+  /** The next check reads the revision back. */
+  private void revise(Period hour, RangeSummary fresh) {
+    LOG.info("Storing the hour from {} again, with windows that it lacked", startOf(hour));
+    writer.storeChunks(
+        fresh.toBytes(),
+        pointer -> writer.await(history.revisions().add(hour, pointer), added -> {}));
+  }
+
+  private void release(Period hour) {
+    hold.releaseBelow(hour.to() + 1);
+  }
+
+  private static RangeSet<Long> windowsAbsentFrom(RangeSummary summary) {
+    RangeSet<Long> absent = TreeRangeSet.create();
+    summary.gaps().stream()
+        .filter(gap -> gap.shards().size() == 0)
+        .forEach(gap -> absent.add(Range.closedOpen(gap.from(), gap.to() + 1)));
+    return absent;
+  }
+
+  /** Gives the time at which to try again. */
+  private long pause(Period hour, String obstacle) {
+    LOG.warn(
+        "Cannot store the hour from {} in the history: {}. Windows' summaries are kept meanwhile",
+        startOf(hour),
+        obstacle);
+    return term.loop().nowMs() + OBSTACLE_PAUSE_MS;
+  }
+
+  private static Instant startOf(Period period) {
+    return Instant.ofEpochMilli(period.firstHour() * Hours.HOUR_MS);
+  }
+
+  void trim() {
+    long hour = hours.hourOf(history.oldestKept(feed.resultsTrimmableBelow()));
+    if (hour > hours.first()) {
+      writer.trim(Period.countBefore(hours, hour));
+    }
+  }
+}
