@@ -1,6 +1,6 @@
 # A rollup of 4,096 regions is refused, although 20,000 are allowed
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -16,6 +16,8 @@ With narrower latencies, 639 windows were answered, for 1,024 regions and for 4,
 None was tried. By reading, folding the parts in two halves would only move the limit: the block that comes of it is [too large to be stored](bug-large-blocks-not-stored.md), so a longer range would get 503.
 To reach 20,000 such regions, a block must be stored and folded in pieces. Until then, ask for shorter ranges.
 
+That was done later, for [the history's sake](history-before-expiry.md): a block is now folded in steps, and stored in chunks if it is over 4 MiB. The run with 72 million events was not repeated.
+
 ## Test
 
-`RangeMergerTest.aBlockOfFarFewerRegionsThanTheLimitCanBeMade`, which is expected to fail.
+`RangeMergerTest.aBlockOfFarFewerRegionsThanTheLimitCanBeMade`, which was expected to fail until then, and `EveryHourIsKeptTest.aBlockThatCanBeFoldedFurtherIsAlsoStored`.

@@ -79,6 +79,19 @@ class LongRangesTest {
   }
 
   @Test
+  void aHistoryThatIsNoLongerKeptIsStillTakenOverAndTrimmed() {
+    rig.archive();
+    publishFor(DAY_MS);
+    rig.restart(DAY_MS);
+    rig.archive();
+    publishFor(10 * DAY_MS);
+
+    assertThat(rig.trimmedBelow(Context.HISTORY_LOG))
+        .isPositive()
+        .isEqualTo(rig.entriesOf(Context.HISTORY_LOG).size());
+  }
+
+  @Test
   void aClusterThatHadNoHistoryKeepsEverySummaryThatItStillHas() {
     publishFor(5 * DAY_MS);
     rig.archive();
