@@ -80,6 +80,19 @@ final class ClientProcess implements AutoCloseable {
     this(command(language, url, "", USUAL_BUFFER, 0));
   }
 
+  /** The client of another release, from a built checkout of it. */
+  static ClientProcess ofCheckout(Path checkout, Language language, String url) throws IOException {
+    ProcessBuilder command = command(language, url, "", USUAL_BUFFER, 0);
+    command
+        .command()
+        .replaceAll(
+            word ->
+                word.replace(SHADED_JAR.toString(), checkout + "/cli/target/lib/*")
+                    .replace(CLIENTS + "/conformance", checkout + "/clients/conformance"));
+    command.environment().put("PYTHONPATH", checkout + "/clients/python/src");
+    return new ClientProcess(command);
+  }
+
   /** The source is named as the language. The cluster may be empty. */
   static ProcessBuilder command(
       Language language, String urls, String cluster, int bufferEvents, long clockErrorMs) {

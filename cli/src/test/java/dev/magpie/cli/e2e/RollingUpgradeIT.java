@@ -2,8 +2,11 @@ package dev.magpie.cli.e2e;
 
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.magpie.cli.Magpie;
+import dev.magpie.cli.e2e.ClientProcess.Counts;
+import dev.magpie.cli.e2e.ClientProcess.Language;
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.Version;
 import java.io.File;
@@ -16,12 +19,47 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The next release is this one with another {@link Version}, which knows one more format. */
+/** Upgrades one node at a time, from the last release and to the next. */
 @EndToEnd(lengthy = true)
 class RollingUpgradeIT {
   private static final int FORMAT = Version.RELEASE.newestFormat();
   private static final String OURS = System.getProperty("java.class.path");
 
+  /** A built checkout of the last release, which the full run of {@code scripts/test} makes. */
+  private static final Path LAST = Path.of("..", "target", "last-release").toAbsolutePath();
+
+  @Test
+  void theLastReleaseRunsBesideThisOneAndTakesAllBackUntilFinalizing() throws Exception {
+    assumeTrue(Files.exists(LAST.resolve("cli/target/lib")), "the last release is not built");
+    String last = LAST + "/cli/target/lib/*";
+    try (Rig rig = new Rig(3, 16)) {
+      rig.cluster.nodes().forEach(node -> choose(node, last));
+      rig.cluster.start();
+      try (Senders senders = new Senders(rig, 500)) {
+        for (String release : List.of(OURS, last, OURS)) {
+          for (int node = 1; node <= 3; node++) {
+            restart(rig, node, release);
+            senders.awaitProgress();
+          }
+          assertThat(rig.status().format()).isEqualTo(Version.RELEASE.oldestFormat());
+        }
+        Cli.ok("upgrade", "--finalize", "--url", rig.node(1).url());
+        restart(rig, 1, OURS);
+        senders.awaitProgress();
+        assertThat(rig.node(1).api().status().format()).isEqualTo(FORMAT);
+        senders.finishAndAudit();
+      }
+      for (Language language : Language.values()) {
+        String url = rig.node(1).url().toString();
+        try (ClientProcess client = ClientProcess.ofCheckout(LAST, language, url)) {
+          assertThat(client.record("m", "eu", 1, false)).isTrue();
+          assertThat(client.flush()).isEqualTo(Counts.onlySaved(1));
+        }
+      }
+    }
+  }
+
+  /** The next release is this one with another {@link Version}, which knows one more format. */
   @Test
   void releasesRunSideBySideUnderLoadAndOnlyFinalizingEndsTheWayBack(@TempDir Path dir)
       throws Exception {

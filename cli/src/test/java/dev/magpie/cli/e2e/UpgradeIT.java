@@ -19,6 +19,7 @@ import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.engine.metadata.Identity;
+import dev.magpie.server.security.Scope;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -34,12 +35,13 @@ import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import javax.net.ssl.SSLContext;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Starts on the data folders that a cluster of Magpie 0.3.0 left behind. {@code WriteFixture.java},
- * beside them in the resources, tells how they were made. Never make them again to pass this test:
- * users have such folders.
+ * Starts on the data folders that clusters of earlier releases left behind. {@code
+ * WriteFixture.java}, beside them in the resources, tells how they were made. Never make them again
+ * to pass this test: users have such folders.
  */
 @EndToEnd
 class UpgradeIT {
@@ -65,18 +67,20 @@ class UpgradeIT {
       byte[] unanswered,
       long stoppedMs) {}
 
-  @Test
-  void everyEventResultSummarySessionAndTokenOfVersion030IsKept() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"0.3.0, 8, false", "0.3.0, 8, true", "0.4.0, 9, false", "0.4.0, 9, true"})
+  void everyEventResultSummarySessionAndTokenIsKept(String release, int format, boolean finalized)
+      throws Exception {
     long forever = Durations.FOREVER_MS;
     Layout layout = Layout.of(1000, 8, 2);
     try (Rig rig = new Rig(3, new ClusterSettings(layout, "auto", "auto", 300, forever, forever))) {
-      Facts facts = unpackInto(rig);
+      Facts facts = unpackInto(rig, release);
       for (Saved saved : facts.saved()) {
         Batch batch = Batch.parse(saved.batch());
         rig.receipts.add(batch.id(), batch.events(), saved.receipt());
       }
       for (LocalNode node : rig.cluster.nodes()) {
-        assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(8);
+        assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(format);
         ClockedNode.setClock(node, facts.stoppedMs() + 1000 - System.currentTimeMillis());
         node.launchWith(List.of(), List.of(ClockedNode.class.getName()));
       }
@@ -94,6 +98,20 @@ class UpgradeIT {
               assertThat(api.status().nodes())
                   .hasSize(3)
                   .allMatch(node -> Version.RELEASE.equals(node.release())));
+      if (finalized) {
+        Cli.ok(
+            "upgrade",
+            "--finalize",
+            "--url",
+            rig.node(1).url(),
+            "--ca",
+            rig.cluster.secrets().ca(),
+            "--token-file",
+            rig.cluster.secrets().token(Scope.ADMIN));
+        for (LocalNode node : rig.cluster.nodes()) {
+          eventually(() -> assertThat(node.api().status().format()).isEqualTo(10));
+        }
+      }
       sendAsTheOldClient(rig, facts);
       eventually(() -> api.send("POST", "/v1/traces", facts.trace().getBytes(UTF_8)));
       long last = Math.max(rig.receipts.lastWindow(), layout.windowOf(api.timeMs()) + 1);
@@ -116,13 +134,14 @@ class UpgradeIT {
   }
 
   /** The nodes keep their configurations, but for the ports, and get certificates of today. */
-  private static Facts unpackInto(Rig rig) throws IOException {
+  private static Facts unpackInto(Rig rig, String release) throws IOException {
     rig.cluster.secure();
     int shift = rig.node(1).url().getPort() - FIXTURES_FIRST_PORT;
     Path dir = rig.cluster.dir();
     try (ZipInputStream zip =
         new ZipInputStream(
-            requireNonNull(UpgradeIT.class.getResourceAsStream("/magpie-0.3.0/cluster.zip")))) {
+            requireNonNull(
+                UpgradeIT.class.getResourceAsStream("/magpie-" + release + "/cluster.zip")))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         if (entry.isDirectory()) {
           Files.createDirectories(dir.resolve(entry.getName()));

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 import java.util.zip.*;
 
 /**
- * Wrote cluster.zip, which UpgradeIT starts from. It needs a build of Magpie 0.3.0 (3c945623):
+ * Wrote each cluster.zip that UpgradeIT starts from. It needs a build of that release, 3c945623 for
+ * 0.3.0 and 8b2b0f91 for 0.4.0:
  *
  * <pre>java -cp "$OLD/cli/target/lib/*" WriteFixture.java EMPTY_FOLDER cluster.zip</pre>
  *
