@@ -191,7 +191,7 @@ class EveryHourIsKeptTest {
   private void assertHasAll(int hours) {
     Rollup rollup = firstHours(hours);
     assertThat(rollup.missing()).isEmpty();
-    assertThat(rollup.events()).isEqualTo(hours * PER_HOUR);
+    assertThat(rollup.events()).isEqualTo((long) hours * PER_HOUR);
   }
 
   private void assertFirstWindowHasExpired() {
