@@ -54,3 +54,9 @@ None of these was timed.
 
 A window that is still lost when its hour is due stays lost, since its summary is then deleted wherever it lies.
 If one set of an hour's windows has come back while another is lost, the two summaries overlap and cannot be merged. The stored one stays.
+
+## Two tests that were replaced
+
+- `RangeMergerTest.aBlockThatCanBeFoldedFurtherIsAlsoStored` called a helper method that is gone. The test of that name in `EveryHourIsKeptTest` stores such a block and reads it back, and a larger one too.
+- The new reads of the metadata shifted the simulation's random numbers, and `NoQuorumReadsTest.everyNodeDoesIfItIsNotTheFirstSuchResult` then failed in its set-up.
+  It sent events for the next window 3 ms into the present one. One group had not opened that window yet, and rightly redated 1,000 of them, so the result was not large enough. It now sends 200 ms into the window.

@@ -111,6 +111,8 @@ class NoQuorumReadsTest {
 
   /** Gives its window. */
   private static long publishLargeResult(Simulation world, String session) {
+    // At a window's very start, a node whose time lags by a millisecond has not opened the next.
+    world.scheduler.runFor(Math.max(0, 200 - world.scheduler.timeOfDayMs() % 1000));
     long window = world.plan.layout().windowOf(world.scheduler.timeOfDayMs()) + 1;
     long timeMs = world.plan.layout().endOf(window) - 1;
     Source source = new Source(world, "odd", session, 0);
