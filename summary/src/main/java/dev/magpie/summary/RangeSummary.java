@@ -11,7 +11,11 @@ import dev.magpie.summary.wire.Envelope;
 import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -21,8 +25,8 @@ import java.util.function.ToIntFunction;
  * The counts and latencies of consecutive windows. Immutable.
  *
  * <p>Invariant: both summaries cover each event of those windows exactly once, apart from the
- * {@link #gaps}, and no other. It starts with one window's root; {@link #fold} keeps it, as the
- * only way to combine ranges.
+ * {@link #gaps}, and no other. It starts with one window's root; {@link #fold} and {@link
+ * #interleave} keep it, as the only ways to combine ranges.
  *
  * <p>The summaries are held as bytes, a fifth of their size as objects, and are decoded only for
  * the merge or the question that needs them.
@@ -63,6 +67,15 @@ public final class RangeSummary {
 
     public Gap(long from, long to, ShardSet shards) {
       this(from, to, shards, false);
+    }
+
+    /** Whether the windows lack a summary, and not only some shards. */
+    public boolean whole() {
+      return shards.size() == 0;
+    }
+
+    private Gap within(long first, long last) {
+      return new Gap(Math.max(from, first), Math.min(to, last), shards, lost);
     }
   }
 
@@ -153,7 +166,11 @@ public final class RangeSummary {
    *     the last of the one before. So no window can count twice, or be passed over in silence
    */
   public static RangeSummary fold(List<RangeSummary> parts, FoldSettings settings) {
-    List<Gap> gaps = gapsOf(parts);
+    return fold(parts, gapsOf(parts), settings);
+  }
+
+  private static RangeSummary fold(
+      List<RangeSummary> parts, List<Gap> gaps, FoldSettings settings) {
     if (parts.size() == 1) {
       return parts.get(0);
     }
@@ -161,10 +178,15 @@ public final class RangeSummary {
     long unpackedBytes = MAX_UNPACKED_BYTES / parts.size();
     int below = parts.stream().mapToInt(part -> part.folds).max().orElseThrow();
     List<Run> cutShort = new ArrayList<>();
-    parts.forEach(part -> extendRuns(cutShort, part.cutShort));
+    extendRuns(
+        cutShort,
+        parts.stream()
+            .flatMap(part -> part.cutShort.stream())
+            .sorted(Comparator.comparingLong(Run::from))
+            .toList());
     return encode(
-        parts.get(0).from,
-        parts.get(parts.size() - 1).to,
+        parts.stream().mapToLong(part -> part.from).min().orElseThrow(),
+        parts.stream().mapToLong(part -> part.to).max().orElseThrow(),
         gaps,
         List.copyOf(cutShort),
         parts.stream().mapToLong(part -> part.redated).sum(),
@@ -184,6 +206,78 @@ public final class RangeSummary {
                     RegionLatencies.mergeWithin(inputs, rankErrorAfter(below + share)),
                 Contribution.MAX_UNPACKED_BYTES)
             .root());
+  }
+
+  /**
+   * As {@link #fold}, for parts in any order, which may also lie in each other's gaps.
+   *
+   * @throws IllegalArgumentException unless there are parts, no two have a summary of the same
+   *     window, and each window between the first and the last lies in the range of one
+   */
+  public static RangeSummary interleave(List<RangeSummary> parts, FoldSettings settings) {
+    if (parts.isEmpty()) {
+      throw new IllegalArgumentException("there is nothing to fold");
+    }
+    // From one edge to the next, no part changes what it says of its windows.
+    NavigableSet<Long> edges = new TreeSet<>();
+    for (RangeSummary part : parts) {
+      edges.addAll(List.of(part.from, part.to + 1));
+      part.gaps.forEach(gap -> edges.addAll(List.of(gap.from, gap.to + 1)));
+    }
+    List<Gap> gaps = new ArrayList<>();
+    long next = edges.first();
+    for (long end : edges.tailSet(next, false)) {
+      long first = next;
+      gapAt(first, parts).ifPresent(gap -> extend(gaps, List.of(gap.within(first, end - 1))));
+      next = end;
+    }
+    return fold(parts, List.copyOf(gaps), settings);
+  }
+
+  /** What the part with this window's summary lacks of it, or else why no part has one. */
+  private static Optional<Gap> gapAt(long window, List<RangeSummary> parts) {
+    List<Optional<Gap>> said =
+        parts.stream()
+            .filter(part -> part.from <= window && window <= part.to)
+            .map(
+                part ->
+                    part.gaps.stream()
+                        .filter(gap -> gap.from <= window && window <= gap.to)
+                        .findFirst())
+            .toList();
+    List<Optional<Gap>> covering =
+        said.stream().filter(gap -> gap.filter(Gap::whole).isEmpty()).toList();
+    if (said.isEmpty() || covering.size() > 1) {
+      throw new IllegalArgumentException("window " + window + " must be in exactly one part");
+    }
+    return (covering.isEmpty() ? said : covering).get(0);
+  }
+
+  /**
+   * The same for a range that ends before this window. The caller must know that none of the events
+   * lies in the windows that are left out, since the summary cannot tell.
+   */
+  public RangeSummary withoutIdleWindowsFrom(long end) {
+    if (end <= from) {
+      throw new IllegalArgumentException("no window would be left of " + this);
+    }
+    long last = Math.min(to, end - 1);
+    return new RangeSummary(
+        from,
+        last,
+        gaps.stream().filter(gap -> gap.from <= last).map(gap -> gap.within(from, last)).toList(),
+        cutShort.stream()
+            .filter(run -> run.from <= last)
+            .map(run -> new Run(run.from, Math.min(run.to, last)))
+            .toList(),
+        events,
+        redated,
+        sampled,
+        failures,
+        limits,
+        folds,
+        counters,
+        latencies);
   }
 
   /** Adds gaps that follow those in the list, and joins neighbours that lack the same. */
