@@ -11,11 +11,14 @@ import org.jspecify.annotations.Nullable;
  * sends its pieces in order. Readers see nothing of it until it is done.
  *
  * @param firstWindow the cluster's own first window. Only earlier ones can be restored.
- * @param plan absent if no restore has begun
- * @param stored how many of the plan's pieces are durable
+ * @param plan absent if no restore has begun, and in the answer to a piece until all is done
+ * @param stored how many of the plan's entries are durable
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolean done) {
+  /** From this format on, a cluster takes pieces in slices, and plans of over 10,000 runs. */
+  public static final int SLICES_FORMAT = 10;
+
   /** In the order in which they expire, which is also their order in a plan. */
   public enum Kind {
     @JsonProperty("summaries")
@@ -26,12 +29,43 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
     HISTORY
   }
 
-  /** So many pieces, end to end, of which each covers so many windows. */
-  public record Run(Kind kind, long from, int windows, int pieces) {
+  /**
+   * So many pieces, end to end, of which each covers so many windows.
+   *
+   * @param slices unless it is 0, each piece is sent in its stored form, cut into so many entries
+   */
+  public record Run(
+      Kind kind,
+      long from,
+      int windows,
+      int pieces,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int slices) {
+    private static final int MAX_SLICES = 1024;
+
     public Run {
       if (kind == null || from < 0 || from > 1L << 53 || windows < 1 || pieces < 1) {
         throw Refusal.invalid("runs", "must each have a kind, a start, windows and pieces");
       }
+      if (slices < 0 || slices > MAX_SLICES) {
+        throw Refusal.invalid("slices", "must be 0 to " + MAX_SLICES);
+      }
+    }
+
+    public Run(Kind kind, long from, int windows, int pieces) {
+      this(kind, from, windows, pieces, 0);
+    }
+
+    public Run inSlices(int count) {
+      return new Run(kind, from, windows, pieces, count);
+    }
+
+    public int entriesPerPiece() {
+      return Math.max(1, slices);
+    }
+
+    /** How many requests it takes, and so how many entries of the cluster's log. */
+    public long entries() {
+      return (long) pieces * entriesPerPiece();
     }
 
     /** The first window after it. */
@@ -59,7 +93,7 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
   public record Plan(
       String backup, long windowMs, StoredSummary.@Nullable Shape shape, List<Run> runs) {
     /** A plan lies in one document of the metadata. */
-    public static final int MAX_RUNS = 10_000;
+    public static final int MAX_RUNS = 100_000;
 
     // Not compact, since NullAway would not see that the shape may be null.
     public Plan(String backup, long windowMs, StoredSummary.@Nullable Shape shape, List<Run> runs) {
@@ -72,28 +106,37 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
       this.runs = List.copyOf(runs);
     }
 
-    public long pieces() {
-      return runs.stream().mapToLong(Run::pieces).sum();
+    public long entries() {
+      return runs.stream().mapToLong(Run::entries).sum();
     }
 
     public long from() {
       return runs.stream().mapToLong(Run::from).min().orElseThrow();
     }
 
-    /** The piece at this place, as a run of one. */
-    public Run pieceAt(long index) {
+    public Entry entryAt(long index) {
       long rest = index;
       for (Run run : runs) {
-        if (rest >= 0 && rest < run.pieces()) {
-          return run.pieceAt(rest);
+        if (rest >= 0 && rest < run.entries()) {
+          int each = run.entriesPerPiece();
+          return new Entry(run.pieceAt(rest / each), (int) (rest % each), run.slices());
         }
-        rest -= run.pieces();
+        rest -= run.entries();
       }
-      throw Refusal.invalid("index", "must be that of one of the plan's " + pieces() + " pieces");
+      throw Refusal.invalid("index", "must be that of one of the plan's " + entries() + " pieces");
     }
   }
 
-  /** It has either the exact text of each window's result, or one summary of all its windows. */
+  /** What one request brings: a piece, as a run of one, or with {@code slices} one slice of it. */
+  public record Entry(Run piece, int slice, int slices) {}
+
+  /**
+   * It has the exact text of each window's result, or one summary of all its windows, or a slice.
+   */
   public record Piece(
-      String backup, long index, @Nullable List<String> results, byte @Nullable [] summary) {}
+      String backup,
+      long index,
+      @Nullable List<String> results,
+      byte @Nullable [] summary,
+      byte @Nullable [] slice) {}
 }

@@ -4,24 +4,19 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.magpie.cli.backup.BackupFolder.Part;
-import dev.magpie.cli.backup.ResultCopier.Page;
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Restore.Kind;
-import dev.magpie.protocol.Restore.Run;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +26,7 @@ import picocli.CommandLine.Option;
     name = "backup",
     description = {
       "Copies a running cluster's results and summaries to a folder.",
-      "Run again, it checks the folder and adds what is new. Events are not copied."
+      "Run again, it checks the folder and adds what it lacks. Events are not copied."
     },
     footer = "  magpie backup --to /backups/magpie")
 @SuppressWarnings("NullAway.Init")
@@ -64,81 +59,48 @@ public final class BackupCommand implements Callable<Integer> {
           BackupFolder.existsIn(folder)
               ? BackupFolder.open(folder)
               : BackupFolder.create(folder, cluster.clusterId(), windowMs);
-      List<String> damage;
+      Fetcher fetcher = new Fetcher(cluster);
+      Holdings held;
       try (Activity activity = new Activity("Backing up")) {
-        Map<Part, String> damaged = backup.damage();
-        if (!isOf(backup, damaged.keySet(), cluster, windowMs, last)) {
+        backup.check();
+        if (!isOf(backup, cluster, windowMs, last)) {
           throw new IllegalArgumentException(
               folder + " holds the backup of another cluster; give this one a folder of its own");
         }
-        copyResults(cluster, backup, last, activity);
-        SummaryCopier summaries = new SummaryCopier(cluster, backup, activity);
-        summaries.copyThrough(last);
-        damaged.keySet().retainAll(Set.copyOf(backup.contents().parts()));
-        damage = mend(backup, damaged, cluster, summaries);
+        ResultCopier.copy(cluster, fetcher, backup, activity, last + 1);
+        new SummaryCopier(cluster, fetcher, backup, activity, last + 1).copy();
+        held = backup.holdings();
+        backup.removeIf(held::canDoWithout);
         backup.markFinished();
       }
-      Coverage all =
-          Coverage.of(backup.contents().parts().stream().map(Part::run).toList(), last + 1);
+      Coverage all = Coverage.of(held, last + 1);
       json.print(all, folder + " holds " + all.describe(windowMs));
-      if (!damage.isEmpty()) {
-        throw new IOException(
-            String.join("\n", damage)
-                + "\nThe cluster no longer has that. Put it back from a copy, or restore with --skip-damaged.");
+      List<String> faults = new ArrayList<>(fetcher.describeFailures(held));
+      if (!backup.damage().isEmpty()) {
+        faults.addAll(backup.damage().values());
+        faults.add(
+            "The cluster did not give all of that again. Put it back from a copy, or restore with --skip-damaged.");
+      }
+      if (!faults.isEmpty()) {
+        throw new IOException(String.join("\n", faults));
       }
     }
     return 0;
   }
 
-  /** Fetches damaged files again, and says what is wrong with those that cannot be had. */
-  private static List<String> mend(
-      BackupFolder backup, Map<Part, String> damaged, ClusterApi cluster, SummaryCopier summaries)
-      throws IOException, InterruptedException {
-    List<String> left = new ArrayList<>();
-    for (Map.Entry<Part, String> damage : damaged.entrySet()) {
-      Run file = damage.getKey().run();
-      List<String> lines =
-          file.kind() == Kind.RESULTS
-              ? ResultCopier.readAll(cluster, file.from(), file.end() - 1)
-              : summaries.linesOf(file);
-      if (!backup.mend(damage.getKey(), lines)) {
-        left.add(damage.getValue());
-      }
-    }
-    return left;
-  }
-
   /** A copy of a cluster has its id, and an old cluster tells none, so a result is compared too. */
-  private static boolean isOf(
-      BackupFolder backup, Set<Part> damaged, ClusterApi cluster, long windowMs, long last)
+  private static boolean isOf(BackupFolder backup, ClusterApi cluster, long windowMs, long last)
       throws IOException, InterruptedException {
     if (!Objects.equals(backup.contents().clusterId(), cluster.clusterId())
         || backup.contents().windowMs() != windowMs) {
       return false;
     }
-    List<Run> runs = new ArrayList<>(backup.runsOf(Kind.RESULTS));
-    damaged.forEach(part -> runs.remove(part.run()));
-    if (runs.isEmpty()) {
+    Holdings held = backup.holdings();
+    if (held.covered(Kind.RESULTS).isEmpty()) {
       return true;
     }
-    Run newest = runs.get(runs.size() - 1);
-    long window = newest.end() - 1;
-    String saved = backup.linesOf(newest).get(newest.pieces() - 1);
+    long window = held.covered(Kind.RESULTS).span().upperEndpoint() - 1;
+    String saved = backup.lineAt(held.fileOf(Kind.RESULTS, window), window);
     return window <= last && ResultCopier.mayHavePublished(cluster, window, saved);
-  }
-
-  private static void copyResults(
-      ClusterApi cluster, BackupFolder backup, long last, Activity activity)
-      throws IOException, InterruptedException {
-    try (PartWriter files = new PartWriter(backup, Kind.RESULTS)) {
-      for (long next = backup.endOf(Kind.RESULTS); next <= last; ) {
-        Page page = ResultCopier.read(cluster, next, last);
-        next = page.from();
-        for (String result : page.results()) {
-          files.add(next++, 1, result);
-        }
-        activity.update("Backing up results: " + (last + 1 - next) + " to go");
-      }
-    }
   }
 }

@@ -1,57 +1,47 @@
 package dev.magpie.cli.backup;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import dev.magpie.protocol.Restore.Kind;
-import dev.magpie.protocol.Restore.Run;
 import dev.magpie.protocol.Rollup.Windows;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * What a backup holds, or a restore has brought over.
  *
+ * @param summaries those of windows and those of hours
  * @param lost the windows after the first result that have none
+ * @param withoutSummaries the windows that have a result, but that rollups will lack
  */
-record Coverage(long results, long summaries, List<Windows> windows, List<Windows> lost) {
+record Coverage(
+    long results,
+    long summaries,
+    List<Windows> windows,
+    List<Windows> lost,
+    List<Windows> withoutSummaries) {
   /** Windows between the last result and {@code end} count as lost too. */
-  static Coverage of(List<Run> runs, long end) {
-    List<Windows> windows = new ArrayList<>();
-    long results = 0;
-    long summaries = 0;
-    for (Run run : runs) {
-      if (run.kind() != Kind.RESULTS) {
-        summaries += run.pieces();
-        continue;
-      }
-      results += run.end() - run.from();
-      int last = windows.size() - 1;
-      boolean continues = last >= 0 && windows.get(last).to() + 1 == run.from();
-      windows.add(new Windows(continues ? windows.remove(last).from() : run.from(), run.end() - 1));
-    }
-    List<Windows> lost = new ArrayList<>();
-    for (int i = 0; i < windows.size(); i++) {
-      long next = i + 1 < windows.size() ? windows.get(i + 1).from() : end;
-      if (windows.get(i).to() + 1 < next) {
-        lost.add(new Windows(windows.get(i).to() + 1, next - 1));
-      }
-    }
-    return new Coverage(results, summaries, windows, lost);
+  static Coverage of(Holdings held, long end) {
+    RangeSet<Long> results = held.covered(Kind.RESULTS);
+    long first = results.isEmpty() ? end : Math.min(end, results.span().lowerEndpoint());
+    return new Coverage(
+        WindowSets.sizeOf(results),
+        held.summaryCount(),
+        WindowSets.listOf(results),
+        WindowSets.listOf(WindowSets.minus(Range.closedOpen(first, end), results)),
+        WindowSets.listOf(WindowSets.minus(results, held.summarized())));
   }
 
   String describe(long windowMs) {
-    StringBuilder text =
-        new StringBuilder("%,d results and %,d summaries.\n".formatted(results, summaries));
-    windows.forEach(run -> text.append("  Results: ").append(describe(run, windowMs)));
-    lost.forEach(run -> text.append("  Lost:    ").append(describe(run, windowMs)));
-    return text.toString();
+    return "%,d results and %,d summaries.\n".formatted(results, summaries)
+        + linesOf("Results: ", windows, windowMs)
+        + linesOf("Lost:    ", lost, windowMs)
+        + linesOf("Without summaries: ", withoutSummaries, windowMs);
   }
 
-  private static String describe(Windows run, long windowMs) {
-    return "%s to %s (windows %d to %d)\n"
-        .formatted(
-            Instant.ofEpochMilli(run.from() * windowMs),
-            Instant.ofEpochMilli((run.to() + 1) * windowMs),
-            run.from(),
-            run.to());
+  private static String linesOf(String label, List<Windows> runs, long windowMs) {
+    return runs.stream()
+        .map(run -> "  " + label + WindowSets.describe(run, windowMs) + "\n")
+        .collect(Collectors.joining());
   }
 }

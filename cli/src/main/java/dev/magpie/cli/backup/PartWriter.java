@@ -1,9 +1,11 @@
 package dev.magpie.cli.backup;
 
+import com.google.common.collect.Range;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 
 /** Gathers lines of one kind into files. A file ends at a gap, or when it is large enough. */
@@ -20,6 +22,11 @@ final class PartWriter implements AutoCloseable {
   PartWriter(BackupFolder backup, Kind kind) {
     this.backup = backup;
     this.kind = kind;
+  }
+
+  void add(Range<Long> span, byte[] summary) throws IOException {
+    int length = Math.toIntExact(span.upperEndpoint() - span.lowerEndpoint());
+    add(span.lowerEndpoint(), length, Base64.getEncoder().encodeToString(summary));
   }
 
   void add(long window, int length, String line) throws IOException {

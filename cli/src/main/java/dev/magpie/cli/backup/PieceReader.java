@@ -1,81 +1,123 @@
 package dev.magpie.cli.backup;
 
+import static dev.magpie.cli.backup.WindowSets.minus;
+import static dev.magpie.cli.backup.WindowSets.spanOf;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.magpie.cli.backup.BackupFolder.Part;
+import dev.magpie.cli.backup.Holdings.HourLine;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
+import dev.magpie.server.pipeline.restore.PackedResults;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.RangeSummary;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
-/** Makes the pieces that {@link RestorePlanner} planned. It keeps one file in memory. */
+/** Makes the pieces that {@link RestorePlanner} planned from a backup's lines. */
 final class PieceReader {
-  private record Line(Run file, int number) {}
+  private interface Source {
+    RangeSummary summaryOf(Range<Long> windows) throws IOException;
+  }
 
   private static final int FOLDED_AT_ONCE = 8;
 
   private final BackupFolder backup;
-  private final List<Part> usable;
+  private final Holdings held;
   private final FoldSettings settings;
-  private @Nullable Run openFile;
-  private List<String> openLines = List.of();
 
-  PieceReader(BackupFolder backup, List<Part> usable, FoldSettings settings) {
-    this.usable = usable;
+  // A piece is made once to measure it, and again for each request unless it is still here.
+  private final Cache<Run, byte[]> made =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
+          .<Run, byte[]>weigher((piece, bytes) -> bytes.length)
+          .build();
+
+  PieceReader(BackupFolder backup, Holdings held, FoldSettings settings) {
     this.backup = backup;
+    this.held = held;
     this.settings = settings;
   }
 
-  List<String> resultsOf(Run piece) throws IOException {
+  List<String> resultsOf(Range<Long> windows) throws IOException {
     List<String> results = new ArrayList<>();
-    for (Line line : linesWithin(piece, Kind.RESULTS)) {
-      results.add(read(line));
+    for (long window = windows.lowerEndpoint(); window < windows.upperEndpoint(); window++) {
+      results.add(backup.lineAt(held.fileOf(Kind.RESULTS, window), window));
     }
     return results;
   }
 
-  byte[] summaryOf(Run piece) throws IOException {
-    List<Line> lines = linesWithin(piece, piece.kind());
-    return fold(lines.isEmpty() ? linesWithin(piece, Kind.SUMMARIES) : lines).toBytes();
+  /** A piece as the cluster stores it. The same files always give the same bytes. */
+  byte[] bytesOf(Run piece) throws IOException {
+    byte[] bytes = made.getIfPresent(piece);
+    if (bytes == null) {
+      bytes =
+          switch (piece.kind()) {
+            case RESULTS -> PackedResults.pack(resultsOf(spanOf(piece)));
+            case SUMMARIES -> ofWindows(spanOf(piece)).toBytes();
+            case HISTORY -> ofHours(spanOf(piece)).toBytes();
+          };
+      made.put(piece, bytes);
+    }
+    return bytes;
   }
 
-  private RangeSummary fold(List<Line> lines) throws IOException {
-    if (lines.size() == 1) {
-      return RangeSummary.fromBytes(Base64.getDecoder().decode(read(lines.get(0))));
-    }
+  /** For one of {@link Holdings#hourSpans}: the history's lines, and the windows that they lack. */
+  RangeSummary ofHour(Range<Long> span) throws IOException {
     List<RangeSummary> parts = new ArrayList<>();
-    for (List<Line> some : Lists.partition(lines, (lines.size() - 1) / FOLDED_AT_ONCE + 1)) {
-      parts.add(fold(some));
-    }
-    return SummaryWriter.fit(RangeSummary.fold(parts, settings));
-  }
-
-  private List<Line> linesWithin(Run piece, Kind kind) {
-    List<Line> lines = new ArrayList<>();
-    for (Part part : usable) {
-      Run file = part.run();
-      if (file.kind() == kind && file.from() < piece.end() && piece.from() < file.end()) {
-        List<Run> all = file.eachPiece();
-        for (int number = 0; number < all.size(); number++) {
-          if (piece.from() <= all.get(number).from() && all.get(number).end() <= piece.end()) {
-            lines.add(new Line(file, number));
-          }
-        }
+    RangeSet<Long> single = TreeRangeSet.create(held.summarySpans().subRangeSet(span));
+    for (HourLine line : held.bestHourLinesAt(span.lowerEndpoint())) {
+      if (span.encloses(line.span())) {
+        parts.add(
+            backup
+                .summaryAt(line.file(), line.span().lowerEndpoint())
+                .withoutIdleWindowsFrom(line.span().upperEndpoint()));
+        single.removeAll(line.covered());
+        single.removeAll(minus(line.span(), held.covered(Kind.SUMMARIES)));
       }
     }
-    return lines;
+    for (Range<Long> windows : single.asRanges()) {
+      parts.add(ofWindows(windows));
+    }
+    return SummaryWriter.fit(RangeSummary.interleave(parts, settings));
   }
 
-  private String read(Line line) throws IOException {
-    if (!line.file().equals(openFile)) {
-      openLines = backup.linesOf(line.file());
-      openFile = line.file();
+  private RangeSummary ofHours(Range<Long> span) throws IOException {
+    return fold(
+        WindowSets.hoursOf(ImmutableRangeSet.of(span), held.windowMs()),
+        hour -> ofHour(hour.intersection(span)));
+  }
+
+  private RangeSummary ofWindows(Range<Long> span) throws IOException {
+    return fold(
+        LongStream.range(span.lowerEndpoint(), span.upperEndpoint())
+            .mapToObj(WindowSets::spanOf)
+            .toList(),
+        one -> {
+          Part file = held.fileOf(Kind.SUMMARIES, one.lowerEndpoint());
+          return backup.summaryAt(file, one.lowerEndpoint());
+        });
+  }
+
+  private RangeSummary fold(List<Range<Long>> ranges, Source source) throws IOException {
+    if (ranges.size() == 1) {
+      return source.summaryOf(ranges.get(0));
     }
-    return openLines.get(line.number());
+    List<RangeSummary> parts = new ArrayList<>();
+    for (List<Range<Long>> some :
+        Lists.partition(ranges, (ranges.size() - 1) / FOLDED_AT_ONCE + 1)) {
+      parts.add(fold(some, source));
+    }
+    return SummaryWriter.fit(RangeSummary.fold(parts, settings));
   }
 }

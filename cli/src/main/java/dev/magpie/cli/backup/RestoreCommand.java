@@ -1,14 +1,16 @@
 package dev.magpie.cli.backup;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.RangeSet;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.magpie.cli.backup.BackupFolder.Contents;
 import dev.magpie.cli.backup.BackupFolder.Part;
-import dev.magpie.cli.backup.ResultCopier.Page;
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.options.UrlOption;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Restore;
 import dev.magpie.protocol.Restore.Kind;
@@ -16,11 +18,15 @@ import dev.magpie.protocol.Restore.Piece;
 import dev.magpie.protocol.Restore.Plan;
 import dev.magpie.protocol.Restore.Run;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.pipeline.restore.PackedResults;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +36,7 @@ import picocli.CommandLine.Option;
     name = "restore",
     description = {
       "Gives a running cluster a backup's windows from before its own first.",
-      "It checks the backup first, and reads every result back afterwards.",
+      "It checks the backup first, and reads every result and hour back..",
       "If it is interrupted, run it again. A cluster takes only one backup."
     },
     footer = "  magpie restore --from /backups/magpie")
@@ -62,9 +68,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   // Saves what is left of a damaged backup. Off, since a cluster takes only one restore, and a copy
   // of the file may exist. See journal/backup.md.
-  @Option(
-      names = "--skip-damaged",
-      description = "Goes on without files that are damaged or missing.")
+  @Option(names = "--skip-damaged", description = "Goes on without what is damaged or missing.")
   private boolean skipDamaged;
 
   @Override
@@ -72,103 +76,141 @@ public final class RestoreCommand implements Callable<Integer> {
     BackupFolder backup = BackupFolder.open(folder);
     Outcome outcome;
     try (Activity activity = new Activity("Checking the backup")) {
-      List<Part> parts = usablePartsOf(backup);
+      Map<Part, RangeSet<Long>> files = usableFilesOf(backup);
       ClusterApi cluster = url.discover();
-      PieceReader pieces =
-          new PieceReader(backup, parts, Context.foldSettings(cluster.read(NodeApi::settings)));
+      ClusterStatus status = cluster.read(NodeApi::joinedStatus);
       long firstWindow =
           Json.read(cluster.read(node -> node.get(PATH)), Restore.class).firstWindow();
-      Plan plan = planOf(backup, parts, firstWindow);
+      Cutover cutover = Cutover.at(firstWindow, backup, files);
+      refuseLossAt(cutover);
+      Holdings held = cutover.held();
+      PieceReader pieces =
+          new PieceReader(
+              backup, held, Context.foldSettings(Objects.requireNonNull(status.settings())));
+      boolean takesSlices = Objects.requireNonNullElse(status.format(), 0) >= Restore.SLICES_FORMAT;
+      Plan plan = planOf(backup.contents(), runsOf(files, held, firstWindow), pieces, takesSlices);
 
       Restore progress = send(cluster, "PUT", plan);
       while (!progress.done()) {
-        activity.update("Restoring: " + progress.stored() + " of " + plan.pieces() + " pieces");
+        activity.update("Restoring: " + progress.stored() + " of " + plan.entries() + " pieces");
         progress = send(cluster, "POST", pieceAt(progress.stored(), plan, pieces));
       }
-      activity.update("Reading the results back");
-      for (Run run : plan.runs()) {
-        if (run.kind() == Kind.RESULTS) {
-          compare(cluster, run, pieces);
-        }
+      if (!plan.equals(progress.plan())) {
+        throw new IOException("another restore has replaced this one, and has ended");
       }
-      outcome =
-          new Outcome(
-              Coverage.of(plan.runs(), firstWindow), eventsFrom(firstWindow, backup, parts));
+      activity.update("Reading it back");
+      ReadBack.results(cluster, held, pieces);
+      ReadBack.hours(cluster, held);
+      outcome = new Outcome(Coverage.of(held, firstWindow), cutover.eventsLeftOut());
     }
     json.print(outcome, outcome.describe(backup.contents().windowMs()));
     return 0;
   }
 
-  private List<Part> usablePartsOf(BackupFolder backup) throws IOException {
+  private Map<Part, RangeSet<Long>> usableFilesOf(BackupFolder backup) throws IOException {
     if (!backup.contents().finished() && !skipDamaged) {
       throw new IllegalArgumentException(
           "this backup was interrupted; run it again, or give --skip-damaged to restore what it has");
     }
-    List<Part> wanted =
-        backup.contents().parts().stream()
-            .filter(part -> !resultsOnly || part.run().kind() == Kind.RESULTS)
-            .toList();
-    Map<Part, String> damage = backup.damage();
-    damage.keySet().retainAll(Set.copyOf(wanted));
+    backup.check();
+    Holdings held = backup.holdings();
+    List<String> damage = new ArrayList<>();
+    backup
+        .damage()
+        .forEach(
+            (file, fault) -> {
+              if (isWanted(file) && !held.canDoWithout(file, backup.coveredBy(file))) {
+                damage.add(fault);
+              }
+            });
     if (!damage.isEmpty() && !skipDamaged) {
       throw new IllegalArgumentException(
-          String.join("\n", damage.values())
+          String.join("\n", damage)
               + "\nPut that back from a copy, back up again, or give --skip-damaged to do without it.");
     }
-    return wanted.stream().filter(part -> !damage.containsKey(part)).toList();
+    Map<Part, RangeSet<Long>> files = backup.soundFiles();
+    files.keySet().removeIf(file -> !isWanted(file));
+    return files;
   }
 
-  /** The events that went to the old cluster after the new one had begun. */
-  private static long eventsFrom(long firstWindow, BackupFolder backup, List<Part> parts)
-      throws IOException {
-    long events = 0;
-    for (Part part : parts) {
-      if (part.run().kind() == Kind.RESULTS && part.run().end() > firstWindow) {
-        for (String line : backup.linesOf(part.run())) {
-          JsonNode result = Json.MAPPER.readTree(line);
-          events +=
-              result.path("window").asLong() < firstWindow ? 0 : result.path("events").asLong();
-        }
-      }
+  private boolean isWanted(Part file) {
+    return !resultsOnly || file.run().kind() == Kind.RESULTS;
+  }
+
+  private void refuseLossAt(Cutover cutover) {
+    if (!cutover.inseparable().isEmpty() && !skipDamaged) {
+      throw new IllegalArgumentException(
+          "rollups would lack %s. The backup has that only in an hour's summary, mixed with events that cannot be restored.\nUse a copy of the backup from within a day of that hour, or give --skip-damaged to do without it."
+              .formatted(WindowSets.describe(cutover.inseparable(), cutover.held().windowMs())));
     }
-    return events;
   }
 
-  private Plan planOf(BackupFolder backup, List<Part> parts, long firstWindow) {
-    Contents contents = backup.contents();
-    List<Run> runs = RestorePlanner.plan(parts, contents.windowMs(), firstWindow);
+  private static List<Run> runsOf(
+      Map<Part, RangeSet<Long>> files, Holdings held, long firstWindow) {
+    int longestResult =
+        files.keySet().stream()
+            .filter(file -> file.run().kind() == Kind.RESULTS)
+            .mapToInt(Part::longestLine)
+            .max()
+            .orElse(1);
+    List<Run> runs = RestorePlanner.plan(held, longestResult, firstWindow);
     if (runs.isEmpty()) {
       throw new IllegalArgumentException(
           "the backup has no window from before this cluster's first, %d, and a restore never replaces a published one"
               .formatted(firstWindow));
     }
+    return runs;
+  }
+
+  /**
+   * Makes every piece once before any is sent. Their sizes decide which runs go in slices, and
+   * their digest names the plan, so that no other restore can pass for this one.
+   */
+  private Plan planOf(Contents contents, List<Run> runs, PieceReader pieces, boolean takesSlices)
+      throws IOException {
+    Hasher digest = Hashing.sha256().newHasher();
+    List<Run> sized = new ArrayList<>();
+    for (Run run : runs) {
+      int largest = 0;
+      boolean fitsRequests = true;
+      for (Run piece : run.eachPiece()) {
+        byte[] bytes = pieces.bytesOf(piece);
+        digest.putInt(bytes.length).putBytes(bytes);
+        largest = Math.max(largest, bytes.length);
+        int sent = run.kind() == Kind.RESULTS ? PackedResults.lengthOf(bytes) : bytes.length;
+        fitsRequests &= sent <= RestorePlanner.REQUEST_BYTES;
+      }
+      if (!takesSlices && largest > LogStore.MAX_ENTRY_BYTES) {
+        throw new IllegalArgumentException(
+            "this backup has summaries of over 4 MiB; upgrade the cluster, and run magpie upgrade --finalize first");
+      }
+      int slices = (largest - 1) / RestorePlanner.REQUEST_BYTES + 1;
+      sized.add(takesSlices && !fitsRequests ? run.inSlices(slices) : run);
+    }
     return new Plan(
-        backup.digest(), contents.windowMs(), resultsOnly ? null : contents.shape(), runs);
+        digest.putBytes(Json.toBytes(sized)).hash().toString(),
+        contents.windowMs(),
+        resultsOnly ? null : contents.shape(),
+        sized);
   }
 
   private static Piece pieceAt(long index, Plan plan, PieceReader pieces) throws IOException {
-    Run piece = plan.pieceAt(index);
+    Restore.Entry entry = plan.entryAt(index);
+    Run piece = entry.piece();
+    if (entry.slices() > 0) {
+      byte[] whole = pieces.bytesOf(piece);
+      int from = (int) ((long) whole.length * entry.slice() / entry.slices());
+      int end = (int) (whole.length * (entry.slice() + 1L) / entry.slices());
+      return new Piece(plan.backup(), index, null, null, Arrays.copyOfRange(whole, from, end));
+    }
     return piece.kind() == Kind.RESULTS
-        ? new Piece(plan.backup(), index, pieces.resultsOf(piece), null)
-        : new Piece(plan.backup(), index, null, pieces.summaryOf(piece));
+        ? new Piece(plan.backup(), index, pieces.resultsOf(WindowSets.spanOf(piece)), null, null)
+        : new Piece(plan.backup(), index, null, pieces.bytesOf(piece), null);
   }
 
   private static Restore send(ClusterApi cluster, String method, Object body)
       throws IOException, InterruptedException {
     byte[] request = Json.toBytes(body);
     return Json.read(cluster.read(node -> node.send(method, PATH, request)), Restore.class);
-  }
-
-  private static void compare(ClusterApi cluster, Run run, PieceReader pieces)
-      throws IOException, InterruptedException {
-    for (long next = run.from(); next < run.end(); ) {
-      Page page = ResultCopier.read(cluster, next, run.end() - 1);
-      int count = page.results().size();
-      if (page.from() != next
-          || !pieces.resultsOf(new Run(Kind.RESULTS, next, count, 1)).equals(page.results())) {
-        throw new IOException("the cluster does not give back the results from window " + next);
-      }
-      next = page.end();
-    }
   }
 }

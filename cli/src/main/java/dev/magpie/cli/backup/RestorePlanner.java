@@ -1,6 +1,7 @@
 package dev.magpie.cli.backup;
 
-import dev.magpie.cli.backup.BackupFolder.Part;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
 import dev.magpie.server.pipeline.rollup.Hours;
@@ -13,64 +14,62 @@ import java.util.function.LongUnaryOperator;
  * that line up with the new cluster's charts, so that a long range takes few reads.
  */
 final class RestorePlanner {
-  private static final int PIECE_CHARACTERS = 512 << 10;
+  /** In Base64 or as escaped text, this fits a request to the smallest node. */
+  static final int REQUEST_BYTES = 512 << 10;
+
   private static final List<Integer> BLOCK_WINDOWS = List.of(8, 64, 512);
   private static final List<Integer> PERIOD_HOURS = List.of(6, 24, 8 * 24);
 
   private RestorePlanner() {}
 
-  /** Leaves out all from the new cluster's first window on. */
-  static List<Run> plan(List<Part> parts, long windowMs, long firstWindow) {
-    Hours clock = new Hours(windowMs, 0);
-    List<Run> windows = linesOf(parts, Kind.SUMMARIES, firstWindow);
-    List<Run> hours = linesOf(parts, Kind.HISTORY, firstWindow);
-
+  /** The holdings must end by the new cluster's first window. */
+  static List<Run> plan(Holdings held, int longestResult, long firstWindow) {
+    List<Run> windows = cut(held.summarySpans(), Kind.SUMMARIES, 1);
     List<Run> pieces = new ArrayList<>(windows);
     for (int length : BLOCK_WINDOWS) {
-      pieces.addAll(
-          join(windows, Kind.SUMMARIES, 2, window -> Math.floorDiv(window - firstWindow, length)));
+      pieces.addAll(join(windows, window -> Math.floorDiv(window - firstWindow, length)));
     }
-    int longestResult =
-        parts.stream()
-            .filter(part -> part.run().kind() == Kind.RESULTS)
-            .mapToInt(Part::longestLine)
-            .max()
-            .orElse(1);
-    long each = Math.max(1, PIECE_CHARACTERS / longestResult);
-    List<Run> results = linesOf(parts, Kind.RESULTS, firstWindow);
-    pieces.addAll(join(results, Kind.RESULTS, 1, window -> window / each));
+
+    int each = Math.max(1, REQUEST_BYTES / longestResult);
+    pieces.addAll(cut(held.covered(Kind.RESULTS), Kind.RESULTS, each));
+
+    // These cover every window that has a summary, and so outlive those.
+    List<Run> hours = held.hourSpans().stream().map(span -> pieceOf(Kind.HISTORY, span)).toList();
     pieces.addAll(hours);
+    Hours clock = new Hours(held.windowMs(), 0);
     for (int length : PERIOD_HOURS) {
-      pieces.addAll(join(hours, Kind.HISTORY, 2, window -> clock.hourOf(window) / length));
+      pieces.addAll(join(hours, window -> clock.hourOf(window) / length));
     }
-    // The last hour is not whole, and must outlive its windows too.
-    long hoursEnd = hours.isEmpty() ? 0 : hours.get(hours.size() - 1).end();
-    List<Run> rest = windows.stream().filter(window -> window.from() >= hoursEnd).toList();
-    pieces.addAll(join(rest, Kind.HISTORY, 1, clock::hourOf));
     return inRuns(pieces);
   }
 
-  private static List<Run> linesOf(List<Part> parts, Kind kind, long end) {
-    return parts.stream()
-        .map(Part::run)
-        .filter(run -> run.kind() == kind)
-        .flatMap(run -> run.eachPiece().stream())
-        .filter(line -> line.end() <= end)
-        .toList();
+  private static Run pieceOf(Kind kind, Range<Long> span) {
+    long from = span.lowerEndpoint();
+    return new Run(kind, from, Math.toIntExact(span.upperEndpoint() - from), 1);
   }
 
-  /** Makes one piece of each row of at least so many lines that lie end to end in one cell. */
-  private static List<Run> join(List<Run> lines, Kind kind, int least, LongUnaryOperator cellOf) {
+  private static List<Run> cut(RangeSet<Long> windows, Kind kind, int length) {
+    List<Run> pieces = new ArrayList<>();
+    for (Range<Long> range : windows.asRanges()) {
+      for (long next = range.lowerEndpoint(); next < range.upperEndpoint(); next += length) {
+        pieces.add(pieceOf(kind, Range.closedOpen(next, next + length).intersection(range)));
+      }
+    }
+    return pieces;
+  }
+
+  /** Makes one piece of each row of several that lie end to end in one cell. */
+  private static List<Run> join(List<Run> finer, LongUnaryOperator cellOf) {
     List<Run> pieces = new ArrayList<>();
     int first = 0;
-    for (int next = 1; next <= lines.size(); next++) {
-      long from = lines.get(first).from();
-      long end = lines.get(next - 1).end();
-      if (next == lines.size()
-          || lines.get(next).from() != end
+    for (int next = 1; next <= finer.size(); next++) {
+      long from = finer.get(first).from();
+      long end = finer.get(next - 1).end();
+      if (next == finer.size()
+          || finer.get(next).from() != end
           || cellOf.applyAsLong(end) != cellOf.applyAsLong(from)) {
-        if (next - first >= least) {
-          pieces.add(new Run(kind, from, Math.toIntExact(end - from), 1));
+        if (next - first > 1) {
+          pieces.add(pieceOf(finer.get(first).kind(), Range.closedOpen(from, end)));
         }
         first = next;
       }

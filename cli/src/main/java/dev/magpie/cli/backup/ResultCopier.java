@@ -2,18 +2,23 @@ package dev.magpie.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.magpie.cli.terminal.Activity;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore;
+import dev.magpie.protocol.Restore.Kind;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads a cluster's results as exact text, by requests that every release answers. */
+/** Copies a cluster's results as exact text, by requests that every release answers. */
 final class ResultCopier {
   /**
    * The results of consecutive windows, or none. Those that were asked for and lie before {@code
@@ -31,22 +36,39 @@ final class ResultCopier {
 
   private ResultCopier() {}
 
-  /** Both windows must be published. The page always ends above {@code from}. */
-  static Page read(ClusterApi cluster, long from, long to)
+  /** Adds each result before {@code end} that the cluster has and the backup lacks. */
+  static void copy(
+      ClusterApi cluster, Fetcher fetcher, BackupFolder backup, Activity activity, long end)
       throws IOException, InterruptedException {
-    return cluster.read(node -> readMany(node, from, to));
+    long oldest = fetcher.oldest(0, end, window -> node -> isKept(node, window));
+    RangeSet<Long> lacking =
+        WindowSets.minus(Range.closedOpen(oldest, end), backup.holdings().covered(Kind.RESULTS));
+    RangeSet<Long> gaps = null;
+    try (PartWriter files = new PartWriter(backup, Kind.RESULTS)) {
+      for (Range<Long> row : lacking.asRanges()) {
+        for (long next = row.lowerEndpoint(); next < row.upperEndpoint(); ) {
+          activity.update("Backing up results: " + (end - next) + " to go");
+          Page page =
+              fetcher
+                  .fetch(Kind.RESULTS, WindowSets.spanOf(next), pageOf(next, row.upperEndpoint()))
+                  .orElse(new Page(next + 1, List.of()));
+          next = page.from();
+          for (String result : page.results()) {
+            files.add(next++, 1, result);
+          }
+          if (page.results().isEmpty()) {
+            gaps = gaps == null ? gapsOfRestore(cluster) : gaps;
+            Range<Long> gap = gaps.rangeContaining(next);
+            next = gap == null ? next : gap.upperEndpoint();
+          }
+        }
+      }
+    }
   }
 
-  /** All that are left of these published windows. */
-  static List<String> readAll(ClusterApi cluster, long from, long to)
-      throws IOException, InterruptedException {
-    List<String> results = new ArrayList<>();
-    for (long next = from; next <= to; ) {
-      Page page = read(cluster, next, to);
-      results.addAll(page.results());
-      next = page.end();
-    }
-    return results;
+  /** All of {@code [from, end)} must be published. The page always ends above {@code from}. */
+  static ClusterApi.Read<Page> pageOf(long from, long end) {
+    return node -> readMany(node, from, end - 1);
   }
 
   /** False if the cluster has another result for this past window, or began after it. */
@@ -85,56 +107,49 @@ final class ResultCopier {
     } catch (IOException | Refusal brokenOff) {
       // What came is good. A range breaks off at a lost window, and only that one's answer says so.
     }
-    return results.isEmpty() ? readOne(node, from, to) : new Page(first, results);
+    return results.isEmpty() ? readOne(node, from) : new Page(first, results);
   }
 
-  private static Page readOne(NodeApi node, long window, long to) throws IOException {
+  private static Page readOne(NodeApi node, long window) throws IOException {
     try {
       return new Page(window, List.of(new String(node.get("/v1/windows/" + window), UTF_8)));
     } catch (Refusal refusal) {
-      if (isLost(refusal)) {
-        return new Page(afterLoss(node, window), List.of());
-      } else if (isBeforeOldest(refusal)) {
-        return new Page(oldestIn(node, window + 1, to + 1), List.of());
+      if (isLost(refusal) || isBeforeOldest(refusal)) {
+        return new Page(window + 1, List.of());
       }
       throw refusal;
     }
   }
 
-  /** The gaps that a restore leaves can be too long to try each of their windows. */
-  private static long afterLoss(NodeApi node, long window) throws IOException {
+  /** These never get a result, and can be too many to try each. */
+  private static RangeSet<Long> gapsOfRestore(ClusterApi cluster) throws InterruptedException {
+    RangeSet<Long> gaps = TreeRangeSet.create();
     Restore restore;
     try {
-      restore = Json.read(node.get("/v1/restore"), Restore.class);
-    } catch (Refusal earlierReleaseOrBusy) {
-      return window + 1;
+      restore = Json.read(cluster.read(node -> node.get("/v1/restore")), Restore.class);
+    } catch (IOException | Refusal earlierReleaseOrBusy) {
+      return gaps;
     }
-    if (restore.plan() == null || window >= restore.firstWindow()) {
-      return window + 1;
+    if (restore.done() && restore.plan() != null) {
+      gaps.add(Range.closedOpen(0L, restore.firstWindow()));
+      restore.plan().runs().stream()
+          .filter(run -> run.kind() == Kind.RESULTS)
+          .forEach(run -> gaps.remove(WindowSets.spanOf(run)));
     }
-    return restore.plan().runs().stream()
-        .filter(run -> run.kind() == Restore.Kind.RESULTS && run.end() > window + 1)
-        .mapToLong(run -> Math.max(run.from(), window + 1))
-        .min()
-        .orElse(restore.firstWindow());
+    return gaps;
   }
 
-  /** The first window of {@code [from, end)} that is not before the oldest, or {@code end}. */
-  private static long oldestIn(NodeApi node, long from, long end) throws IOException {
-    if (from >= end) {
-      return end;
-    }
-    long middle = from + (end - from) / 2;
+  /** Whether the window is the cluster's oldest or a later one, lost or not. */
+  private static boolean isKept(NodeApi node, long window) throws IOException {
     try {
-      node.get("/v1/windows/" + middle);
+      node.get("/v1/windows/" + window);
+      return true;
     } catch (Refusal refusal) {
-      if (isBeforeOldest(refusal)) {
-        return oldestIn(node, middle + 1, end);
-      } else if (!isLost(refusal)) {
-        throw refusal;
+      if (isLost(refusal) || isBeforeOldest(refusal)) {
+        return isLost(refusal);
       }
+      throw refusal;
     }
-    return oldestIn(node, from, middle);
   }
 
   private static boolean isLost(Refusal refusal) {

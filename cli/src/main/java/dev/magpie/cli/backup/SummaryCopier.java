@@ -1,89 +1,195 @@
 package dev.magpie.cli.backup;
 
+import static dev.magpie.cli.backup.WindowSets.coveredBy;
+import static dev.magpie.cli.backup.WindowSets.minus;
+import static dev.magpie.cli.backup.WindowSets.spanOf;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import dev.magpie.cli.backup.BackupFolder.Part;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
 import dev.magpie.protocol.StoredSummary;
+import dev.magpie.server.Context;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
 import dev.magpie.server.pipeline.rollup.Hours;
-import dev.magpie.server.pipeline.rollup.Rollups;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
 
-/** Backs up the summary of each hour, and of each window of the last 25 hours. */
+/**
+ * Backs up each summary of an hour or a window that the cluster has and the folder lacks. Those of
+ * windows are dropped after 25 hours, once the folder's history covers them.
+ */
 final class SummaryCopier {
   private final ClusterApi cluster;
+  private final Fetcher fetcher;
   private final BackupFolder backup;
   private final Activity activity;
+  private final long windowMs;
+  private final long end;
 
-  SummaryCopier(ClusterApi cluster, BackupFolder backup, Activity activity) {
+  /** All windows before {@code end} must be published. */
+  SummaryCopier(
+      ClusterApi cluster, Fetcher fetcher, BackupFolder backup, Activity activity, long end) {
     this.cluster = cluster;
+    this.fetcher = fetcher;
     this.backup = backup;
     this.activity = activity;
+    this.windowMs = backup.contents().windowMs();
+    this.end = end;
+  }
+
+  static ClusterApi.Read<StoredSummary> summaryOf(Range<Long> windows) {
+    String path =
+        "/v1/summary?from=" + windows.lowerEndpoint() + "&to=" + (windows.upperEndpoint() - 1);
+    return node -> Json.read(node.patient().get(path), StoredSummary.class);
   }
 
   /** Does nothing for a cluster before 0.4, which hands out no summaries. */
-  void copyThrough(long last) throws IOException, InterruptedException {
-    long windowMs = backup.contents().windowMs();
-    long oldest;
+  void copy() throws IOException, InterruptedException {
     try {
-      long longest = TimeUnit.DAYS.toMillis(Rollups.MAX_DAYS) / windowMs;
-      long from = Math.min(last, Math.max(last - longest, backup.endOf(Kind.HISTORY)));
-      oldest = fetch(from, last).from();
+      cluster.read(summaryOf(spanOf(0)));
     } catch (Refusal refusal) {
       if (refusal.status() == Refusal.NOT_FOUND) {
         return;
       }
       throw refusal;
     }
-    backup.setShape(StoredSummary.Shape.of(cluster.read(NodeApi::settings)));
-
-    long recent = last - SummaryWriter.RETENTION_MS / windowMs;
-    long from = Math.max(backup.endOf(Kind.SUMMARIES), Math.max(oldest, recent));
-    copy(Kind.SUMMARIES, from, last, window -> window + 1);
-    Hours hours = new Hours(windowMs, oldest);
-    copy(Kind.HISTORY, oldest, last, window -> hours.startOf(hours.hourOf(window) + 1));
-    backup.removeIf(run -> run.kind() == Kind.SUMMARIES && run.end() <= recent);
-  }
-
-  private void copy(Kind kind, long from, long last, LongUnaryOperator endFrom)
-      throws IOException, InterruptedException {
-    try (PartWriter files = new PartWriter(backup, kind)) {
-      for (long next = Math.max(from, backup.endOf(kind));
-          endFrom.applyAsLong(next) - 1 <= last;
-          next = endFrom.applyAsLong(next)) {
-        StoredSummary kept = fetch(next, endFrom.applyAsLong(next) - 1);
-        if (kept.summary() != null) {
-          int windows = Math.toIntExact(kept.to() - kept.from() + 1);
-          files.add(kept.from(), windows, Base64.getEncoder().encodeToString(kept.summary()));
-        }
-        activity.update("Backing up summaries: " + (last - next) + " windows to go");
-      }
+    ClusterSettings settings = cluster.read(NodeApi::settings);
+    backup.setShape(StoredSummary.Shape.of(settings));
+    for (Part file : backup.irreplaceable()) {
+      backup.mend(file, linesOf(file.run()));
     }
+
+    Hours hours = new Hours(windowMs, 0);
+    long oldestHour =
+        hours.startOf(
+            fetcher.oldest(
+                0,
+                hours.hourOf(end - 1),
+                hour -> isKept(WindowSets.hourOf(hours.startOf(hour), windowMs))));
+    long oldestWindow = copyWindows(oldestHour);
+    copyHours(oldestHour);
+    foldHours(settings);
+    dropWindowsBefore(Math.min(oldestWindow, end - 1 - SummaryWriter.RETENTION_MS / windowMs));
   }
 
   /** Those of a file's lines that the cluster still has. */
-  List<String> linesOf(Run file) throws IOException, InterruptedException {
-    List<String> lines = new ArrayList<>();
-    for (Run piece : file.eachPiece()) {
-      byte[] summary = fetch(piece.from(), piece.end() - 1).summary();
-      if (summary != null) {
-        lines.add(Base64.getEncoder().encodeToString(summary));
-      }
-    }
-    return lines;
+  private List<String> linesOf(Run file) {
+    return file.eachPiece().stream()
+        .flatMap(line -> fetcher.peek(summaryOf(spanOf(line))).map(StoredSummary::summary).stream())
+        .map(Base64.getEncoder()::encodeToString)
+        .toList();
   }
 
-  private StoredSummary fetch(long from, long to) throws IOException, InterruptedException {
-    String path = "/v1/summary?from=" + from + "&to=" + to;
-    return Json.read(cluster.read(node -> node.patient().get(path)), StoredSummary.class);
+  private static ClusterApi.Read<Boolean> isKept(Range<Long> windows) {
+    return node -> summaryOf(windows).from(node).summary() != null;
+  }
+
+  private long oldestWindowFrom(long from) throws IOException, InterruptedException {
+    return fetcher.oldest(from, end, window -> isKept(spanOf(window)));
+  }
+
+  /** Gives the oldest window whose own summary the cluster keeps. */
+  private long copyWindows(long from) throws IOException, InterruptedException {
+    Holdings held = backup.holdings();
+    long oldest = oldestWindowFrom(from);
+    RangeSet<Long> lacking = minus(Range.closedOpen(oldest, end), held.covered(Kind.SUMMARIES));
+    try (PartWriter files = new PartWriter(backup, Kind.SUMMARIES)) {
+      for (Range<Long> hour : WindowSets.hoursOf(lacking, windowMs)) {
+        for (Range<Long> row : worthFetching(lacking.subRangeSet(hour), hour, held).asRanges()) {
+          for (long window = Math.max(oldest, row.lowerEndpoint());
+              window < row.upperEndpoint();
+              window = Math.max(oldest, window + 1)) {
+            activity.update("Backing up summaries: " + (end - window) + " windows to go");
+            Range<Long> one = spanOf(window);
+            StoredSummary kept = fetcher.fetch(Kind.SUMMARIES, one, summaryOf(one)).orElse(null);
+            if (kept == null) {
+              continue;
+            }
+            if (kept.summary() == null) {
+              oldest = oldestWindowFrom(window + 1);
+            } else if (!coveredBy(kept).isEmpty() || !held.summarySpans().contains(window)) {
+              files.add(one, kept.summary());
+            }
+          }
+        }
+      }
+    }
+    return oldest;
+  }
+
+  /**
+   * Those that the cluster has. In an hour that is not missing whole, the others also get a line
+   * once, which says why they are missing.
+   */
+  private RangeSet<Long> worthFetching(RangeSet<Long> lacking, Range<Long> hour, Holdings held) {
+    RangeSet<Long> missing =
+        fetcher
+            .peek(summaryOf(lacking.span()))
+            .map(answer -> minus(lacking, coveredBy(answer)))
+            .orElse(ImmutableRangeSet.of());
+    RangeSet<Long> wanted = minus(lacking, missing);
+    if (!wanted.isEmpty() || held.covered(Kind.SUMMARIES).intersects(hour)) {
+      wanted.addAll(minus(missing, held.summarySpans()));
+    }
+    return wanted;
+  }
+
+  private long endOfWholeHours() {
+    return WindowSets.hourOf(end, windowMs).lowerEndpoint();
+  }
+
+  private void copyHours(long from) throws IOException, InterruptedException {
+    Holdings held = backup.holdings();
+    RangeSet<Long> lacking =
+        minus(Range.closedOpen(from, endOfWholeHours()), held.covered(Kind.HISTORY));
+    try (PartWriter files = new PartWriter(backup, Kind.HISTORY)) {
+      for (Range<Long> hour : WindowSets.hoursOf(lacking, windowMs)) {
+        activity.update("Backing up history: " + (end - hour.lowerEndpoint()) + " windows to go");
+        StoredSummary kept = fetcher.fetch(Kind.HISTORY, hour, summaryOf(hour)).orElse(null);
+        if (kept != null && kept.summary() != null && isNews(coveredBy(kept), hour, held)) {
+          files.add(Range.closedOpen(kept.from(), kept.to() + 1), kept.summary());
+        }
+      }
+    }
+  }
+
+  private static boolean isNews(RangeSet<Long> covered, Range<Long> hour, Holdings held) {
+    return !held.covered(Kind.HISTORY).enclosesAll(covered)
+        && held.hourLinesAt(hour.lowerEndpoint()).stream()
+            .noneMatch(line -> line.covered().enclosesAll(covered));
+  }
+
+  /** Adds to the history what the folder has of an hour, but the cluster has no longer. */
+  private void foldHours(ClusterSettings settings) throws IOException {
+    Holdings held = backup.holdings();
+    PieceReader pieces = new PieceReader(backup, held, Context.foldSettings(settings));
+    RangeSet<Long> summarized = held.summarized();
+    try (PartWriter files = new PartWriter(backup, Kind.HISTORY)) {
+      for (Range<Long> span : held.hourSpans()) {
+        if (span.upperEndpoint() <= endOfWholeHours()
+            && isNews(summarized.subRangeSet(span), span, held)) {
+          files.add(span, pieces.ofHour(span).toBytes());
+        }
+      }
+    }
+  }
+
+  private void dropWindowsBefore(long recent) throws IOException {
+    RangeSet<Long> history = backup.holdings().covered(Kind.HISTORY);
+    backup.removeIf(
+        (file, covered) ->
+            file.run().kind() == Kind.SUMMARIES
+                && file.run().end() <= recent
+                && history.enclosesAll(covered));
   }
 }

@@ -1,25 +1,19 @@
 package dev.magpie.cli.backup;
 
+import static dev.magpie.cli.backup.MemoryCluster.MONTH_MS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Restore.Kind;
 import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
-class InterruptedBackupTest {
-  @TempDir Path folder;
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBackupWhoseLastRunWasKilledIsNotRestored(boolean anEarlierRunFinished) throws IOException {
+class InterruptedBackupTest extends MemoryClusters {
+  @Test
+  void aBackupWhoseOnlyRunWasKilledIsNotRestored() throws IOException {
     BackupFolder backup = BackupFolder.create(folder, null, 1000);
-    if (anEarlierRunFinished) {
-      backup.markFinished();
-    }
     try (PartWriter results = new PartWriter(backup, Kind.RESULTS)) {
       results.add(7, 1, "{}");
     }
@@ -27,5 +21,22 @@ class InterruptedBackupTest {
     RestoreCommand restore = new RestoreCommand();
     new CommandLine(restore).parseArgs("--from", folder.toString());
     assertThatThrownBy(restore::call).hasMessageContaining("this backup was interrupted");
+  }
+
+  @Test
+  void aLaterRunThatWasKilledLosesNothingAndItsLackOfSummariesIsNamed() throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    publish(old, HOUR, 1);
+    old.backUpTo(folder);
+    try (PartWriter results = new PartWriter(BackupFolder.open(folder), Kind.RESULTS)) {
+      results.add(START + HOUR, 1, old.publish(1));
+    }
+    MemoryCluster heir = heirAt(START + 2 * HOUR);
+
+    JsonNode restored = heir.restoreFrom(folder);
+
+    assertThat(restored.path("results").asLong()).isEqualTo(HOUR + 1);
+    assertThat(restored.at("/without_summaries/0/from").asLong()).isEqualTo(START + HOUR);
+    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(HOUR);
   }
 }

@@ -111,7 +111,7 @@ public final class Core {
     restores = new Restores(context, documents, feed);
     past = new RestoredPast(context, documents, rollupLoop, feed);
     rollups = new Rollups(context, documents, rollupLoop, feed, past);
-    queries = new Queries(context, control, scanThreads, feed);
+    queries = new Queries(context, control, scanThreads, feed, past);
     NodeFold.serve(context, control, groups);
     SecondRound.serve(context, groups);
     if (ownsShards) {

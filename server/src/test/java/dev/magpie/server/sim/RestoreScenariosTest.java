@@ -3,11 +3,15 @@ package dev.magpie.server.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Restore;
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.pipeline.restore.RestoredPast;
+import dev.magpie.server.pipeline.rollup.LatencyQuestion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -43,11 +47,9 @@ class RestoreScenariosTest {
 
   @Test
   void aNodeThatIsCutOffDuringARestoreNeverDeniesAWindowThatAnotherShows() {
-    Host apart =
-        world.hosts.stream()
-            .filter(host -> !host.equals(node) && !host.equals(world.ownerOf(Context.RESULTS_LOG)))
-            .findFirst()
-            .orElseThrow();
+    // Until an upgrade is finalized, a member may be one that relies on being told.
+    world.hosts.forEach(host -> host.format = 9);
+    Host apart = bystander();
     RestoredPast itsPast = requireNonNull(apart.core()).past();
     assertThat(insist(() -> itsPast.lookFor(WINDOW))).isGreaterThan(WINDOW);
     world.cutFromPeers(apart, 60_000);
@@ -72,13 +74,48 @@ class RestoreScenariosTest {
   }
 
   @Test
-  void withoutARestoreEarlyWindowsAreDeniedWithoutTheVoters() {
+  void aRestoreEndsWithoutASilentMemberWhichThenDeniesNothing() {
+    Host apart = bystander();
+    RestoredPast itsPast = requireNonNull(apart.core()).past();
+    assertThat(insist(() -> itsPast.lookFor(WINDOW))).isGreaterThan(WINDOW);
+    world.cutFromPeers(apart, 60_000);
+
+    beginRestore();
+
+    assertThat(insist(this::addPiece).done()).isTrue();
+    assertThat(outcomeOf(itsPast.lookFor(WINDOW))).isEqualTo(Long.toString(WINDOW));
+  }
+
+  /** Any number of nodes may have missed a restore, or forgotten it. */
+  @Test
+  void onlyTheVotersCanRuleARestoreOut() {
+    long first = core().context().firstWindow();
     world.hosts.forEach(host -> insist(() -> requireNonNull(host.core()).past().lookFor(WINDOW)));
     world.metadata.down.lastFor(Scenario.HOUR_MS);
     world.hosts.get(1).crash();
 
-    assertThat(outcomeOf(core().past().lookFor(WINDOW)))
-        .isEqualTo(Long.toString(core().context().firstWindow()));
+    assertThat(outcomeOf(core().past().lookFor(WINDOW))).contains("cannot tell");
+    assertThat(outcomeOf(core().past().lookFor(first))).isEqualTo(Long.toString(first));
+  }
+
+  @Test
+  void aQueryDoesNotPlaceRestoredWindowsBeforeTheFirst() {
+    restoreOneWindow();
+
+    QueryAnswer answer =
+        insist(
+            () -> core().queries().ask(WINDOW - 1, WINDOW, EventFilter.ALL, LatencyQuestion.USUAL));
+
+    assertThat(answer.missing())
+        .extracting(Missing::reason)
+        .containsExactly(Missing.BEFORE_FIRST, Missing.EXPIRED);
+  }
+
+  private Host bystander() {
+    return world.hosts.stream()
+        .filter(host -> !host.equals(node) && !host.equals(world.ownerOf(Context.RESULTS_LOG)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private String outcomeOf(CompletableFuture<?> answer) {
@@ -102,7 +139,7 @@ class RestoreScenariosTest {
 
   private CompletableFuture<Restore> addPiece() {
     List<String> results = List.of("{\"window\":%d,\"start_ms\":%<d000}".formatted(WINDOW));
-    return core().restores().add(new Restore.Piece("b", 0, results, null));
+    return core().restores().add(new Restore.Piece("b", 0, results, null, null));
   }
 
   private <T> T insist(Supplier<CompletableFuture<T>> request) {

@@ -13,6 +13,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.Results;
+import dev.magpie.server.pipeline.restore.RestoredPast;
 import dev.magpie.server.pipeline.rollup.LatencyQuestion;
 import dev.magpie.server.pipeline.rollup.WindowRuns;
 import dev.magpie.summary.QuerySummary;
@@ -36,16 +37,19 @@ public final class Queries {
   private final Loop loop;
   private final Executor threads;
   private final ResultFeed feed;
+  private final RestoredPast past;
   private final Semaphore running = new Semaphore(MAX_RUNNING);
   private final QueryMemory foldMemory;
 
   /** The loop gets only short tasks. */
-  public Queries(Context context, Loop loop, ScanThreads threads, ResultFeed feed) {
+  public Queries(
+      Context context, Loop loop, ScanThreads threads, ResultFeed feed, RestoredPast past) {
     this.context = context.withCompute(threads.executor());
     this.loop = loop;
     this.threads =
         new ResultsFirst(threads.executor(), loop, context.layout(), context.clock(), feed::latest);
     this.feed = feed;
+    this.past = past;
     long bytes = context.heap().queries();
     this.foldMemory = new QueryMemory(Math.max(MIN_BYTES, bytes / 4));
     new Scans(context, loop, new ScanThreads(this.threads, threads.count()), bytes * 3 / 4).serve();
@@ -71,7 +75,10 @@ public final class Queries {
     // "Not published" is never said from a view that may lag.
     loop.after(
         (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
-            .thenComposeAsync(latest -> run.scan(from, to, latest), loop)
+            .thenCompose(
+                latest ->
+                    past.lookFor(from)
+                        .thenComposeAsync(first -> run.scan(from, to, first, latest), loop))
             .thenCompose(
                 covered ->
                     fold.root()

@@ -63,18 +63,21 @@ final class QueryRun {
     this.missing = new MissingGroups(context.layout());
   }
 
-  /** Completes once the fold has all parts, and never if the query ends before that. */
-  CompletableFuture<Covered> scan(long from, long to, long latest) {
-    WindowRuns published =
-        WindowRuns.of(from, to, context.firstWindow(), feed.oldestKept(), latest);
+  /**
+   * Completes once the fold has all parts, and never if the query ends before that.
+   *
+   * @param first that of a restored backup, whose events count as expired, or else the cluster's
+   *     own
+   */
+  CompletableFuture<Covered> scan(long from, long to, long first, long latest) {
+    WindowRuns published = WindowRuns.of(from, to, first, feed.oldestKept(), latest);
     List<GroupScan> groups =
         groupsToScan().mapToObj(group -> new GroupScan(group, published)).toList();
     // A window has expired as soon as one group has trimmed it, so all are asked before any scans.
     return Futures.valuesOf(groups.stream().map(GroupScan::oldestKept).toList())
         .thenCompose(
             oldest -> {
-              WindowRuns span =
-                  WindowRuns.of(from, to, context.firstWindow(), Collections.max(oldest), latest);
+              WindowRuns span = WindowRuns.of(from, to, first, Collections.max(oldest), latest);
               CompletableFuture<Void> scanned =
                   Futures.allOrFirstFailure(
                       groups.stream().map(group -> group.scanFrom(span.keptFrom())).toList());

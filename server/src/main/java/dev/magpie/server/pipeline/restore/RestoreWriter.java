@@ -2,7 +2,7 @@ package dev.magpie.server.pipeline.restore;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.magpie.protocol.Json;
+import com.google.common.primitives.Bytes;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore;
 import dev.magpie.protocol.Restore.Kind;
@@ -13,7 +13,6 @@ import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.SideLog;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -23,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Stores a restore's pieces, for one term of the results log. Belongs to the term's loop.
  *
  * <p>Invariant: the log's entries from {@link StoredRestore#base} on are the recorded plan's first
- * pieces. A writer rewrites that record before it appends, so an earlier writer can no longer put
- * another plan in its place.
+ * ones. A writer fences the log, then rewrites that record, and only then appends pieces. To record
+ * a plan, it must have storage confirm the log's end between reading the record and replacing it.
+ * So a deposed writer fails at the one or the other.
  */
 final class RestoreWriter {
   private static final long RETRY_MS = 500;
@@ -36,11 +36,13 @@ final class RestoreWriter {
   private final BooleanSupplier historyExpired;
 
   // Most clusters never restore anything, and have no such log.
-  private @Nullable SideLog log;
+  private final SideLog log;
   private @Nullable StoredRestore stored;
   private int version = Documents.ABSENT;
   // While the record is being read or written, it is not known.
   private boolean recordKnown;
+  // Whether this term wrote the record as it stands, with the log fenced.
+  private boolean recordOwned;
 
   RestoreWriter(
       Context context,
@@ -53,10 +55,16 @@ final class RestoreWriter {
     this.term = term;
     this.feed = feed;
     this.historyExpired = historyExpired;
+    this.log = SideLog.onDemand(context, term, Context.RESTORED_LOG, lost -> lost + 1);
   }
 
   void start() {
-    term.schedule(RETRY_MS, this::takeOverRecord);
+    readRecordSoon();
+    term.schedule(RETRY_MS, () -> term.repeat(feed.expiryPauseMs(), this::trim));
+  }
+
+  private void readRecordSoon() {
+    term.schedule(RETRY_MS, this::readRecord);
   }
 
   /** Thread-safe. */
@@ -78,7 +86,7 @@ final class RestoreWriter {
     if (now == null) {
       return completedFuture(new Restore(context.firstWindow(), null, 0, false));
     }
-    long all = now.plan().pieces();
+    long all = now.plan().entries();
     long durable = now.done() ? all : readyLog().end() - now.base();
     return durable >= all && !now.done()
         ? finish(now)
@@ -86,15 +94,25 @@ final class RestoreWriter {
   }
 
   private CompletableFuture<Restore> finish(StoredRestore whole) {
-    Supplier<CompletableFuture<Restore>> markDone =
+    int read = version;
+    StoredRestore done = new StoredRestore(whole.plan(), whole.base(), true);
+    return RestoreNotices.tellAll(context)
+        .thenCompose(told -> ifUnchanged(read, () -> replaceBy(done)));
+  }
+
+  private CompletableFuture<Restore> replaceBy(StoredRestore next) {
+    return save(next).thenCompose(saved -> progress());
+  }
+
+  private CompletableFuture<Restore> ifUnchanged(
+      int read, Supplier<CompletableFuture<Restore>> step) {
+    return call(
         () -> {
-          if (!whole.equals(stored)) {
+          if (version != read) {
             throw Refusal.unavailable("another request has changed the restore meanwhile");
           }
-          return save(new StoredRestore(whole.plan(), whole.base(), true))
-              .thenCompose(saved -> progress());
-        };
-    return RestoreNotices.tellAll(context).thenCompose(told -> call(markDone));
+          return step.get();
+        });
   }
 
   /** The same plan goes on where it was. Another takes the place of one that is not done. */
@@ -110,7 +128,15 @@ final class RestoreWriter {
       throw Refusal.conflict(
           "this cluster's own first results have expired, so it would not keep older ones");
     }
-    return save(new StoredRestore(plan, readyLog().end(), false)).thenCompose(saved -> progress());
+    int read = version;
+    return readyLog().confirmEnd().thenCompose(end -> ifUnchanged(read, () -> beginAt(end, plan)));
+  }
+
+  private CompletableFuture<Restore> beginAt(long confirmedEnd, Plan plan) {
+    if (readyLog().end() != confirmedEnd) {
+      throw Refusal.unavailable("another restore is storing its pieces");
+    }
+    return replaceBy(new StoredRestore(plan, confirmedEnd, false));
   }
 
   /** A piece that is not the next changes nothing, so it may be sent again. */
@@ -120,69 +146,89 @@ final class RestoreWriter {
       throw Refusal.conflict(
           "the restore of that backup has not begun, or another has replaced it");
     }
-    Run planned = now.plan().pieceAt(index);
-    if (entry.results() != (planned.kind() == Kind.RESULTS)
-        || entry.from() != planned.from()
-        || entry.windows() != planned.windows()) {
-      throw Refusal.invalid("index", "is that of " + planned + ", which this piece does not hold");
+    Restore.Entry planned = now.plan().entryAt(index);
+    entry.checkAgainst(planned.piece(), planned.slices() > 0);
+    long place = now.base() + index;
+    if (now.done() || readyLog().end() != place) {
+      return briefProgress();
     }
-    if (now.done() || readyLog().end() != now.base() + index) {
-      return progress();
+    if (!recordOwned) {
+      return save(now).thenCompose(saved -> add(backup, index, entry));
     }
+    int read = version;
+    return checkWhole(planned, place, entry)
+        .thenCompose(sound -> ifUnchanged(read, () -> appendAt(place, entry)));
+  }
+
+  /** Before a piece's last slice is stored. */
+  private CompletableFuture<Void> checkWhole(Restore.Entry planned, long place, PieceEntry last) {
+    if (planned.slice() != planned.slices() - 1) {
+      return completedFuture(null);
+    }
+    Run piece = planned.piece();
+    return PieceEntry.readJoined(context.logs(), place - planned.slice(), place)
+        .thenAcceptAsync(
+            earlier ->
+                PieceEntry.ofJoined(piece.kind(), Bytes.concat(earlier, last.bytes()), context)
+                    .checkAgainst(piece, false),
+            context.compute());
+  }
+
+  private CompletableFuture<Restore> appendAt(long place, PieceEntry entry) {
+    return readyLog().end() == place
+        ? append(entry.bytes()).thenCompose(durable -> call(this::briefProgress))
+        : briefProgress();
+  }
+
+  /** A plan may be larger than a piece. */
+  private CompletableFuture<Restore> briefProgress() {
+    return progress()
+        .thenApply(
+            all -> all.done() ? all : new Restore(all.firstWindow(), null, all.stored(), false));
+  }
+
+  private CompletableFuture<Long> append(byte[] entry) {
     CompletableFuture<Long> appended = new CompletableFuture<>();
-    Refusal failed = Refusal.unavailable("the piece may not have been stored");
-    readyLog()
-        .append(entry.bytes(), appended::complete, () -> appended.completeExceptionally(failed));
-    return appended.thenCompose(durable -> progress());
+    Refusal failed = Refusal.unavailable("this step of the restore may not have been stored");
+    readyLog().append(entry, appended::complete, () -> appended.completeExceptionally(failed));
+    return appended;
   }
 
   private SideLog readyLog() {
-    if (!openLog().isReady()) {
+    log.demand();
+    if (!log.isReady()) {
       throw Refusal.unavailable("the restore's log is being opened or written, or disks are full");
     }
-    return openLog();
+    return log;
   }
 
-  /** It stays open after the restore, since only a log with a writer gets its copies repaired. */
-  private SideLog openLog() {
-    if (log == null) {
-      log = new SideLog(context, term, Context.RESTORED_LOG, lost -> lost + 1);
-      term.repeat(feed.expiryPauseMs(), this::trim);
-    }
-    return Objects.requireNonNull(log);
-  }
-
-  private void takeOverRecord() {
+  private void readRecord() {
     term.loop()
         .after(
             documents.readLatest(StoredRestore.NAME),
             document -> {
               version = document.version();
-              stored = document.exists() ? Json.read(document.bytes(), StoredRestore.class) : null;
+              stored = document.exists() ? StoredRestore.fromBytes(document.bytes()) : null;
               recordKnown = true;
-              if (stored != null && !term.hasEnded()) {
-                openLog();
-                if (!stored.done()) {
-                  save(stored);
-                }
-              }
+              recordOwned = false;
             },
-            failure -> start());
+            failure -> readRecordSoon());
   }
 
   private CompletableFuture<Void> save(StoredRestore next) {
     recordKnown = false;
     return documents
-        .write(StoredRestore.NAME, Json.toBytes(next), version)
+        .write(StoredRestore.NAME, next.toBytes(), version)
         .exceptionally(unknown -> false)
         .thenAcceptAsync(
             written -> {
               if (!written) {
-                start();
+                readRecordSoon();
                 throw Refusal.unavailable("the voters did not confirm this step of the restore");
               }
               stored = next;
               version++;
+              recordOwned = true;
               recordKnown = true;
             },
             term.loop());

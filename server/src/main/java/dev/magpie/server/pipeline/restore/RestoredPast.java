@@ -2,7 +2,6 @@ package dev.magpie.server.pipeline.restore;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * What was restored into this cluster, as one node reads it. Every window from the backup's first
@@ -37,7 +35,6 @@ public final class RestoredPast {
   private final Loop loop;
   private final ResultFeed feed;
   private final SharedQuestion<Boolean> looks;
-  private final RestoreNotices notices;
   private final Throttle reads;
   private volatile Optional<StoredRestore> restored = Optional.empty();
 
@@ -47,14 +44,13 @@ public final class RestoredPast {
     this.documents = documents;
     this.loop = loop;
     this.feed = feed;
-    this.notices = new RestoreNotices(context);
-    this.looks = new SharedQuestion<>(loop, LOOK_PAUSE_MS, this::look);
+    this.looks = new SharedQuestion<>(loop, LOOK_PAUSE_MS, this::askVoters);
     this.reads = new Throttle(2, 128, "this node is reading too many restored results", loop);
   }
 
   /**
-   * Gives {@link #firstWindow}, after looking for a restore if one could concern this window. It
-   * fails if a restore cannot be ruled out and the voters do not answer.
+   * Gives {@link #firstWindow}, after asking the voters for a restore if one could concern this
+   * window. Only they can rule one out, so it fails if they do not answer.
    */
   public CompletableFuture<Long> lookFor(long window) {
     if (window >= context.firstWindow() || restored.isPresent()) {
@@ -72,24 +68,16 @@ public final class RestoredPast {
             });
   }
 
-  /** Keeps up with the voters from now on, so that readers need not ask them. */
+  /** Keeps up with the voters from now on, so that a restore is served even once they are away. */
   public void watch() {
     loop.execute(this::keepUp);
     loop.repeat(WATCH_PAUSE_MS, this::keepUp);
   }
 
   private void keepUp() {
-    if (restored.isEmpty() && notices.isUninformed()) {
-      askVoters();
-    } else if (restored.isEmpty()) {
-      documents.read(StoredRestore.NAME).thenAccept(this::learn);
+    if (restored.isEmpty()) {
+      documents.read(StoredRestore.NAME).thenAcceptAsync(this::learn, loop);
     }
-  }
-
-  private CompletableFuture<Boolean> look() {
-    return notices
-        .ruleOut()
-        .thenCompose(ruledOut -> ruledOut ? completedFuture(true) : askVoters());
   }
 
   private CompletableFuture<Boolean> askVoters() {
@@ -97,7 +85,6 @@ public final class RestoredPast {
         documents
             .readLatest(StoredRestore.NAME)
             .thenAccept(this::learn)
-            .thenRun(notices::noteVotersAsked)
             .handle((learnt, failure) -> failure == null);
     loop.schedule(PATIENCE_MS, () -> answered.complete(false));
     return answered;
@@ -105,8 +92,7 @@ public final class RestoredPast {
 
   private void learn(Documents.Document document) {
     if (document.exists()) {
-      notices.noteBegun();
-      StoredRestore found = Json.read(document.bytes(), StoredRestore.class);
+      StoredRestore found = StoredRestore.fromBytes(document.bytes());
       if (found.done()) {
         restored = Optional.of(found);
       }
@@ -138,11 +124,11 @@ public final class RestoredPast {
   }
 
   private OptionalLong firstOf(Kind kind) {
-    return runs().filter(run -> run.kind() == kind).mapToLong(Run::from).min();
+    return runs().stream().filter(run -> run.kind() == kind).mapToLong(Run::from).min();
   }
 
-  private Stream<Run> runs() {
-    return restored.stream().flatMap(restore -> restore.plan().runs().stream());
+  private List<Run> runs() {
+    return restored.map(restore -> restore.plan().runs()).orElse(List.of());
   }
 
   /**
@@ -152,7 +138,7 @@ public final class RestoredPast {
   public long endOfPart(long from, long end) {
     long longest = from;
     long nextEdge = end;
-    for (Run run : runs().toList()) {
+    for (Run run : runs()) {
       if (from < run.from()) {
         nextEdge = Math.min(nextEdge, run.from());
       } else if (from < run.end() && !isKeptSummary(run)) {
@@ -184,10 +170,28 @@ public final class RestoredPast {
                     && (from - run.from()) % run.windows() == 0);
     return place.isEmpty()
         ? completedFuture(gap(from, end, restore.find(from, any -> true).isEmpty()))
-        : read(place.get())
-            .thenApplyAsync(
-                entry -> entry.map(RangeSummary::fromBytes).orElseGet(() -> gap(from, end, true)),
-                loop);
+        : Retry.within(PATIENCE_MS, loop, () -> readSummary(place.get(), end));
+  }
+
+  private CompletableFuture<RangeSummary> readSummary(Place place, long end) {
+    return read(place)
+        .thenApplyAsync(
+            entry ->
+                entry.map(RangeSummary::fromBytes).orElseGet(() -> gap(place.from(), end, true)),
+            loop)
+        .exceptionallyCompose(failure -> ifTrimmed(place, end, failure));
+  }
+
+  /** A longer retention brings back no history that a shorter one has deleted. */
+  private CompletableFuture<RangeSummary> ifTrimmed(Place place, long end, Throwable failure) {
+    return context
+        .logs()
+        .firstIndex(Context.RESTORED_LOG)
+        .thenCompose(
+            first ->
+                place.index() < first
+                    ? completedFuture(gap(place.from(), end, false))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private RangeSummary gap(long from, long end, boolean lost) {
@@ -205,11 +209,11 @@ public final class RestoredPast {
             .flatMap(restore -> restore.find(from, run -> run.kind() == Kind.RESULTS))
             .orElseThrow(() -> lost(from, "the backup that was restored lacks it"));
     return reads
-        .run(() -> read(place))
+        .run(() -> Retry.within(PATIENCE_MS, loop, () -> read(place)))
         .thenApplyAsync(
             entry -> {
               List<byte[]> all =
-                  PieceEntry.resultsIn(
+                  PackedResults.unpack(
                       entry.orElseThrow(() -> lost(from, "its disks were given up")));
               int end = (int) Math.min(all.size(), to - place.from() + 1);
               return List.copyOf(all.subList((int) (from - place.from()), end));
@@ -217,21 +221,15 @@ public final class RestoredPast {
             loop);
   }
 
-  /** Empty if the entry was given up. */
+  /** One attempt. Empty if an entry of the piece was given up. */
   private CompletableFuture<Optional<byte[]>> read(Place place) {
-    return Retry.within(
-        PATIENCE_MS,
-        loop,
-        () ->
-            context
-                .logs()
-                .read(Context.RESTORED_LOG, place.index(), place.index() + 1)
-                .thenApply(entries -> Optional.of(entries.get(0)))
-                .exceptionallyCompose(
-                    failure ->
-                        LostEntries.in(failure) == null
-                            ? CompletableFuture.failedFuture(failure)
-                            : completedFuture(Optional.empty())));
+    return PieceEntry.readJoined(context.logs(), place.index(), place.end())
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                LostEntries.in(failure) == null
+                    ? CompletableFuture.failedFuture(failure)
+                    : completedFuture(Optional.empty()));
   }
 
   private static Refusal lost(long window, String why) {

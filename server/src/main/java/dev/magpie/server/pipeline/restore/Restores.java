@@ -40,6 +40,7 @@ public final class Restores {
     this.context = context;
     this.documents = documents;
     this.feed = feed;
+    RestoreNotices.serve(context);
     Peers peers = context.peers();
     peers.serve(Show.class, show -> asPublisher(RestoreWriter::progress));
     peers.serve(Begin.class, begin -> asPublisher(own -> own.begin(begin.plan())));
@@ -82,6 +83,11 @@ public final class Restores {
         throw Refusal.invalid("runs", "must list summaries, then results, and then history");
       }
       before = run;
+    }
+    if (context.format() < Restore.SLICES_FORMAT
+        && (plan.runs().size() > StoredRestore.MAX_PLAIN_RUNS
+            || plan.runs().stream().anyMatch(run -> run.slices() > 0))) {
+      throw Refusal.conflict("so large a backup can be restored once the upgrade is finalized");
     }
     if (feed.latest() < context.firstWindow()) {
       throw Refusal.unavailable("this cluster has not published its first result yet");

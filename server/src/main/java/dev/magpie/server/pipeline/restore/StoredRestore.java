@@ -1,5 +1,7 @@
 package dev.magpie.server.pipeline.restore;
 
+import com.github.luben.zstd.Zstd;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Plan;
 import dev.magpie.protocol.Restore.Run;
@@ -9,13 +11,27 @@ import java.util.function.Predicate;
 /**
  * A restore, as the metadata records it. Once it is done, it never changes.
  *
- * @param base piece {@code i} of the plan is entry {@code base + i} of the log
+ * @param base entry {@code i} of the plan is entry {@code base + i} of the log
  */
 record StoredRestore(Plan plan, long base, boolean done) {
   static final String NAME = "restore";
 
-  /** An entry of the log, and the first window that it covers. */
-  record Place(long index, long from) {}
+  /** So many fit a document as plain JSON, which is all that format 9 reads. */
+  static final int MAX_PLAIN_RUNS = 10_000;
+
+  /** A piece's entries of the log, {@code [index, end)}, and the first window that it covers. */
+  record Place(long index, long end, long from) {}
+
+  byte[] toBytes() {
+    byte[] json = Json.toBytes(this);
+    return plan.runs().size() > MAX_PLAIN_RUNS ? Zstd.compress(json) : json;
+  }
+
+  static StoredRestore fromBytes(byte[] bytes) {
+    byte[] json =
+        bytes[0] == '{' ? bytes : Zstd.decompress(bytes, (int) Zstd.getFrameContentSize(bytes));
+    return Json.read(json, StoredRestore.class);
+  }
 
   /** Where this window is, in the first of the wanted runs that has it. */
   Optional<Place> find(long window, Predicate<Run> wanted) {
@@ -23,9 +39,11 @@ record StoredRestore(Plan plan, long base, boolean done) {
     for (Run run : plan.runs()) {
       if (run.from() <= window && window < run.end() && wanted.test(run)) {
         long piece = (window - run.from()) / run.windows();
-        return Optional.of(new Place(index + piece, run.from() + piece * run.windows()));
+        long first = index + piece * run.entriesPerPiece();
+        return Optional.of(
+            new Place(first, first + run.entriesPerPiece(), run.from() + piece * run.windows()));
       }
-      index += run.pieces();
+      index += run.entries();
     }
     return Optional.empty();
   }
@@ -35,7 +53,7 @@ record StoredRestore(Plan plan, long base, boolean done) {
     return base
         + plan.runs().stream()
             .filter(run -> run.kind().compareTo(kind) <= 0)
-            .mapToLong(Run::pieces)
+            .mapToLong(Run::entries)
             .sum();
   }
 }

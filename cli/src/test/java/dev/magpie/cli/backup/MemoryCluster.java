@@ -1,0 +1,279 @@
+package dev.magpie.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.reflect.Reflection;
+import dev.magpie.client.http.NodeApi;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.ClusterStatus;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
+import dev.magpie.server.Context;
+import dev.magpie.server.api.Backend;
+import dev.magpie.server.api.Limits;
+import dev.magpie.server.api.port.ApiServer;
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Directory;
+import dev.magpie.server.contracts.cluster.Guidance;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Ownership;
+import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.engine.net.EventLoops;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.server.pipeline.publish.ScriptedPublisher;
+import dev.magpie.server.pipeline.publish.SummaryWriter;
+import dev.magpie.server.pipeline.restore.RestoredPast;
+import dev.magpie.server.pipeline.restore.Restores;
+import dev.magpie.server.pipeline.rollup.Rollups;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.ShardRecorder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+
+/**
+ * One node's real port, rollups and restore over logs in memory. A test publishes its windows, so
+ * that days pass in a moment.
+ */
+@SuppressWarnings("NullAway.Init")
+final class MemoryCluster implements AutoCloseable {
+  static final long HOUR_MS = 3_600_000;
+  static final long MONTH_MS = 30 * 24 * HOUR_MS;
+
+  final long firstWindow;
+  final MemoryStores stores;
+  final NodeApi api;
+
+  /** What the node is told at its next start. Its windows expire as they did. */
+  long retentionMs;
+
+  /** Runs before each read of results or summaries, and each step of a restore. */
+  volatile Runnable beforeRequest = () -> {};
+
+  private final HurriedLoop loop = new HurriedLoop();
+  private final EventLoops sockets = EventLoops.unpaced("memory-cluster", 1);
+  private final Map<Object, Function<Object, Object>> handlers = new ConcurrentHashMap<>();
+  private final Context context;
+  private final ScriptedPublisher publisher;
+  private final ApiServer server;
+  private volatile ResultFeed feed;
+  private volatile RestoredPast past;
+  private volatile Rollups rollups;
+  private volatile Restores restores;
+
+  MemoryCluster(long windowMs, long firstWindow, long retentionMs) throws IOException {
+    this(
+        windowMs,
+        firstWindow,
+        retentionMs,
+        new MemoryStores(),
+        new ScriptedPublisher(windowMs, firstWindow, retentionMs));
+  }
+
+  private MemoryCluster(
+      long windowMs,
+      long firstWindow,
+      long retentionMs,
+      MemoryStores stores,
+      ScriptedPublisher publisher)
+      throws IOException {
+    this.stores = stores;
+    this.publisher = publisher;
+    this.firstWindow = firstWindow;
+    this.retentionMs = retentionMs;
+    Member self = new Member("n", "m", null, Set.of(), "", "", "", Availability.READY, false, null);
+    ClusterView view =
+        new ClusterView(
+            new TreeMap<>(Map.of("n", self)),
+            Set.of("n"),
+            new TreeMap<>(Map.of(Context.RESULTS_LOG, new Ownership("n", 1))),
+            Guidance.NONE);
+    context =
+        new Context(
+            "n",
+            new ClusterSettings(Layout.of(windowMs, 1, 1), "auto", "auto", 0, 8000, HOUR_MS),
+            firstWindow,
+            Reflection.newProxy(Directory.class, (proxy, method, given) -> view),
+            stores.logs,
+            Reflection.newProxy(
+                Peers.class, (proxy, method, given) -> peers(method.getName(), given)),
+            () -> 0,
+            Runnable::run,
+            new HeapShares(2L << 30));
+    restart();
+    server =
+        new ApiServer(
+            sockets,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Reflection.newProxy(
+                Backend.class, (proxy, method, given) -> backend(method.getName(), given)),
+            null,
+            new Limits(1000, 64, 64 << 20, HOUR_MS, HOUR_MS, HOUR_MS));
+    api = new NodeApi(URI.create("http://127.0.0.1:" + server.address().getPort()));
+  }
+
+  /** Forgets all but the stores. */
+  void restart() {
+    synchronized (loop) {
+      loop.dropTasks();
+      feed = new ResultFeed(context, loop, retentionMs);
+      publisher.tell(feed);
+      publisher.confirmThrough(context.peers());
+      past = new RestoredPast(context, stores.documents, loop, feed);
+      rollups = new Rollups(context, stores.documents, loop, feed, past);
+      restores = new Restores(context, stores.documents, feed);
+      OwnerTerm term = new OwnerTerm(Context.RESULTS_LOG, stores.nextEpoch(), loop);
+      rollups.accompany(term);
+      restores.accompany(term, rollups::hasRestoredHistoryExpired);
+      settle();
+    }
+  }
+
+  /** Another node of the same cluster. It takes the logs over, and this one does not notice. */
+  MemoryCluster withAnotherPublisher() throws IOException {
+    return new MemoryCluster(
+        context.layout().windowMs(), firstWindow, retentionMs, stores, publisher);
+  }
+
+  /** Long enough to open a log, or to read a document again. */
+  void settle() {
+    loop.runFor(3000);
+  }
+
+  long next() {
+    return publisher.next();
+  }
+
+  /** Publishes the next window, and gives its result. */
+  String publish(int events) {
+    return publish(
+        "",
+        shard -> {
+          for (int i = 0; i < events; i++) {
+            shard.add("shop-" + i % 3, "eu", 1000 + i);
+          }
+        });
+  }
+
+  String publish(String padding, Consumer<ShardRecorder> events) {
+    long window = next();
+    ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
+    events.accept(shard);
+    RangeSummary summary = SummaryWriter.fit(RangeSummary.of(shard.seal(window), 0));
+    Layout layout = context.layout();
+    String result =
+        "{'window':%d,'start_ms':%d,'end_ms':%d,'events':%d,'padding':'%s'}"
+            .replace('\'', '"')
+            .formatted(
+                window, layout.startOf(window), layout.endOf(window), summary.events(), padding);
+    synchronized (loop) {
+      stores.add(Context.RESULTS_LOG, publisher.nextEntry(result, summary));
+      publisher.tell(feed);
+      loop.runFor(1000);
+    }
+    return result;
+  }
+
+  /** As if the disks with the windows {@code [from, end)} had been given up. */
+  void lose(long from, long end) {
+    stores.lose(Context.RESULTS_LOG, from - firstWindow, end - firstWindow);
+    restart();
+  }
+
+  JsonNode backUpTo(Path folder) throws Exception {
+    return run(new BackupCommand(), List.of("--to", folder.toString()));
+  }
+
+  JsonNode restoreFrom(Path folder, String... options) throws Exception {
+    List<String> words = new ArrayList<>(List.of(options));
+    words.addAll(List.of("--from", folder.toString()));
+    return run(new RestoreCommand(), words).path("restored");
+  }
+
+  private JsonNode run(Callable<Integer> command, List<String> words) throws Exception {
+    List<String> all = new ArrayList<>(words);
+    all.addAll(List.of("--json", "--url", api.url().toString()));
+    StringWriter out = new StringWriter();
+    new CommandLine(command).setOut(new PrintWriter(out)).parseArgs(all.toArray(String[]::new));
+    command.call();
+    return Json.MAPPER.readTree(out.toString());
+  }
+
+  @SuppressWarnings("unchecked")
+  private @Nullable Object peers(String method, Object[] given) {
+    return switch (method) {
+      case "serve" -> handlers.put(given[0], (Function<Object, Object>) given[1]);
+      case "ask" -> requireNonNull(handlers.get(given[1].getClass())).apply(given[1]);
+      case "format" -> Version.RELEASE.newestFormat();
+      default -> throw new UnsupportedOperationException(method);
+    };
+  }
+
+  private Object backend(String method, Object[] given) {
+    if (Set.of("results", "rollups", "restores").contains(method)) {
+      beforeRequest.run();
+    }
+    String id = "cluster-" + firstWindow;
+    Backend.Published published = new Backend.Published(past.oldestResult(), feed.latest());
+    return switch (method) {
+      case "clusterId" -> id;
+      case "generation", "timeMs" -> 0L;
+      case "layout" -> context.layout();
+      case "lookForRestored" -> past.lookFor((long) given[0]);
+      case "arrivalMs" -> OptionalLong.empty();
+      case "known" -> published;
+      case "published" -> completedFuture(published);
+      case "results" -> past.results((long) given[0], (long) given[1]);
+      case "rollups" -> rollups;
+      case "restores" -> restores;
+      case "status" ->
+          completedFuture(
+              new ClusterStatus(
+                  "n",
+                  id,
+                  context.format(),
+                  true,
+                  true,
+                  List.of(),
+                  context.settings(),
+                  "n",
+                  feed.latest(),
+                  0,
+                  null,
+                  1,
+                  List.of(),
+                  List.of()));
+      default -> throw Refusal.unavailable("this node has no " + method);
+    };
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    sockets.close();
+    loop.close();
+  }
+}

@@ -1,0 +1,141 @@
+package dev.magpie.cli.backup;
+
+import static dev.magpie.cli.backup.MemoryCluster.HOUR_MS;
+import static dev.magpie.cli.backup.MemoryCluster.MONTH_MS;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.StoredSummary;
+import dev.magpie.server.contracts.log.LogStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What a restore gives back, and what it says where it cannot. */
+class RestoreCommandTest extends MemoryClusters {
+  /** Three windows with 100 events, one with these, and over a day without any. */
+  private void backUpADayAfter(int eventsInFourthWindow) throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    publish(old, 3, 100);
+    old.publish(eventsInFourthWindow);
+    old.backUpTo(folder);
+    publish(old, 27 * HOUR, 0);
+    old.backUpTo(folder);
+  }
+
+  @Test
+  void theSharedHourIsRestoredIfTheOldClusterWasIdleForTheRestOfIt() throws Exception {
+    backUpADayAfter(0);
+    MemoryCluster heir = found(START + 3, MONTH_MS);
+    publish(heir, 28 * HOUR, 1);
+
+    heir.restoreFrom(folder);
+
+    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(301);
+  }
+
+  @Test
+  void aSharedHourThatCannotBeSplitIsNamedBeforeAnythingIsSent() throws Exception {
+    backUpADayAfter(7);
+    MemoryCluster heir = heirAt(START + 3);
+
+    assertThatThrownBy(() -> heir.restoreFrom(folder))
+        .hasMessageContaining("(windows %d to %d)", START, START + 2);
+    assertThat(Json.MAPPER.readTree(heir.api.get("/v1/restore")).has("plan")).isFalse();
+
+    JsonNode rest = heir.restoreFrom(folder, "--skip-damaged");
+    assertThat(rest.at("/without_summaries/0/to").asLong()).isEqualTo(START + 2);
+    assertThat(eventsOfFirstHours(heir, 1)).isZero();
+  }
+
+  @Test
+  void itFailsIfTheClusterDoesNotServeTheHistory() throws Exception {
+    backUpADayAfter(0);
+    MemoryCluster heir = found(START + 30 * HOUR, HOUR_MS);
+    heir.publish(0);
+
+    assertThatThrownBy(() -> heir.restoreFrom(folder)).hasMessageContaining("results_retention");
+  }
+
+  @Test
+  void restoredHistoryThatWasDeletedIsNamedAsMissingOnceTheRetentionIsLonger() throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    publish(old, HOUR, 1);
+    old.backUpTo(folder);
+    MemoryCluster heir = found(START + 2 * HOUR, HOUR_MS);
+    heir.publish(0);
+    heir.restoreFrom(folder);
+    publish(heir, 30 * HOUR, 0);
+
+    heir.retentionMs = MONTH_MS;
+    heir.restart();
+
+    assertThat(heir.api.rollup(START, START + HOUR - 1).missing())
+        .containsExactly(new Missing(START, START + HOUR - 1, Missing.NOT_STORED, List.of()));
+  }
+
+  @Test
+  void aRestoreThatAnotherHasReplacedFails() throws Exception {
+    backUpADayAfter(0);
+    Path damaged = Folders.copy(folder, elsewhere.resolve("damaged"));
+    Files.delete(Folders.filesIn(damaged.resolve("history")).get(0));
+    MemoryCluster heir = heirAt(START + 30 * HOUR);
+    MemoryCluster otherNode = closedLater(heir.withAnotherPublisher());
+    FutureTask<JsonNode> other =
+        new FutureTask<>(
+            () -> {
+              otherNode.restart();
+              JsonNode restored = otherNode.restoreFrom(damaged, "--skip-damaged");
+              heir.restart();
+              return restored;
+            });
+    AtomicInteger requests = new AtomicInteger();
+    heir.restart();
+    heir.beforeRequest =
+        () -> {
+          if (requests.incrementAndGet() == 20) {
+            other.run();
+          }
+        };
+
+    assertThatThrownBy(() -> heir.restoreFrom(folder)).hasMessageContaining("has replaced");
+    assertThat(other.get().path("without_summaries")).hasSize(1);
+  }
+
+  @Test
+  @Tag("slow")
+  void summariesAndResultsThatExceedAnEntryAreRestored() throws Exception {
+    SplittableRandom dice = new SplittableRandom(1);
+    byte[] noise = new byte[LogStore.MAX_ENTRY_BYTES];
+    dice.nextBytes(noise);
+    MemoryCluster old = found(START, MONTH_MS);
+    old.publish(
+        Base64.getEncoder().encodeToString(noise),
+        shard -> {
+          for (int i = 0; i < 4096 * 3000; i++) {
+            shard.add(
+                "shop", "r".repeat(120) + i / 3000, (long) Math.pow(10, dice.nextDouble(2, 9.55)));
+          }
+        });
+    old.publish(1);
+    byte[] answer = old.api.get("/v1/summary?from=" + START + "&to=" + START);
+    assertThat(requireNonNull(Json.read(answer, StoredSummary.class).summary()).length)
+        .isGreaterThan(LogStore.MAX_ENTRY_BYTES);
+    old.backUpTo(folder);
+    MemoryCluster heir = heirAt(START + HOUR);
+
+    heir.restoreFrom(folder);
+
+    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(4096 * 3000 + 1);
+  }
+}

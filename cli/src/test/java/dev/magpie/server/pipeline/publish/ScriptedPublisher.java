@@ -1,0 +1,56 @@
+package dev.magpie.server.pipeline.publish;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.pipeline.retention.Stamp;
+import dev.magpie.summary.RangeSummary;
+import java.util.Map;
+
+/** Makes the results log's entries for a test, and expires them by their windows' times. */
+public final class ScriptedPublisher {
+  private final long windowMs;
+  private final long retentionMs;
+  private Expired expired;
+  private long latest;
+
+  public ScriptedPublisher(long windowMs, long firstWindow, long retentionMs) {
+    this.windowMs = windowMs;
+    this.retentionMs = retentionMs;
+    this.expired = new Expired(firstWindow, firstWindow);
+    this.latest = firstWindow - 1;
+  }
+
+  public long next() {
+    return latest + 1;
+  }
+
+  public byte[] nextEntry(String result, RangeSummary summary) {
+    latest++;
+    expired =
+        expired.max(
+            new Expired(
+                latest - retentionMs / windowMs,
+                latest - Math.min(retentionMs, SummaryWriter.RETENTION_MS) / windowMs));
+    return ResultEntry.of(
+        latest,
+        new ResultEntry.Head(Stamp.NONE, expired),
+        result.getBytes(UTF_8),
+        new SummaryRef(SummaryRef.Place.HERE, 0, summary.toBytes()),
+        new Overflow.Ref(0, 0),
+        LoggedBaseline.Ref.NONE);
+  }
+
+  /** Takes the place of the feed's own answer, which would need a real publisher. */
+  public void confirmThrough(Peers peers) {
+    peers.serve(
+        ResultFeed.Confirm.class,
+        confirm -> completedFuture(new ResultFeed.Latest(latest, null, expired, Map.of(), null)));
+  }
+
+  /** Call it once the entries are in the log. */
+  public void tell(ResultFeed feed) {
+    feed.learnFromLog(latest, null, expired);
+  }
+}
