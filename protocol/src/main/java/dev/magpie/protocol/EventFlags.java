@@ -11,7 +11,15 @@ public final class EventFlags {
   /** The request failed. */
   public static final int FAILED = 2;
 
-  static final int ALL = SAMPLED | FAILED;
+  /** It is a span that may tell of the same request as another event. Since format 10. */
+  public static final int DOUBTFUL = 4;
+
+  static final int ALL = SAMPLED | FAILED | DOUBTFUL;
 
   private EventFlags() {}
+
+  /** Format 9 has only one way to say that its events are not the requests, one for one. */
+  public static int ofDoubtIn(int format) {
+    return format >= 10 ? DOUBTFUL : SAMPLED;
+  }
 }

@@ -5,7 +5,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,7 @@ public final class SpanIds {
 
   private static final int TIME_BITS = 44;
 
-  /** All keys of a range that is sought begin with the same so many bytes. */
+  /** So much of a key is enough to rule nearly all others out. */
   public static final int PREFIX_BYTES = 6;
 
   /** The head of a record that ends the others. An arbiter's winners follow it. */
@@ -39,47 +42,47 @@ public final class SpanIds {
   /** For every batch that is not part of an export. */
   public static final SpanIds NONE = new SpanIds(new byte[0]);
 
-  /** What a group does with a mark. The log has only those that keep it. The order is stored. */
+  /** What a group does with a mark. The order is stored. */
   public enum Use {
-    /** If the span counts, remember the mark for as long as the span. */
+    /**
+     * Remember it: an inner span's mark on a parent that is stated to be local, or with a time, the
+     * fingerprint of a span that was left out.
+     */
     KEEP,
-    /** If the span counts, remember the mark. Where it takes memory, a shorter time will do. */
-    KEEP_BRIEFLY,
-    /** The same, for a mark that a {@link #SEEK_INNER} may seek. */
-    KEEP_INNER_BRIEFLY,
-    /** If an outer span has left this mark, the span's request has been counted. */
+    /** The same for an outer span's mark. */
+    KEEP_OUTER,
+    /** The same for a mark on a parent that may be local or remote. */
+    KEEP_UNSTATED,
+    /** Look for an outer span that has left this mark. */
     SEEK_OUTER,
     /** The same for an inner span. */
     SEEK_INNER,
-    /** Remember the mark if one of the last two has found one. */
-    PASS_ON,
-    /** Seeks all keys from this one up to that of the next mark, among the same spans as those. */
-    SEEK_FROM,
-    SEEK_TO,
+    /** With a time, another fingerprint under which the span's request may have been saved. */
+    ALIAS,
+    /** Nothing, nor with the next record. By these, 0.4 sought spans by their times. */
+    RETIRED,
+    /** Read it as a part of the span's trace, times or links. */
+    DETAIL,
     /**
      * Names the trace of a span without a source. It is logged if the span is to be found by it.
      */
     TRACE,
-    /** As {@link #KEEP_BRIEFLY}, for a mark that only a {@link #SEEK_FROM} may seek. */
-    KEEP_END_BRIEFLY;
+    /** Without a time, it names a span that an arbiter has judged. */
+    ARBITRATED;
 
-    public boolean keeps() {
-      return this == KEEP
-          || this == KEEP_BRIEFLY
-          || this == KEEP_INNER_BRIEFLY
-          || this == KEEP_END_BRIEFLY;
-    }
+    public static final Set<Use> KEPT =
+        Collections.unmodifiableSet(EnumSet.of(KEEP, KEEP_OUTER, KEEP_UNSTATED));
 
     public boolean seeks() {
-      return this == SEEK_OUTER || this == SEEK_INNER || this == SEEK_FROM;
+      return this == SEEK_OUTER || this == SEEK_INNER;
     }
   }
 
   /**
    * A key by which a group finds that two server spans tell of one request, though they came apart.
    *
-   * @param timeMs for one that seeks a single key, the earliest end of a span that can have left
-   *     it. Otherwise its span's end, or 0 if no doubt arises once such a mark is forgotten
+   * @param timeMs for one that seeks, the earliest end of a span that can have left it. Otherwise
+   *     its span's end, or 0
    * @param key as long as a fingerprint
    */
   @SuppressWarnings("ArrayRecordComponent") // Marks are never compared.
@@ -111,11 +114,11 @@ public final class SpanIds {
       if (use == null) {
         places[size++] = record;
       }
-      if (use == null || timeOf(record) > 0) {
+      if (use == null || (timeOf(record) > 0 && !use.seeks())) {
         fromMs = Math.min(fromMs, timeOf(record));
         toMs = Math.max(toMs, timeOf(record));
       }
-      inner |= use == Use.KEEP || use == Use.KEEP_INNER_BRIEFLY;
+      inner |= use == Use.KEEP || use == Use.KEEP_UNSTATED;
     }
     this.records = record;
     this.spans = Arrays.copyOf(places, size);
@@ -192,19 +195,16 @@ public final class SpanIds {
     return record < records && useOf(record) == Use.TRACE ? keyOf(record) : null;
   }
 
-  /** A new list. */
-  public List<Mark> marksOf(int span) {
-    return marksAmong(spans[span], endOf(span));
+  /** The record of its {@link Use#ALIAS}, which is its last if it has one. Otherwise -1. */
+  public int aliasOf(int span) {
+    int record = endOf(span) - 1;
+    return useOf(record) == Use.ALIAS && timeOf(record) > 0 ? record : -1;
   }
 
   /** In the log, a mark may belong to no span. */
   public List<Mark> marks() {
-    return marksAmong(0, records);
-  }
-
-  private List<Mark> marksAmong(int from, int to) {
-    List<Mark> marks = new ArrayList<>(to - from);
-    for (int record = from; record < to; record++) {
+    List<Mark> marks = new ArrayList<>();
+    for (int record = 0; record < records; record++) {
       Use use = useOf(record);
       if (use != null) {
         marks.add(new Mark(use, timeOf(record), keyOf(record)));
@@ -237,6 +237,16 @@ public final class SpanIds {
 
   public byte[] keyOf(int record) {
     return Arrays.copyOfRange(bytes, record * BYTES_EACH + TIME_BYTES, (record + 1) * BYTES_EACH);
+  }
+
+  /** The first eight bytes of the record's key. */
+  public long longOf(int record) {
+    return (long) LONGS.get(bytes, record * BYTES_EACH + TIME_BYTES);
+  }
+
+  /** Its last two. */
+  public int tailOf(int record) {
+    return (char) (long) LONGS.get(bytes, (record + 1) * BYTES_EACH - Long.BYTES);
   }
 
   /** The first {@link #PREFIX_BYTES} of the record's key. */

@@ -3,6 +3,7 @@ package dev.magpie.server;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.SpanIds;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.pipeline.shard.session.NewSpans;
 import dev.magpie.server.pipeline.shard.session.Sessions;
 import dev.magpie.server.pipeline.shard.session.SpanSearch;
@@ -30,7 +31,8 @@ public final class SpanLog {
   }
 
   public NewSpans newSpansOf(Sessions sessions, Batch batch, OpenWindows open) {
-    return sessions.newSpansOf(batch, searched(sessions, batch), open);
+    return sessions.newSpansOf(
+        batch, searched(sessions, batch), open, Version.RELEASE.newestFormat());
   }
 
   public boolean hasSaved(Sessions sessions, Batch batch) {

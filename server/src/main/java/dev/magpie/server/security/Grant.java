@@ -42,7 +42,7 @@ public final class Grant {
     return token;
   }
 
-  Predicate<String> sources() {
+  public Predicate<String> sources() {
     return sources;
   }
 

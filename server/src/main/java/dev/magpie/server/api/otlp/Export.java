@@ -1,5 +1,7 @@
 package dev.magpie.server.api.otlp;
 
+import static dev.magpie.server.api.otlp.Value.firstOf;
+
 import com.google.common.base.Utf8;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
@@ -10,6 +12,8 @@ import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
+import dev.magpie.protocol.SpanIds.Mark;
+import dev.magpie.protocol.SpanIds.Use;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.runtime.HeapShares;
@@ -20,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -79,12 +84,15 @@ public final class Export {
 
   private final AttributeSchedule attributes;
   private final Map<Key, Draft> drafts = new LinkedHashMap<>();
+  // By source. These batches have no events.
+  private final Map<String, Draft> links = new LinkedHashMap<>();
   private final Map<String, DraftWithoutIds> withoutIds = new LinkedHashMap<>();
   private final List<Batch> batches = new ArrayList<>();
   private final Set<String> sources = new HashSet<>();
   private final ExportReport report = new ExportReport();
   private final Hasher hasher = new Hasher();
   private long bytes;
+  private long linkBytes;
 
   private Export(AttributeSchedule attributes) {
     this.attributes = attributes;
@@ -107,6 +115,10 @@ public final class Export {
     }
     export.drafts.values().forEach(Draft::finish);
     export.drafts.clear();
+    export.links.values().forEach(Draft::finish);
+    export.links.clear();
+    // A request may need the links of its own export.
+    export.batches.sort(Comparator.comparing(batch -> batch.size() > 0));
     export.withoutIds.values().forEach(DraftWithoutIds::finish);
     export.withoutIds.clear();
     export.sources.clear();
@@ -137,17 +149,42 @@ public final class Export {
     reader.reportUnread(report);
   }
 
-  private void add(Resource resource, Span span) {
-    SpanAttributes keys;
-    Event event;
-    try {
-      keys = keysOf(resource, span);
-      event = eventOf(resource, span, keys);
-    } catch (Unusable unusable) {
-      report.omit(unusable.reason, 1, String.valueOf(unusable.getMessage()));
+  private void add(List<Span> servers, List<Span> others) {
+    for (Span span : servers) {
+      try {
+        add(span);
+        span.below.stream().skip(NestingMarks.MAX_BELOW).forEach(this::link);
+      } catch (Unusable unusable) {
+        report.omit(unusable.reason, 1, String.valueOf(unusable.getMessage()));
+        if (span.outermost == null || span.outermost.equals(span)) {
+          link(span);
+          span.below.forEach(this::link);
+        }
+      }
+    }
+    others.stream().filter(span -> span.outermost == null).forEach(this::link);
+  }
+
+  /**
+   * Takes a span for which no request has marks. It may lie between server spans of other exports.
+   * Without it they are only in doubt, so it is never a reason to refuse the export.
+   */
+  private void link(Span span) {
+    if (span.top == null
+        || span.isOutgoing()
+        || !span.hasId()
+        || !span.hasTimes()
+        || linkBytes > MAX_BYTES / 4
+        || links.size() >= MAX_BATCHES_APART) {
       return;
     }
-    span.sampled |= resource.statesSampling();
+    String source = span.source.equals(Resource.UNNAMED) ? sourceOfTrace(span) : span.source;
+    links.computeIfAbsent(source, Draft::new).addLink(span, span.top);
+  }
+
+  private void add(Span span) throws Unusable {
+    Event event = eventOf(span, keysOf(span));
+    span.sampled |= span.resource.statesSampling();
     report.accept(span.sampled);
     bytes += SPAN_BYTES + Utf8.encodedLength(event.merchant()) + Utf8.encodedLength(event.region());
     if (bytes > MAX_BYTES) {
@@ -156,12 +193,12 @@ public final class Export {
           null,
           "an export's events take at most " + MAX_BYTES + " bytes; send fewer spans");
     }
-    String source = resource.source(keys.source());
+    String source = span.source;
     if (span.hasId()) {
-      byte[] digest = hasher.digestOf(describe(span, event, hasher.content().text(source)));
+      byte[] digest = fingerprintOf(span, event);
       boolean named = !source.equals(Resource.UNNAMED);
       draftFor(named ? source : sharedSourceOf(span, digest), event.region())
-          .add(source, resource, span, event, digest);
+          .add(span, event, digest);
     } else {
       withoutIds.computeIfAbsent(source, DraftWithoutIds::new).add(span, event);
     }
@@ -174,9 +211,15 @@ public final class Export {
   /** By its trace, so that the nested spans of one request meet in one group. */
   private String sharedSourceOf(Span span, byte[] digest) {
     boolean byTrace = span.sourceByTrace && span.traceId.length > 0;
-    return byTrace
-        ? TraceSources.of(hasher.digestOf(hasher.content().sized(span.traceId)))
-        : sharedSourceOf(digest);
+    return byTrace ? sourceOfTrace(span) : sharedSourceOf(digest);
+  }
+
+  private String sourceOfTrace(Span span) {
+    return TraceSources.of(hasher.digestOf(hasher.content().sized(span.traceId)));
+  }
+
+  private byte[] fingerprintOf(Span span, Event event) {
+    return hasher.digestOf(describe(span, event, hasher.content().text(span.source)));
   }
 
   private static String sharedSourceOf(byte[] digest) {
@@ -193,20 +236,26 @@ public final class Export {
   /** With more than the ids, so that spans with careless ids are not taken for one. */
   private static ByteSink describe(Span span, Event event, ByteSink out) {
     out.sized(span.traceId).sized(span.spanId).unsigned(span.startNanos).unsigned(span.endNanos);
-    return out.text(event.merchant()).text(event.region());
+    return out.text(textOf(span.statedMerchant(), event.merchant()))
+        .text(textOf(span.statedRegion(), event.region()));
   }
 
-  private SpanAttributes keysOf(Resource resource, Span span) throws Unusable {
-    if (span.nested) {
+  /** What a span states is the same in any company, and what it borrows is not. */
+  private static String textOf(@Nullable Value stated, String borrowed) {
+    return stated != null && stated.isName() ? stated.text() : borrowed;
+  }
+
+  private SpanAttributes keysOf(Span span) throws Unusable {
+    if (span.isNested()) {
       throw new Unusable(
           Omission.NESTED,
           "a server span lies within another of its process, and only the outermost is a request");
     }
-    String fault = span.fault != null ? span.fault : resource.fault;
+    String fault = span.fault != null ? span.fault : span.resource.fault;
     if (fault != null) {
       throw new Unusable(Omission.MALFORMED, fault);
     }
-    if (span.startNanos <= 0 || span.endNanos < span.startNanos) {
+    if (!span.hasTimes()) {
       throw new Unusable(
           Omission.BAD_TIMES,
           "a server span's times are missing or out of range, or it ends before it starts");
@@ -223,11 +272,17 @@ public final class Export {
   }
 
   /** Dated by its end, so that the grace need not cover the request's own duration. */
-  private static Event eventOf(Resource resource, Span span, SpanAttributes keys) throws Unusable {
+  private static Event eventOf(Span span, SpanAttributes keys) throws Unusable {
+    Span lender = Objects.requireNonNullElse(span.lender, span);
     Value merchant =
-        firstOf(span.merchant, resource.attributes.get(keys.merchant()), span.innerMerchant);
-    Value region = firstOf(span.region, resource.attributes.get(keys.region()), span.innerRegion);
-    long latencyUs = (span.endNanos - span.startNanos) / 1000;
+        firstOf(
+            firstOf(span.merchant, span.innerMerchant),
+            firstOf(span.statedMerchant(), lender.statedMerchant()));
+    Value region =
+        firstOf(
+            firstOf(span.region, span.innerRegion),
+            firstOf(span.statedRegion(), lender.statedRegion()));
+    long latencyUs = span.latencyUs();
     if (latencyUs >= Event.LATENCY_LIMIT_US) {
       throw new Unusable(Omission.BAD_TIMES, "a server span lasts for over twelve days");
     }
@@ -236,11 +291,6 @@ public final class Export {
         name(keys.merchant(), merchant, Omission.NO_MERCHANT, Omission.BAD_MERCHANT),
         name(keys.region(), region, Omission.NO_REGION, Omission.BAD_REGION),
         latencyUs);
-  }
-
-  private static @Nullable Value firstOf(
-      @Nullable Value own, @Nullable Value ofResource, @Nullable Value inner) {
-    return own != null ? own : ofResource != null ? ofResource : inner;
   }
 
   private static String name(String key, @Nullable Value value, Omission missing, Omission invalid)
@@ -270,22 +320,37 @@ public final class Export {
       this.source = source;
     }
 
-    void add(String ownSource, Resource resource, Span span, Event event, byte[] digest) {
+    void add(Span span, Event event, byte[] digest) {
       events.add(event);
       events.flagLast(span.eventFlags());
       SpanIds.write(ids, event.timeMs(), digest);
       int before = ids.size();
-      NestingMarks.write(ownSource, resource, span, hasher, ids);
+      new NestingMarks(span, hasher, ids).writeAsRequest();
+      if (span.lender != null) {
+        long endMs = span.lender.endNanos / 1_000_000;
+        new Mark(Use.ALIAS, endMs, fingerprintOf(span.lender, event)).writeTo(ids);
+      }
       bytes += ids.size() - before;
+      finishIfFull();
+    }
+
+    void addLink(Span span, Span top) {
+      int before = ids.size();
+      new NestingMarks(span, hasher, ids).writeAsLink(top);
+      linkBytes += ids.size() - before;
+      finishIfFull();
+    }
+
+    private void finishIfFull() {
       if (events.size() == EVENTS_PER_BATCH || ids.size() >= ID_BYTES_PER_BATCH) {
         finish();
       }
     }
 
     void finish() {
-      if (events.size() > 0) {
+      if (ids.size() > 0) {
         SpanIds spans = new SpanIds(ids.toBytes());
-        BatchId id = Fingerprint.toId(source, spans.fingerprint(0));
+        BatchId id = Fingerprint.toId(source, spans.keyOf(0));
         batches.add(Batch.parse(events.toBytes(id, 0)).withSpans(spans));
         events.clear();
         ids.clear();

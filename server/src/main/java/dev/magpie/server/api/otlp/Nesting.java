@@ -1,8 +1,9 @@
 package dev.magpie.server.api.otlp;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,70 +17,60 @@ import org.jspecify.annotations.Nullable;
  * from where a chain of parents leaves the export.
  */
 final class Nesting {
-  /** It also ends a circle of parents. */
-  private static final int MAX_DEPTH = 32;
-
-  /** Bounds what a span takes on its way to its group. Times can pair those that are beyond it. */
-  private static final int MAX_BELOW = 32;
-
   @SuppressWarnings("ArrayRecordComponent") // Ids are compared only by ORDER.
-  private record Id(byte[] trace, byte[] span) {
+  private record Id(String source, byte[] trace, byte[] span) {
     static final Comparator<Id> ORDER =
         Comparator.<Id, byte[]>comparing(Id::span, Arrays::compare)
-            .thenComparing(Id::trace, Arrays::compare);
+            .thenComparing(Id::trace, Arrays::compare)
+            .thenComparing(Id::source);
   }
 
   private Nesting() {}
 
-  /** Takes the spans that one resource has in an export. */
-  static void mark(List<Span> servers, List<Span> others) {
-    if (others.isEmpty() && servers.stream().noneMatch(Span::mayHaveLocalParent)) {
-      return;
-    }
+  /** Visits each span once, after its parent. */
+  static void mark(List<Span> spans) {
     Map<Id, Span> byId = new TreeMap<>(Id.ORDER);
-    for (List<Span> spans : List.of(others, servers)) {
-      spans.forEach(span -> byId.put(new Id(span.traceId, span.spanId), span));
+    if (spans.stream().anyMatch(Span::mayHaveLocalParent)) {
+      spans.forEach(span -> byId.putIfAbsent(new Id(span.source, span.traceId, span.spanId), span));
     }
-    IdentityHashMap<Span, @Nullable Span> parents = new IdentityHashMap<>();
-    for (List<Span> spans : List.of(others, servers)) {
-      spans.forEach(span -> parents.put(span, byId.get(new Id(span.traceId, span.parentId))));
+    Deque<Span> path = new ArrayDeque<>();
+    for (Span span : spans) {
+      Span above = span;
+      for (; above != null && !above.visited; above = parentOf(above, byId)) {
+        above.visited = true;
+        path.push(above);
+      }
+      // A circle of parents is cut where it closes.
+      for (above = path.contains(above) ? null : above; !path.isEmpty(); above = path.pop()) {
+        place(path.element(), above);
+      }
     }
-    servers.forEach(span -> mark(span, parents));
-    others.stream().filter(span -> !span.isOutgoing()).forEach(span -> mark(span, parents));
+    spans.forEach(Span::lendToOutermost);
   }
 
-  private static void mark(Span span, IdentityHashMap<Span, @Nullable Span> parents) {
-    Span below = span;
-    for (int depth = 0; depth < MAX_DEPTH && below.mayHaveLocalParent(); depth++) {
-      Span parent = parents.get(below);
-      if (parent == null || parent.equals(span)) {
-        return;
-      }
+  /** Without a source, other attributes may mean another process, unless the SDK rules it out. */
+  private static @Nullable Span parentOf(Span span, Map<Id, Span> byId) {
+    Span parent =
+        span.mayHaveLocalParent()
+            ? byId.get(new Id(span.source, span.traceId, span.parentId))
+            : null;
+    return parent == null || span.hasLocalParent() || span.process().equals(parent.process())
+        ? parent
+        : null;
+  }
+
+  private static void place(Span span, @Nullable Span parent) {
+    if (parent == null || parent.isOutgoing()) {
       // A process may call itself, which is a second request.
-      if (parent.isOutgoing() && !below.hasLocalParent()) {
-        below.noteRemoteParent();
-        return;
-      }
-      if (parent.kind == Span.SERVER && parent.below.size() < MAX_BELOW) {
-        parent.below.add(span);
-      }
-      if (span.kind == Span.SERVER) {
-        noteAncestor(span, parent);
-      }
-      below = parent;
+      span.top = (parent == null ? span.mayHaveLocalParent() : span.hasLocalParent()) ? span : null;
+    } else {
+      span.outermost = parent.outermost;
+      span.top = parent.kind == Span.SERVER ? span : parent.top;
     }
-  }
-
-  private static void noteAncestor(Span server, Span ancestor) {
-    server.top = ancestor;
-    ancestor.surroundsServer = true;
-    if (ancestor.kind == Span.SERVER) {
-      server.nested = true;
-      // A handler sets its attributes on the current span, which is the innermost.
-      ancestor.innerMerchant =
-          ancestor.innerMerchant == null ? server.merchant : ancestor.innerMerchant;
-      ancestor.innerRegion = ancestor.innerRegion == null ? server.region : ancestor.innerRegion;
-      ancestor.sampled |= server.sampled;
+    if (span.canCount() && !span.isNested()) {
+      span.outermost = span;
+    } else if (span.outermost != null && !span.isOutgoing() && span.hasId()) {
+      span.outermost.below.add(span);
     }
   }
 }

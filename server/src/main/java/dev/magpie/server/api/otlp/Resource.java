@@ -3,8 +3,6 @@ package dev.magpie.server.api.otlp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import dev.magpie.protocol.Names;
-import dev.magpie.protocol.Refusal;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** What Magpie reads of the process that made some spans. */
 final class Resource {
   static final String UNNAMED = "";
+
+  /** A span has it until its own is read, which may follow the span. */
+  static final Resource UNREAD = new Resource();
 
   /** Only those that the schedule names, and those that tell of sampling. */
   final Map<String, Value> attributes = new HashMap<>();
@@ -48,10 +49,6 @@ final class Resource {
   /** A source only picks the shards, so a bad one is no reason to lose the span. */
   private String checkedSource(String key) {
     Value value = attributes.get(key);
-    try {
-      return value == null || !value.canBeName() ? UNNAMED : Names.check("source", value.text());
-    } catch (Refusal invalid) {
-      return UNNAMED;
-    }
+    return value != null && value.isName() ? value.text() : UNNAMED;
   }
 }

@@ -1,7 +1,9 @@
 package dev.magpie.server.api.otlp;
 
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.server.config.SpanAttributes;
+import dev.magpie.server.pipeline.shard.session.SpanTimes;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,22 +30,28 @@ final class Span {
   /** What could not be read. */
   @Nullable String fault;
 
-  /** The first of each that a server span within it has. Set by {@link Nesting}. */
-  @Nullable Value innerMerchant;
+  Resource resource = Resource.UNREAD;
+  String source = Resource.UNNAMED;
 
-  @Nullable Value innerRegion;
+  // Nesting sets the next seven.
+  boolean visited;
 
-  /** Whether a server span around it stands for its request. Set by {@link Nesting}. */
-  boolean nested;
+  /** The nearest server span at or above it that stands for a request. */
+  @Nullable Span outermost;
 
-  /** Whether a server span of its export lies within it. Set by {@link Nesting}. */
-  boolean surroundsServer;
+  /**
+   * The span at or above it whose parent is a server span, or is missing and may be local. If there
+   * is none, no server span can surround it.
+   */
+  @Nullable Span top;
 
-  /** Its highest local ancestor in the export, or else itself. Set by {@link Nesting}. */
-  Span top = this;
-
-  /** Spans of the export within it that may have a server span below. Set by {@link Nesting}. */
+  /** Those that have it as their outermost span, and may have a server span below them. */
   final List<Span> below = new ArrayList<>();
+
+  // The first server span within it that has a name which it lacks, and the first of each name.
+  @Nullable Span lender;
+  @Nullable Value innerMerchant;
+  @Nullable Value innerRegion;
 
   /** Whether it states a sampling probability below 1. */
   boolean sampled;
@@ -61,6 +69,69 @@ final class Span {
 
   int eventFlags() {
     return (sampled ? EventFlags.SAMPLED : 0) | (failed ? EventFlags.FAILED : 0);
+  }
+
+  SpanTimes times() {
+    return new SpanTimes(startNanos / 1000, endNanos / 1000);
+  }
+
+  boolean hasTimes() {
+    return startNanos > 0 && endNanos >= startNanos;
+  }
+
+  long latencyUs() {
+    return (endNanos - startNanos) / 1000;
+  }
+
+  /** Whether it is a server span that lacks nothing but, perhaps, names that others can lend. */
+  boolean canCount() {
+    return kind == SERVER
+        && fault == null
+        && resource.fault == null
+        && keys != null
+        && hasTimes()
+        && latencyUs() < Event.LATENCY_LIMIT_US
+        && (merchant == null || merchant.isName())
+        && (region == null || region.isName());
+  }
+
+  /** Whether a server span around it stands for its request. */
+  boolean isNested() {
+    return kind == SERVER
+        && outermost != null
+        && !outermost.equals(this)
+        && hasTimes()
+        && times().liesWithin(outermost.times());
+  }
+
+  /** A handler sets its attributes on the current span, which is the innermost. */
+  void lendToOutermost() {
+    if (outermost == null || !isNested()) {
+      return;
+    }
+    outermost.sampled |= sampled;
+    if (canCount()) {
+      outermost.innerMerchant = Value.firstOf(outermost.innerMerchant, merchant);
+      outermost.innerRegion = Value.firstOf(outermost.innerRegion, region);
+      boolean lends =
+          (outermost.statedMerchant() == null && statedMerchant() != null)
+              || (outermost.statedRegion() == null && statedRegion() != null);
+      outermost.lender = outermost.lender == null && lends ? this : outermost.lender;
+    }
+  }
+
+  /** Its own, or else its resource's. */
+  @Nullable Value statedMerchant() {
+    return merchant != null || keys == null ? merchant : resource.attributes.get(keys.merchant());
+  }
+
+  @Nullable Value statedRegion() {
+    return region != null || keys == null ? region : resource.attributes.get(keys.region());
+  }
+
+  /** Without a source, all that tells processes apart is their resources. */
+  String process() {
+    return source.equals(Resource.UNNAMED) ? "\n" + resource.hash() : source;
   }
 
   boolean hasId() {
@@ -82,10 +153,6 @@ final class Span {
 
   boolean statesIfParentIsRemote() {
     return (flags & KNOWS_IF_PARENT_IS_REMOTE) != 0;
-  }
-
-  void noteRemoteParent() {
-    flags |= PARENT_IS_REMOTE;
   }
 
   boolean isOutgoing() {

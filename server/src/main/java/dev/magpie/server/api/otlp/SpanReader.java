@@ -26,7 +26,10 @@ final class SpanReader {
   static final int MAX_SERVER_SPANS = 100_000;
 
   /** Spans of other kinds are kept only for {@link Nesting}, which does without further ones. */
-  private static final int MAX_OTHER_SPANS = 20_000;
+  private static final int MAX_OTHER_SPANS = 50_000;
+
+  /** So many resources are held, for their spans to be nested together. */
+  private static final int MAX_HELD_RESOURCES = 4096;
 
   /** OTLP's have at most 16. */
   private static final int MAX_ID_BYTES = 64;
@@ -81,6 +84,17 @@ final class SpanReader {
     final List<Span> servers = new ArrayList<>();
     final List<Span> others = new ArrayList<>();
 
+    List<Span> all() {
+      return Stream.concat(servers.stream(), others.stream()).toList();
+    }
+
+    void handTo(BiConsumer<List<Span>, List<Span>> sink) {
+      Nesting.mark(all());
+      sink.accept(servers, others);
+      servers.clear();
+      others.clear();
+    }
+
     boolean isEmpty() {
       return servers.isEmpty() && others.isEmpty();
     }
@@ -94,6 +108,7 @@ final class SpanReader {
   private final Predicate<String> isWanted = wantedKeys::contains;
   private final byte[][] wantedInUtf8;
   private final Map<String, Value> ofSpan = new HashMap<>();
+  private int resources;
   private int serverSpans;
   private int otherSpans;
   // Messages that have no spans but unknown fields, and resources that have spans in two fields.
@@ -111,10 +126,11 @@ final class SpanReader {
   }
 
   /**
-   * Gives each server span after its resource's attributes, which the message may hold in either
-   * order. A span that cannot be read may have been a server's, and is given too.
+   * Gives the server spans and the others, once they are nested. A span that cannot be read may
+   * have been a server's, and is among the first.
    */
-  void read(BiConsumer<Resource, Span> sink) throws IOException {
+  void read(BiConsumer<List<Span>, List<Span>> sink) throws IOException {
+    Listed held = new Listed();
     readHolder(
         EXPORT,
         resourceSpans -> {
@@ -125,13 +141,28 @@ final class SpanReader {
           // OTLP let a sender fill both fields alike, and has the receiver ignore the old one then.
           repeatedLists += current.isEmpty() || deprecated.isEmpty() ? 0 : 1;
           Listed spans = current.isEmpty() ? deprecated : current;
-          Nesting.mark(spans.servers, spans.others);
-          spans.servers.forEach(span -> sink.accept(resource, span));
+          spans.all().forEach(span -> assign(resource, span));
+          held.servers.addAll(spans.servers);
+          held.others.addAll(spans.others);
+          if (++resources % MAX_HELD_RESOURCES == 0 || held.others.size() >= MAX_OTHER_SPANS) {
+            held.handTo(sink);
+          }
         });
     requireNoFault();
+    held.handTo(sink);
   }
 
-  /** How many spans {@link #read} has not given. */
+  private void assign(Resource resource, Span span) {
+    Map.Entry<Long, List<String>> period = keysFromMs.floorEntry(span.endNanos / 1_000_000);
+    period = period != null && span.hasTimes() ? period : keysFromMs.lastEntry();
+    span.resource = resource;
+    if (period != null) {
+      span.source = resource.source(SpanAttributes.of(period.getValue()).source());
+      span.sourceByTrace = SpanAttributes.sharesSourcesByTrace(period.getValue());
+    }
+  }
+
+  /** How many spans {@link #read} has found of other kinds. */
   int otherSpans() {
     return otherSpans;
   }
@@ -253,7 +284,6 @@ final class SpanReader {
     Map.Entry<Long, List<String>> period = keysFromMs.floorEntry(timeMs);
     if (period != null && timeMs < decidedBelowMs) {
       span.keys = SpanAttributes.of(period.getValue());
-      span.sourceByTrace = SpanAttributes.sharesSourcesByTrace(period.getValue());
       span.merchant = ofSpan.get(span.keys.merchant());
       span.region = ofSpan.get(span.keys.region());
     }

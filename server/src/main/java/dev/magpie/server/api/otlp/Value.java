@@ -1,5 +1,9 @@
 package dev.magpie.server.api.otlp;
 
+import dev.magpie.protocol.Names;
+import dev.magpie.protocol.Refusal;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An attribute's value.
  *
@@ -26,6 +30,19 @@ record Value(String text, String type) {
 
   static Value ofOtherType(String type) {
     return new Value("", type);
+  }
+
+  static @Nullable Value firstOf(@Nullable Value one, @Nullable Value other) {
+    return one != null ? one : other;
+  }
+
+  boolean isName() {
+    try {
+      Names.check("name", text);
+      return canBeName();
+    } catch (Refusal invalid) {
+      return false;
+    }
   }
 
   boolean canBeName() {

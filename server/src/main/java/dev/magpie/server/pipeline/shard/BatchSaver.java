@@ -262,7 +262,7 @@ final class BatchSaver {
       List<Runnable> answers) {
     SpanSearch search = Objects.requireNonNull(searches.remove(letter));
     lookups.catchUp(search);
-    NewSpans spans = state.sessions().newSpansOf(letter.batch(), search, open);
+    NewSpans spans = state.sessions().newSpansOf(letter.batch(), search, open, context.format());
     Batch batch = spans.batch();
     Refusal rejection = spans.rejection();
     if (rejection != null) {
@@ -280,15 +280,25 @@ final class BatchSaver {
   }
 
   CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch) {
+    return arbitrate(batch, new SpanSearch(batch.id().source(), batch.spans()));
+  }
+
+  private CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch, SpanSearch search) {
+    if (!lookups.tryComplete(search)) {
+      CompletableFuture<SpanSearch> scanned = new CompletableFuture<>();
+      lookups.await(search, () -> scanned.complete(search), scanned::completeExceptionally);
+      return scanned.thenCompose(same -> arbitrate(batch, same));
+    }
     OpenWindows open = state.openWindows();
     boolean mayBeBehind = context.clock().mayBeBehind();
     checkTime(batch, open, mayBeBehind);
-    Arbitration arbitration = state.sessions().arbitrate(batch, open);
+    Arbitration arbitration = state.sessions().arbitrate(batch, search, open, context.format());
     NewSpans decision = arbitration.decision();
     Batch toLog = decision.batch();
     if (toLog != null) {
       sealer.stamp();
       admit(toLog, open, sealer.hasRoomForEvents(), mayBeBehind);
+      lookups.noteLogged(toLog);
       append(List.of(toLog), open);
     }
     Batch toSave = arbitration.toSave();

@@ -1,5 +1,6 @@
 package dev.magpie.server.api.otlp;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests whose spans come in separate exports, as the groups count them. */
 class NestingMarksTest {
-  /** The time in a mark's key starts over 50 ms later. */
   private static final long NOW_MS = (101_328L << 24) - 50;
 
   private static final AttributeSchedule ATTRIBUTES =
@@ -58,22 +58,22 @@ class NestingMarksTest {
   /** A Collector may also drop all but server spans. */
   @ParameterizedTest
   @ValueSource(strings = {"api-1", ""})
-  void twoNestedSpansCountOnceWithoutTheSpansBetweenThem(String source) {
+  void nestedSpansAreInDoubtUnlessTheSpanBetweenThemHasCome(String source) {
     this.source = source;
     String outer = server(1, CALLER, 0, 100);
     String inner = server(3, 2, 2, 40);
 
-    assertCountsInAnyOrder(1, outer, span(INTERNAL, 2, 1, 1, 99), inner, inner + "," + outer);
+    assertOneIsSureInAnyOrder(outer, span(INTERNAL, 2, 1, 1, 99), inner, inner + "," + outer);
+    assertThat(send(inner, span(INTERNAL, 2, 1, 1, 99), outer)).hasSize(1);
   }
 
-  /** A byte of the time in their keys passes 127 during each of these requests. */
   @ParameterizedTest
   @ValueSource(longs = {1 << 7, 1 << 15})
-  void timesPairThemAtAnyTimeOfDay(long startMs) {
+  void timesAloneLeaveThemInDoubtAtAnyTimeOfDay(long startMs) {
     String outer = server(1, CALLER, startMs, startMs + 100);
 
-    assertCountsInAnyOrder(1, outer, server(3, 2, startMs + 2, startMs + 40));
-    assertCountsInAnyOrder(1, outer, server(3, 2, startMs + 2, startMs + 60));
+    assertOneIsSureInAnyOrder(outer, server(3, 2, startMs + 2, startMs + 40));
+    assertOneIsSureInAnyOrder(outer, server(3, 2, startMs + 2, startMs + 60));
     assertCountsInAnyOrder(2, outer, server(3, 2, startMs + 150, startMs + 160));
   }
 
@@ -110,7 +110,9 @@ class NestingMarksTest {
 
   @Test
   void threeNestedSpansCountOnce() {
-    assertCountsInAnyOrder(1, server(1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 2, 2, 98));
+    assertOneIsSureInAnyOrder(server(1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 2, 2, 98));
+    assertThat(send(server(1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 2, 2, 98))).hasSize(1);
+    groups = new SpanGroups(NOW_MS, 20 << 20);
     statesFlags = false;
     assertThat(send(server(3, 2, 2, 98), server(2, 1, 1, 99), server(1, CALLER, 0, 100)))
         .hasSize(1);
@@ -172,7 +174,7 @@ class NestingMarksTest {
     "api-1, 4, NESTED",
     "api-1, 9, TOO_OLD",
     "'', 1, NESTED",
-    "'', 4, TOO_OLD"
+    "'', 4, NESTED"
   })
   void anInnerSpanThatComesLateIsIgnoredOrRefused(String source, int minutes, Omission reason) {
     this.source = source;
@@ -193,22 +195,22 @@ class NestingMarksTest {
   }
 
   @Test
-  void nestedSpansArePairedThoughTheClockWasSetBackBetweenTheirStarts() {
-    assertThat(send(server(2, 1, -60_000, -59_990), server(1, CALLER, 0, 100))).hasSize(1);
+  void nestedSpansAreInDoubtIfTheClockWasSetBackBetweenTheirStarts() {
+    assertThat(sureOf(server(2, 1, -60_000, -59_990), server(1, CALLER, 0, 100))).hasSize(1);
   }
 
   /** The later export has a run of its own, and no time in the log shows the step. */
   @ParameterizedTest
   @ValueSource(longs = {-86_400_000, -600_000, -5000, -150, -20, 20, 150, 5000, 600_000})
-  void nestedSpansArePairedAcrossAStepOfTheClockAndALaterExport(long stepMs) {
+  void nestedSpansAreFoundAcrossAStepOfTheClockAndALaterExport(long stepMs) {
     for (boolean flags : List.of(true, false)) {
       statesFlags = flags;
       List<String> pair = List.of(server(2, 1, stepMs + 1, stepMs + 9), server(1, CALLER, 0, 10));
       for (List<String> order : Collections2.permutations(pair)) {
         groups = new SpanGroups(NOW_MS, 20 << 20, OWN_RUNS);
-        assertThat(send(order.get(0), unrelated(stepMs + 12))).hasSize(2);
+        assertThat(sureOf(order.get(0), unrelated(stepMs + 12))).hasSize(2);
         groups.passMinutes(1);
-        assertThat(send(order.get(1))).as("%s", order).isEmpty();
+        assertThat(sureOf(order.get(1))).as("%s", order).isEmpty();
       }
     }
   }
@@ -219,7 +221,7 @@ class NestingMarksTest {
    */
   @ParameterizedTest
   @ValueSource(ints = {64 << 10, 16 << 10, NO_SPARE_BYTES})
-  void nestedSpansOfABusySourceArePairedAcrossAStepOfItsClock(int budgetBytes) {
+  void nestedSpansOfABusySourceAreFoundAcrossAStepOfItsClock(int budgetBytes) {
     for (long stepMs : List.of(-600_000L, -5000L, 5000L, 600_000L)) {
       for (boolean flags : List.of(true, false)) {
         statesFlags = flags;
@@ -227,10 +229,10 @@ class NestingMarksTest {
         for (List<String> order : Collections2.permutations(pair)) {
           groups = new SpanGroups(NOW_MS, budgetBytes, OWN_RUNS);
           long earlierMs = Math.min(0, stepMs) + 12;
-          assertThat(send(order.get(0) + "," + manyUnrelated(earlierMs))).hasSize(MANY + 1);
-          assertThat(send(manyUnrelated(earlierMs))).hasSize(MANY);
+          assertThat(sureOf(order.get(0) + "," + manyUnrelated(earlierMs))).hasSize(MANY + 1);
+          assertThat(sureOf(manyUnrelated(earlierMs))).hasSize(MANY);
           groups.passMinutes(1);
-          assertThat(send(order.get(1))).as("%s", order).isEmpty();
+          assertThat(sureOf(order.get(1))).as("%s", order).isEmpty();
         }
       }
     }
@@ -242,7 +244,7 @@ class NestingMarksTest {
     send(server(2, 1, -9000, -8990), unrelated(-8000));
     groups.passMinutes(5);
 
-    assertThat(send(server(1, CALLER, 0, 100))).isEmpty();
+    assertThat(sureOf(server(1, CALLER, 0, 100))).isEmpty();
   }
 
   @ParameterizedTest
@@ -250,7 +252,7 @@ class NestingMarksTest {
   void newRequestsOfABusySourceNeedNoEntryOfTheLog(boolean statesFlags, long aheadMs) {
     this.statesFlags = statesFlags;
     for (int minute = 0; minute < 8; minute++) {
-      assertThat(send(manyUnrelated(aheadMs + minute * 60_000L))).hasSize(MANY);
+      assertThat(sureOf(manyUnrelated(aheadMs + minute * 60_000L))).hasSize(MANY);
       groups.passMinutes(1);
     }
     assertThat(groups.scannedEntries()).isZero();
@@ -258,12 +260,12 @@ class NestingMarksTest {
 
   @Test
   void anInnerSpanFindsItsRootThoughTheClockWasSetForwardBetweenTheirStarts() {
-    assertCountsInAnyOrder(1, server(1, CALLER, 0, 100), server(2, 1, 60_000, 60_010));
+    assertOneIsSureInAnyOrder(server(1, CALLER, 0, 100), server(2, 1, 60_000, 60_010));
   }
 
   @ParameterizedTest
   @ValueSource(longs = {150, 5000, 600_000})
-  void aGroupWithoutRoomForMarksSeesAStepOfTheClockInItsRuns(long stepMs) {
+  void aGroupWithoutRoomForItsIndexFindsThemAcrossAStepOfTheClock(long stepMs) {
     for (boolean flags : List.of(true, false)) {
       statesFlags = flags;
       String before = unrelated(-8);
@@ -272,11 +274,11 @@ class NestingMarksTest {
       groups = new SpanGroups(NOW_MS, NO_SPARE_BYTES, OWN_RUNS);
       String inner = server(2, 1, 1 - stepMs, 9 - stepMs);
       assertThat(send(before, inner, unrelated(12 - stepMs))).hasSize(3);
-      assertThat(send(outer)).isEmpty();
+      assertThat(sureOf(outer)).isEmpty();
 
       groups = new SpanGroups(NOW_MS, NO_SPARE_BYTES, OWN_RUNS);
       assertThat(send(before, outer, unrelated(stepMs + 1))).hasSize(3);
-      assertThat(send(server(2, 1, stepMs + 2, stepMs + 9))).isEmpty();
+      assertThat(sureOf(server(2, 1, stepMs + 2, stepMs + 9))).isEmpty();
     }
   }
 
@@ -286,6 +288,61 @@ class NestingMarksTest {
     groups.passMinutes(4);
 
     assertThat(send(server(2, 1, 1, 9))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"api-1", ""})
+  void aLongRequestIsInDoubtOnlyIfALooseSpanOfItsTimeIsForgotten(String source) {
+    this.source = source;
+    send(server(5, CALLER, 1, 9));
+    groups.passMinutes(9);
+    assertThat(sureOf(server(4, CALLER, 0, 540_000))).hasSize(1);
+
+    send(server(2, 1, 540_001, 540_009));
+    groups.passMinutes(9);
+    assertThat(sureOf(server(1, CALLER, 540_000, 1_080_000))).isEmpty();
+    assertThat(groups.saved).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void longRequestsNeedNoEntryOfTheLog(boolean statesFlags) {
+    this.statesFlags = statesFlags;
+    groups = new SpanGroups(NOW_MS, 20 << 20, OWN_RUNS);
+    for (long endMs = 0; endMs < 50_000; endMs += 1000) {
+      String request = server(7, CALLER, endMs - 300_000, endMs);
+      assertThat(sureOf(request.replaceFirst("01", HexFormat.of().toHexDigits(++traces)))).hasSize(1);
+    }
+    assertThat(groups.scannedEntries()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"api-1", ""})
+  void thousandsOfSpansMayLieBetweenTwoServerSpans(String source) {
+    this.source = source;
+    String between =
+        IntStream.range(200, 3000)
+            .mapToObj(id -> span(INTERNAL, id, id - 1, 1, 99))
+            .collect(Collectors.joining(","));
+
+    assertThat(send(server(199, CALLER, 0, 100) + "," + between, server(3000, 2999, 2, 98))).hasSize(1);
+    groups = new SpanGroups(NOW_MS, 20 << 20);
+    assertThat(send(server(3000, 2999, 2, 98), server(199, CALLER, 0, 100) + "," + between)).hasSize(1);
+  }
+
+  /** Any further span that counts is in doubt. Each export is then sent again. */
+  private void assertOneIsSureInAnyOrder(String... exports) {
+    for (List<String> order : Collections2.permutations(List.of(exports))) {
+      assertThat(sureOf(order.toArray(String[]::new))).as("%s", order).hasSize(1);
+      assertThat(send(exports)).isEmpty();
+      groups = new SpanGroups(NOW_MS, 20 << 20);
+    }
+  }
+
+  private List<SpanGroups.Saved> sureOf(String... exports) {
+    int before = groups.saved.size();
+    send(exports);
+    return groups.saved.stream().skip(before).filter(event -> !event.doubtful()).toList();
   }
 
   /** Each export is then sent again. */

@@ -2,6 +2,8 @@ package dev.magpie.server.api.otlp;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
@@ -19,6 +21,10 @@ public final class SpanGroups {
   private static final Layout LAYOUT = Layout.of(60_000, 256, 16);
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 3_600_000);
+
+  record Saved(Event event, boolean doubtful) {}
+
+  final List<Saved> saved = new ArrayList<>();
 
   public final Map<Omission, Integer> leftOut = new EnumMap<>(Omission.class);
 
@@ -49,7 +55,11 @@ public final class SpanGroups {
       Batch added = judged.batch();
       if (added != null) {
         log.add(group, added, open);
-        added.events().forEach(event -> merchants.add(event.merchant()));
+        List<Event> events = added.events();
+        for (int i = 0; i < events.size(); i++) {
+          merchants.add(events.get(i).merchant());
+          saved.add(new Saved(events.get(i), (added.flagsOf(i) & EventFlags.DOUBTFUL) != 0));
+        }
       }
       Refusal rejection = judged.rejection();
       if (rejection != null) {

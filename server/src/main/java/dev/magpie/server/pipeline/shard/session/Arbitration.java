@@ -8,7 +8,6 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -29,102 +28,103 @@ public final class Arbitration extends SpanJudgement {
   private final List<Event> events;
   private final NavigableMap<byte[], byte[]> newWinners = new TreeMap<>(Winners.KEY_ORDER);
   private final ByteSink loggedWinners = new ByteSink(256);
-  private final ByteSink loggedMarks = new ByteSink(64);
   private final BatchBuilder toSave = new BatchBuilder();
   private final ByteSink idsToSave = new ByteSink(256);
-  private byte[] ownFingerprint = {};
-  private byte @Nullable [] found;
 
-  Arbitration(Batch batch, Reach reach, long latestMs, Winners winners) {
-    super(batch, reach, latestMs, winners.forgottenBelowMs(batch.id().source()));
+  Arbitration(
+      Batch batch,
+      SpanSearch search,
+      Reach reach,
+      long latestMs,
+      int flagOfDoubt,
+      Winners winners) {
+    super(batch, search, reach, latestMs, flagOfDoubt);
     this.winners = winners;
     this.events = batch.events();
   }
 
-  /**
-   * Whether an earlier try of the span has settled its request, which is then saved again. Each
-   * span is asked this first.
-   */
+  /** Its own inverse. An arbiter's note of a span must not pass for that span's save. */
+  static byte[] disguised(byte[] fingerprint) {
+    byte[] key = fingerprint.clone();
+    key[0] ^= 1;
+    return key;
+  }
+
+  /** Whether an earlier try of the span has settled its request, which is then saved again. */
   boolean repeats(int span) {
-    Mark own = markOfRetry(span);
-    ownFingerprint = own.key();
-    boolean settled = findsAny(own, own);
-    if (settled) {
-      save(Objects.requireNonNull(found));
+    byte[] winner = winners.find(batch.spans().fingerprint(span));
+    if (winner != null) {
+      save(span, winner);
     }
-    return settled;
+    return winner != null;
   }
 
-  /** A winner's retry can find a mark that leads to itself. A winner ends with its fingerprint. */
+  /** A partner is of no use without the event that stands for its request. */
   @Override
-  boolean finds(int record, Mark from, Mark to) {
-    if (!findsAny(from, to)) {
-      return false;
-    }
-    int end = Objects.requireNonNull(found).length;
-    int length = ownFingerprint.length;
-    return !Arrays.equals(found, end - length, end, ownFingerprint, 0, length);
+  List<Lineage> partnersOf(Lineage span) {
+    return super.partnersOf(span).stream()
+        .filter(partner -> partner.ids().equals(batch.spans()) || winnerOf(partner) != null)
+        .toList();
   }
 
-  private boolean findsAny(Mark from, Mark to) {
-    found = Winners.firstIn(newWinners, from.key(), to.key());
-    found = found != null ? found : winners.find(from.key(), to.key());
-    return found != null;
+  private byte @Nullable [] winnerOf(Lineage span) {
+    byte[] key = span.ids().keyOf(span.from());
+    key = span.ids().useOf(span.from()) == Use.ARBITRATED ? disguised(key) : key;
+    return newWinners.containsKey(key) ? newWinners.get(key) : winners.find(key);
   }
 
   @Override
-  void count(int span, List<Mark> marks) {
+  void count(int span, int flags) {
     Event event = events.get(span);
     ByteSink out = new ByteSink(64).unsigned(event.timeMs()).text(event.merchant());
-    out.text(event.region()).unsigned(event.latencyUs()).unsigned(batch.flagsOf(span));
-    byte[] winner = out.sized(batch.spans().fingerprint(span)).toBytes();
-    marks.forEach(mark -> keep(mark, winner));
-    // Any other retry simply wins again, but that of an inner span could be in doubt by then.
-    if (marks.stream().anyMatch(mark -> mark.use() == Use.KEEP)) {
-      keep(markOfRetry(span), winner);
-    }
-    save(winner);
+    out.text(event.region()).unsigned(event.latencyUs()).unsigned(flags);
+    settle(span, out.sized(batch.spans().fingerprint(span)).toBytes());
+    name(span);
   }
 
   @Override
-  void ignore(int span, List<Mark> marks) {
-    byte[] winner = Objects.requireNonNull(found);
-    marks.forEach(mark -> keep(mark, winner));
-    keep(markOfRetry(span), winner);
-    // Among the saved spans too, so that it leaves a bound on its time when it is forgotten.
-    markOfRetry(span).writeTo(loggedMarks);
-    save(winner);
+  void ignore(int span, @Nullable Lineage partner) {
+    if (partner != null) {
+      settle(span, Objects.requireNonNull(winnerOf(partner)));
+      // Among the saved spans too, so that it leaves a bound on its time when it is forgotten.
+      markOfRetry(span).writeTo(logged);
+    }
+    name(span);
   }
 
-  private void keep(Mark mark, byte[] winner) {
-    newWinners.put(mark.key(), winner);
-    Winners.write(mark, winner, loggedWinners);
+  private void name(int span) {
+    new Mark(Use.ARBITRATED, 0, disguised(batch.spans().fingerprint(span))).writeTo(logged);
   }
 
-  private void save(byte[] winner) {
+  private void settle(int span, byte[] winner) {
+    newWinners.put(batch.spans().fingerprint(span), winner);
+    Winners.write(batch.spans().fingerprint(span), winner, loggedWinners);
+    save(span, winner);
+  }
+
+  private void save(int span, byte[] winner) {
     ByteSource in = new ByteSource(winner);
     Event event = new Event(in.unsigned(), in.text(), in.text(), in.unsigned());
     toSave.add(event);
     toSave.flagLast((int) in.unsigned());
     SpanIds.write(idsToSave, event.timeMs(), in.sized());
+    int alias = batch.spans().aliasOf(span);
+    if (alias >= 0) {
+      idsToSave.raw(batch.spans().bytes(), alias * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
+    }
   }
 
   /** What the arbiter must log first, which has no events, and why it leaves spans out. */
   public NewSpans decision() {
-    if (loggedWinners.size() == 0) {
+    if (logged.size() == 0) {
       return new NewSpans(null, rejection());
     }
-    SpanIds ids = SpanIds.withWinners(loggedMarks.toBytes(), loggedWinners.toBytes());
+    SpanIds ids = SpanIds.withWinners(logged.toBytes(), loggedWinners.toBytes());
     return new NewSpans(batchOf(new BatchBuilder(), ids), rejection());
   }
 
   /** The winners, without marks. They may be saved once the decision is durable. */
   public Batch toSave() {
     return batchOf(toSave, new SpanIds(idsToSave.toBytes()));
-  }
-
-  private Batch batchOf(BatchBuilder some, SpanIds ids) {
-    byte[] bytes = some.toBytes(batch.id(), 0);
-    return Batch.parsePiece(bytes, batch.label(), batch.limits()).withSpans(ids);
   }
 }

@@ -35,9 +35,10 @@ final class Checkpoint {
     /** The items about fingerprints that follow it are about traces. */
     TRACES,
     // Each of these three names the EntryIndex that the next pages and buffer belong to.
+    // Only 0.4 writes the first two.
     OUTER_MARKS,
     INNER_MARKS,
-    LASTING_MARKS,
+    TRACE_ENTRIES,
     KEY_PAGE,
     KEY_BUFFER
   }

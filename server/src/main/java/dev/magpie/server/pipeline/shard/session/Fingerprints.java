@@ -164,9 +164,9 @@ public final class Fingerprints {
         .anyMatch(minute -> minute.spans.contains(fingerprint));
   }
 
-  /** Whether it has any in this range, of those that are not dated ahead. */
-  boolean containsAny(byte[] from, byte[] to) {
-    return saved.containsAny(from, to);
+  /** Looks only among those that are not dated ahead. */
+  boolean contains(byte[] key) {
+    return saved.contains(key);
   }
 
   /** Those in this range that are not dated ahead. */

@@ -7,6 +7,7 @@ import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
@@ -189,7 +190,7 @@ public final class Sessions {
   }
 
   /** Each span is saved already, or new, or left out for good. Changes nothing. */
-  public NewSpans newSpansOf(Batch batch, SpanSearch search, OpenWindows open) {
+  public NewSpans newSpansOf(Batch batch, SpanSearch search, OpenWindows open, int format) {
     long presentMs = layout.endOf(open.newest());
     return spanMemory.judge(
         batch,
@@ -197,14 +198,22 @@ public final class Sessions {
         accounts.accountOrEmpty(batch.label().token()),
         presentMs,
         lostBelowMs,
-        farAheadMs(open));
+        farAheadMs(open),
+        EventFlags.ofDoubtIn(format));
   }
 
   /** For the arbiter of the batch's source. Changes nothing. */
-  public Arbitration arbitrate(Batch batch, OpenWindows open) {
+  public Arbitration arbitrate(Batch batch, SpanSearch search, OpenWindows open, int format) {
     long presentMs = layout.endOf(open.newest());
     Account account = accounts.accountOrEmpty(batch.label().token());
-    return spanMemory.arbitrate(batch, account, presentMs, lostBelowMs, farAheadMs(open));
+    return spanMemory.arbitrate(
+        batch,
+        search,
+        account,
+        presentMs,
+        lostBelowMs,
+        farAheadMs(open),
+        EventFlags.ofDoubtIn(format));
   }
 
   private void checkNotForgotten(BatchId id, BatchLabel label, long floor, long knownFromMs) {
@@ -290,8 +299,7 @@ public final class Sessions {
       return add(batch, open);
     }
     Account account = accounts.accountOf(batch.label().token());
-    spanMemory.add(
-        batch.id(), batch.spans(), entry, account, layout.endOf(open.newest()), spareBytes());
+    spanMemory.add(batch.id(), batch.spans(), entry, account, layout.endOf(open.newest()));
     live.noteUntracked(open.newest() - 1);
     spanMemory.noteLive(batch.id().source(), open.newest() - 1, account);
     fitIntoBudget();

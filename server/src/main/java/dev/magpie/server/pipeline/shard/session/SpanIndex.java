@@ -1,29 +1,36 @@
 package dev.magpie.server.pipeline.shard.session;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Shorts;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.pipeline.shard.session.Account.Exporter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 
 /**
  * Says in which entries of the log a source's spans of some time lie. The log has their
  * fingerprints and marks, so the heap needs nothing for each span. A source's next spans are nearly
- * always later than those before, whatever its clock says, and then no entry is read at all. Times
- * cannot find a nested span's partner if the clock was stepped between the two. So for a minute
- * each entry is searched that the {@link MarkIndex} does not rule out. See journal/span-index.md.
- * Not thread-safe.
+ * always later than those before, whatever its clock says, and then no entry is read at all. The
+ * other spans of a trace are found by its hash, so that no clock can hide them. See
+ * journal/span-index.md and journal/pairing-by-proof.md. Not thread-safe.
  */
 final class SpanIndex {
   /** A run, its place in a list, and its numbers in a checkpoint. */
@@ -34,13 +41,14 @@ final class SpanIndex {
 
   private static final int RUNS_PER_ITEM = 1024;
 
-  /** A source's times go back by this much without any step of its clock. */
-  private static final long DISORDER_MS = 100;
+  /** The most entries that are read for one trace, of its server spans and of its links. */
+  private static final int MAX_ENTRIES = 256;
 
-  /** A span that was under way this near to the last time before a step may have seen the step. */
-  private static final long NEAR_MS = 2000;
+  /** The same where every export might need as many: for a long trace, or without the index. */
+  private static final int FEW_ENTRIES = 16;
 
-  private static final long ANY_TIME = Long.MAX_VALUE - 1;
+  /** A trace is long if its server spans lie in more entries. */
+  private static final int LONG_TRACE = 32;
 
   /** What one exporter has in up to 64 neighbouring entries, between two seals. */
   private static final class Run {
@@ -51,9 +59,8 @@ final class SpanIndex {
     long fromMs = Long.MAX_VALUE;
     long toMs;
     short seals;
-    // The seals until its spans came over a minute ago, whenever they are dated.
-    short recentFor;
-    boolean marksIndexed = true;
+    boolean sealed = true;
+    boolean tracesIndexed = true;
     boolean hasInner;
     // It then begins to age only when its time has come, as in Fingerprints.
     boolean early;
@@ -63,11 +70,26 @@ final class SpanIndex {
       this.firstEntry = firstEntry;
     }
 
+    boolean has(long entry) {
+      return ((entries >>> (entry - firstEntry)) & 1) != 0;
+    }
+
+    /** Whether a span of it may end at this time or later. Distant spans leave it no time. */
+    boolean mayReach(long timeMs) {
+      return toMs >= timeMs || fromMs == 0;
+    }
+
+    void requireIn(SpanSearch search, long retriesToMs) {
+      for (long left = entries; left != 0; left &= left - 1) {
+        search.require(firstEntry + Long.numberOfTrailingZeros(left), retriesToMs);
+      }
+    }
+
     void writeTo(ByteSink out) {
       out.unsigned(firstEntry).unsigned(entries);
       out.unsigned(fromMs).unsigned(toMs - fromMs);
       out.unsigned(2L * seals + (early ? 1 : 0));
-      out.unsigned(4L * recentFor + (hasInner ? 2 : 0) + (marksIndexed ? 1 : 0));
+      out.unsigned((sealed ? 0L : 4L) + (hasInner ? 2 : 0) + (tracesIndexed ? 1 : 0));
     }
 
     static Run readFrom(ByteSource in, Exporter exporter) {
@@ -79,9 +101,9 @@ final class SpanIndex {
       run.seals = (short) (age / 2);
       run.early = (age & 1) != 0;
       long marks = in.unsigned();
-      run.recentFor = (short) (marks / 4);
+      run.sealed = marks / 4 != 1;
       run.hasInner = (marks & 2) != 0;
-      run.marksIndexed = (marks & 1) != 0;
+      run.tracesIndexed = (marks & 1) != 0;
       return run;
     }
   }
@@ -89,28 +111,36 @@ final class SpanIndex {
   // By the hash of a source, in the order of the log. Invariant: no list is empty.
   private final Map<Long, ArrayList<Run>> bySource = new TreeMap<>();
   private final ExporterCharges charges = new ExporterCharges();
-  private final MarkIndex marks;
+  private final EntryIndex traces;
   private final short forgetAfterSeals;
-  private final short recentSeals;
 
-  SpanIndex(long windowMs, MarkIndex marks) {
-    this.marks = marks;
+  SpanIndex(long windowMs) {
+    traces = new EntryIndex(windowMs, Fingerprints.REMEMBERED_MS);
     forgetAfterSeals =
         Shorts.checkedCast(Fingerprints.sealsIn(Fingerprints.REMEMBERED_MS, windowMs));
-    recentSeals = Shorts.checkedCast(Fingerprints.sealsIn(SpanMemory.BRIEFLY_MS, windowMs));
   }
 
-  /** Notes that the entry has these spans and marks. The marks' index may take the spare bytes. */
-  void add(
-      long source, Account account, SpanIds spans, long entry, long presentMs, long spareBytes) {
+  /** Notes that the entry has these spans and marks. */
+  void add(long source, Account account, SpanIds spans, long entry, long presentMs) {
     Run run = runFor(charges.exporterOf(account, source), entry);
-    run.marksIndexed &= marks.tryAdd(spans, entry, spareBytes);
-    run.recentFor = recentSeals;
+    Lineage.forEachIn(
+        spans,
+        span -> {
+          run.tracesIndexed &= span.trace() != 0;
+          traces.add(keyOf(span.trace(), span.traits() & (Lineage.LINK | Lineage.FIRST)), entry);
+        });
+    run.sealed = false;
     run.entries |= 1L << (entry - run.firstEntry);
-    run.fromMs = Math.min(run.fromMs, spans.earliestMs());
-    run.toMs = Math.max(run.toMs, spans.latestMs());
     run.hasInner |= spans.hasInnerMarks();
-    run.early |= spans.latestMs() > presentMs + Fingerprints.EARLY_MS;
+    // A run that waited for a distant time would keep the log for as long.
+    long latestMs = spans.latestMs() > presentMs + Fingerprints.DISTANT_MS ? 0 : spans.latestMs();
+    run.fromMs = Math.min(run.fromMs, Math.min(spans.earliestMs(), latestMs));
+    run.toMs = Math.max(run.toMs, latestMs);
+    run.early |= latestMs > presentMs + Fingerprints.EARLY_MS;
+  }
+
+  private static long keyOf(long trace, int trait) {
+    return (trace ^ ((long) trait << 56)) >>> Short.SIZE;
   }
 
   private Run runFor(Exporter exporter, long entry) {
@@ -120,7 +150,7 @@ final class SpanIndex {
       if (entry < run.firstEntry) {
         throw new IllegalArgumentException("entry " + entry + " follows " + run.firstEntry);
       }
-      if (run.recentFor < recentSeals || entry >= run.firstEntry + Long.SIZE) {
+      if (run.sealed || entry >= run.firstEntry + Long.SIZE) {
         break;
       }
       if (run.exporter.equals(exporter)) {
@@ -141,51 +171,135 @@ final class SpanIndex {
   /** Tells the search each entry that may hold something that it seeks. */
   void direct(SpanSearch search) {
     List<Run> runs = bySource.get(search.source());
-    if (runs == null) {
+    if (runs == null || search.spans().size() == 0) {
       return;
     }
-    NavigableSet<Long> withMarks =
-        marks.entriesFor(search.spans(), runs.stream().anyMatch(run -> run.hasInner));
-    long indexedFrom = marks.completeFrom();
-    // The latest time so far that the source's clock showed during the batch's spans.
-    long reachedMs = 0;
-    boolean setBack = false;
-    for (int i = 0; i < runs.size(); i++) {
-      Run run = runs.get(i);
-      setBack |= run.fromMs < reachedMs - DISORDER_MS;
-      if (search.wasUnderWay(run.toMs - NEAR_MS, run.toMs + NEAR_MS)) {
-        reachedMs = Math.max(reachedMs, run.toMs);
+    boolean byTime = !Fingerprint.isSharedSource(search.sourceName());
+    boolean mayHavePartners = false;
+    List<Run> unindexed = new ArrayList<>();
+    for (Run run : runs) {
+      boolean concerns = !search.requests().isEmpty() && (run.hasInner || search.seeksOuter());
+      mayHavePartners |= concerns;
+      if (byTime
+          && run.fromMs <= search.spans().latestMs()
+          && run.toMs >= search.spans().earliestMs()) {
+        run.requireIn(search, run.toMs);
+      } else if (concerns
+          && (search.lacksTraces()
+              || !run.tracesIndexed
+              || run.firstEntry < traces.completeFrom())) {
+        unindexed.add(run);
       }
-      long endMs;
-      if (run.marksIndexed && run.firstEntry >= indexedFrom) {
-        endMs = run.toMs;
-      } else if (run.recentFor > 0 || setBack || i == runs.size() - 1) {
-        endMs = ANY_TIME;
-      } else {
-        // Any gap before the next run may be a step forward.
-        endMs = Math.max(run.toMs, runs.get(i + 1).fromMs);
+    }
+    if (mayHavePartners) {
+      directWithoutIndex(search, unindexed);
+      directByTraces(search, runs);
+    }
+  }
+
+  /** Reads them if they are few. Otherwise the spans that began before their end are in doubt. */
+  private static void directWithoutIndex(SpanSearch search, List<Run> runs) {
+    if (entriesIn(runs) > FEW_ENTRIES) {
+      long fromMs =
+          search.requests().stream().mapToLong(s -> s.times().partnerFromMs()).min().orElseThrow();
+      runs.removeIf(run -> !run.mayReach(fromMs));
+    }
+    if (entriesIn(runs) > FEW_ENTRIES) {
+      runs.forEach(run -> search.pairing().noteHidden(run.toMs + 1, run.hasInner));
+    } else {
+      runs.forEach(run -> run.requireIn(search, 0));
+    }
+  }
+
+  private static int entriesIn(List<Run> runs) {
+    return runs.stream().mapToInt(run -> Long.bitCount(run.entries)).sum();
+  }
+
+  /** Most traces are new, and the index rules many out at once faster than one by one. */
+  private void directByTraces(SpanSearch search, List<Run> runs) {
+    Map<Long, Lineage> earliest = new HashMap<>();
+    BinaryOperator<Lineage> earlier =
+        BinaryOperator.minBy(Comparator.comparingLong(span -> span.times().startUs()));
+    // Links in the log may join two spans of the batch.
+    Set<Long> repeated = new HashSet<>();
+    for (Lineage span : search.requests()) {
+      if (earliest.containsKey(span.trace()) && search.seeksOuter()) {
+        repeated.add(span.trace());
       }
-      boolean whole = search.concerns(run.fromMs, run.toMs, run.hasInner, endMs);
-      if (whole || !withMarks.isEmpty()) {
-        for (long left = run.entries; left != 0; left &= left - 1) {
-          long entry = run.firstEntry + Long.numberOfTrailingZeros(left);
-          if (whole || withMarks.contains(entry)) {
-            search.require(entry, run.toMs);
-          }
+      earliest.merge(span.trace(), span, earlier);
+    }
+    for (List<Lineage> some : Iterables.partition(earliest.values(), 32)) {
+      long[] keys = new long[2 * some.size()];
+      Arrays.setAll(keys, i -> keyOf(some.get(i / 2).trace(), i % 2 * Lineage.FIRST));
+      List<Long> hits = new ArrayList<>();
+      traces.find(keys, hits::add);
+      for (Lineage span : some) {
+        if (!hits.isEmpty() || repeated.contains(span.trace())) {
+          directByTrace(search, runs, span, repeated.contains(span.trace()));
         }
       }
     }
   }
 
+  private void directByTrace(SpanSearch search, List<Run> runs, Lineage span, boolean repeated) {
+    NavigableMap<Long, Run> servers = entriesOf(keyOf(span.trace(), Lineage.FIRST), runs);
+    servers.keySet().stream().limit(FEW_ENTRIES).forEach(entry -> search.require(entry, 0));
+    servers.putAll(entriesOf(keyOf(span.trace(), 0), runs));
+    servers.values().removeIf(run -> !run.hasInner && !search.seeksOuter());
+    int limit = servers.size() > LONG_TRACE ? FEW_ENTRIES : MAX_ENTRIES;
+    // The index may name an entry in vain, so two are read to show that the trace is known.
+    if (requireLatest(search, servers, 2, limit, span) || repeated) {
+      NavigableMap<Long, Run> links = entriesOf(keyOf(span.trace(), Lineage.LINK), runs);
+      requireLatest(search, links, limit / 4, limit, span);
+    }
+  }
+
+  /** Beyond the least, only entries that may reach the span's time. True if there is any such. */
+  private static boolean requireLatest(
+      SpanSearch search, NavigableMap<Long, Run> entries, int least, int most, Lineage span) {
+    int taken = 0;
+    boolean any = false;
+    for (Map.Entry<Long, Run> entry : entries.descendingMap().entrySet()) {
+      boolean reaches = entry.getValue().mayReach(span.times().partnerFromMs());
+      if (taken < (reaches ? most : least)) {
+        search.require(entry.getKey(), 0);
+        taken++;
+        any |= reaches;
+      }
+    }
+    return any;
+  }
+
+  /** The entries of these runs that may have the key. */
+  private NavigableMap<Long, Run> entriesOf(long key, List<Run> runs) {
+    NavigableMap<Long, Run> entries = new TreeMap<>();
+    traces.find(
+        new long[] {key},
+        entry -> {
+          List<Integer> sides = Lists.transform(runs, run -> run.firstEntry > entry ? 1 : -1);
+          int at = -Collections.binarySearch(sides, 0) - 2;
+          for (; at >= 0 && runs.get(at).firstEntry > entry - Long.SIZE; at--) {
+            if (runs.get(at).has(entry)) {
+              entries.put(entry, runs.get(at));
+            }
+          }
+        });
+    return entries;
+  }
+
   /** To be called at each seal, with the time before which all windows are sealed. */
-  void age(long sealedMs, ForgottenTimes forgotten) {
+  void age(long sealedMs, ForgottenTimes forgotten, ForgottenTimes forgottenLoose) {
+    traces.age();
     for (ArrayList<Run> runs : bySource.values()) {
       charges.charge(runs.get(0).exporter, -SOURCE_BYTES);
       for (Run run : runs) {
         run.seals = (short) (run.early && run.toMs >= sealedMs ? 0 : run.seals + 1);
-        run.recentFor = (short) Math.max(0, run.recentFor - 1);
+        run.sealed = true;
         if (run.seals >= forgetAfterSeals) {
           forgotten.add(run.exporter.source, run.toMs);
+          if (run.hasInner) {
+            forgottenLoose.add(run.exporter.source, run.toMs);
+          }
           charges.charge(run.exporter, -RUN_BYTES);
         }
       }
@@ -207,6 +321,16 @@ final class SpanIndex {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** It gives way to all else, and does not count among the {@link #bytes}. */
+  EntryIndex traces() {
+    return traces;
+  }
+
+  /** For runs that a node of 0.4 has noted. */
+  void noteTracesUnknown() {
+    bySource.values().forEach(runs -> runs.forEach(run -> run.tracesIndexed = false));
+  }
+
   long bytes() {
     return charges.bytes();
   }
@@ -217,6 +341,7 @@ final class SpanIndex {
           .asMap()
           .forEach((exporter, own) -> write(exporter, own, checkpoint));
     }
+    traces.writeTo(checkpoint, Checkpoint.Item.TRACE_ENTRIES);
   }
 
   private static void write(Exporter exporter, Collection<Run> runs, Checkpoint checkpoint) {

@@ -1,94 +1,130 @@
 package dev.magpie.server.pipeline.shard.session;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides which spans of one batch count, of those that are not known as saved. Both spans of a
- * request can be in the batch. A subclass knows where the marks are, and what to log.
- */
+/** Decides which spans of one batch count, and which of those are in doubt. */
 abstract class SpanJudgement {
-  /** Which times a group can still tell a retry in. */
+  /** What a group can still tell of the spans that it has saved. */
   interface Reach {
     boolean mayBeForgotten(long timeMs, byte[] fingerprint);
+
+    /** Whether ids join it to a span of which 0.4 has kept only the marks, without times. */
+    boolean hasMarkFor(Lineage span);
   }
 
   final Batch batch;
+  final SpanSearch search;
+  final ByteSink logged = new ByteSink(256);
+  private final Pairing pairing;
   private final Reach reach;
   private final long latestMs;
-  private final long marksForgottenBelowMs;
+  private final int flagOfDoubt;
+  // A later span of the batch can raise or settle a doubt, so nothing is written before the last.
+  private final List<Runnable> writes = new ArrayList<>();
   private int tooOld;
   private int tooEarly;
   private int nested;
 
-  SpanJudgement(Batch batch, Reach reach, long latestMs, long marksForgottenBelowMs) {
+  SpanJudgement(Batch batch, SpanSearch search, Reach reach, long latestMs, int flagOfDoubt) {
     this.batch = batch;
+    this.search = search;
+    this.pairing = search.pairing();
     this.reach = reach;
     this.latestMs = latestMs;
-    this.marksForgottenBelowMs = marksForgottenBelowMs;
+    this.flagOfDoubt = flagOfDoubt;
   }
 
-  /**
-   * Whether there is a mark from the one key up to and including the other. The first is that
-   * record of the batch.
-   */
-  abstract boolean finds(int record, Mark from, Mark to);
+  /** Logs the record that names a span which counts, with these flags on its event. */
+  abstract void count(int span, int flags);
 
-  abstract void count(int span, List<Mark> marks);
+  /** The same for a span whose request is that of the partner, or without one, is known already. */
+  abstract void ignore(int span, @Nullable Lineage partner);
 
-  /** The span's request is that of the mark that was found last. These marks must now be kept. */
-  abstract void ignore(int span, List<Mark> marks);
+  List<Lineage> partnersOf(Lineage span) {
+    return pairing.partnersOf(span);
+  }
 
-  final void judge(int span) {
+  /** Takes a span that is not known yet. False if it is rejected. */
+  final boolean judge(int span) {
     long timeMs = batch.spans().timeMs(span);
     if (reach.mayBeForgotten(timeMs, batch.spans().fingerprint(span))) {
       tooOld++;
-    } else if (timeMs > latestMs) {
+      return false;
+    }
+    if (timeMs > latestMs) {
       tooEarly++;
-    } else {
-      judgeByMarks(span, batch.spans().marksOf(span));
+      return false;
+    }
+    Lineage own = search.lineageOf(span);
+    writes.add(own == null ? () -> count(span, batch.flagsOf(span)) : pair(span, own));
+    return true;
+  }
+
+  private Runnable pair(int span, Lineage own) {
+    List<Lineage> partners = partnersOf(own);
+    if (search.seeksOuter()) {
+      pairing.addMarks(own);
+    }
+    if (partners.isEmpty()) {
+      if (own.is(Lineage.ROOT) && search.seeksOuter()) {
+        pairing.note(own.trace(), own.traits());
+      }
+      return () -> countWithDoubt(span, own);
+    }
+    nested++;
+    boolean ofFirst = partners.stream().anyMatch(partner -> partner.is(Lineage.FIRST));
+    Lineage settled = own.with(ofFirst ? Lineage.FIRST : 0);
+    if (ofFirst) {
+      pairing.note(own.trace(), settled.traits());
+    }
+    return () -> leaveOut(span, settled, partners.get(0));
+  }
+
+  private void countWithDoubt(int span, Lineage own) {
+    boolean doubtful = pairing.mayRepeatARequest(own) || reach.hasMarkFor(own);
+    Lineage settled = own.with(doubtful || own.is(Lineage.ROOT) ? 0 : Lineage.FIRST);
+    if (!own.is(Lineage.ROOT)) {
+      pairing.note(own.trace(), settled.traits());
+    }
+    count(span, batch.flagsOf(span) | (doubtful ? flagOfDoubt : 0));
+    settled.writeTo(logged);
+  }
+
+  private void leaveOut(int span, Lineage own, @Nullable Lineage partner) {
+    ignore(span, partner);
+    own.writeTo(logged);
+  }
+
+  /** Takes a known span. Its retry may bring spans below it, whose own retries must find it. */
+  final void noteRetry(int span) {
+    Lineage own = search.lineageOf(span);
+    if (own != null && own.is(Lineage.SURROUNDS) && !pairing.hasMarksOf(own)) {
+      pairing.addMarks(own);
+      writes.add(() -> leaveOut(span, own, null));
     }
   }
 
-  private void judgeByMarks(int span, List<Mark> marks) {
-    int first = batch.spans().recordOf(span) + 1;
-    for (int i = 0; i < marks.size(); i++) {
-      Mark mark = marks.get(i);
-      boolean byId = mark.use() == Use.SEEK_OUTER || mark.use() == Use.SEEK_INNER;
-      if (byId && finds(first + i, mark, mark)) {
-        nested++;
-        ignore(
-            span,
-            marks.stream()
-                .filter(each -> each.use() == Use.PASS_ON)
-                .map(each -> new Mark(Use.KEEP, each.timeMs(), each.key()))
-                .toList());
-        return;
-      }
+  /** Follows the last span. A batch without any has only links, which need no judgement. */
+  final void finish() {
+    writes.forEach(Runnable::run);
+    if (batch.size() == 0) {
+      logged.raw(batch.spans().bytes(), 0, batch.spans().bytes().length);
     }
-    boolean inDoubt = false;
-    for (int i = 0; i < marks.size(); i++) {
-      Mark mark = marks.get(i);
-      if (mark.use() == Use.SEEK_FROM) {
-        if (finds(first + i, mark, marks.get(i + 1))) {
-          nested++;
-          ignore(span, List.of());
-          return;
-        }
-        inDoubt |= mark.timeMs() > 0 && mark.timeMs() < marksForgottenBelowMs;
-      }
-    }
-    if (inDoubt) {
-      tooOld++;
-    } else {
-      marks.removeIf(mark -> !mark.use().keeps());
-      count(span, marks);
-    }
+  }
+
+  final Batch batchOf(BatchBuilder events, SpanIds ids) {
+    byte[] bytes = events.toBytes(batch.id(), 0);
+    return Batch.parsePiece(bytes, batch.label(), batch.limits()).withSpans(ids);
   }
 
   /** An ignored span's retry must not count either, when the mark that it found is forgotten. */

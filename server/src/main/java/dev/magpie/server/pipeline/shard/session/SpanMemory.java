@@ -1,22 +1,17 @@
 package dev.magpie.server.pipeline.shard.session;
 
-import static com.google.common.base.Preconditions.checkNotNull;
-
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
-import dev.magpie.protocol.BatchSplitter;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,15 +23,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most stay in the log, and are found by their source and time. Spans without a source come from
  * many clocks, so that their time says little, and those that are dated far ahead would outlast the
- * log. Both kinds are kept on the heap. When that is half full, the former are found by their
- * trace, which takes less memory but more reads.
+ * log. The fingerprints of both are kept on the heap. When that begins to fill, the former are found
+ * by their trace, which takes less memory but more reads.
  */
 final class SpanMemory {
-  /** Each request leaves a brief mark, so this costs a sixth of the room for spans. */
-  static final long BRIEFLY_MS = 60_000;
+  /** For how long 0.4 kept most marks of the spans that are on the heap. */
+  private static final long BRIEFLY_MS = 60_000;
 
-  /** Of the budget. It is half of the room for spans. */
-  private static final double BY_TRACE_FROM = 0.35;
+  /** Of the budget. It is a seventh of the room for spans. */
+  private static final double BY_TRACE_FROM = 0.1;
 
   /** Of the budget. With more spans, the filter would reach no further back than the tables do. */
   private static final double FILTER_UP_TO = 0.38;
@@ -47,26 +42,22 @@ final class SpanMemory {
   private final TraceIndex traces;
   private final long budgetBytes;
   private final Fingerprints saved;
+  // Its keys come from a checkpoint of 0.4. Its bounds say until when loose spans are forgotten.
   private final Fingerprints briefMarks;
   private final SpanFilter withoutSource;
   private final Winners winners;
-  private final MarkIndex markIndex;
-  private final Map<Checkpoint.Item, EntryIndex> entryIndexes =
-      new EnumMap<>(Checkpoint.Item.class);
   // All tables have the same kinds of items in a checkpoint.
   private Fingerprints loading;
-  private @Nullable EntryIndex loadingIndex;
+  private boolean loadsTraces;
 
   SpanMemory(long windowMs, long budgetBytes) {
     this.budgetBytes = budgetBytes;
-    markIndex = new MarkIndex(windowMs);
-    index = new SpanIndex(windowMs, markIndex);
+    index = new SpanIndex(windowMs);
     traces = new TraceIndex(windowMs, budgetBytes);
     saved = new Fingerprints(windowMs, Fingerprints.REMEMBERED_MS, budgetBytes);
     briefMarks = new Fingerprints(windowMs, BRIEFLY_MS, budgetBytes);
     withoutSource = new SpanFilter(budgetBytes / 8);
-    winners = new Winners(windowMs, budgetBytes);
-    entryIndexes.putAll(markIndex.tables());
+    winners = new Winners(windowMs);
     loading = saved;
   }
 
@@ -86,11 +77,14 @@ final class SpanMemory {
     }
     SpanIds spans = search.spans();
     return IntStream.range(0, spans.size())
-        .filter(
-            i ->
-                !search.hasFound(spans.recordOf(i))
-                    && !saved.contains(search.source(), spans.timeMs(i), spans.fingerprint(i)))
+        .filter(i -> !knows(search, spans.recordOf(i)))
         .toArray();
+  }
+
+  private boolean knows(SpanSearch search, int record) {
+    SpanIds spans = search.spans();
+    return search.hasFound(record)
+        || saved.contains(search.source(), spans.timeOf(record), spans.keyOf(record));
   }
 
   /**
@@ -106,63 +100,101 @@ final class SpanMemory {
       Account account,
       long presentMs,
       long lostBelowMs,
-      long latestMs) {
+      long latestMs,
+      int flagOfDoubt) {
     int[] unknown = unknownAmong(search);
     Judgement judgement =
         new Judgement(
             batch,
             search,
-            reachOf(batch, Math.max(lostBelowMs, search.lostBelowMs())),
+            reachOf(search, lostBelowMs),
             latestWithRoom(batch, unknown, account, presentMs, latestMs),
+            flagOfDoubt,
             bytes() < BY_TRACE_FROM * budgetBytes ? 0 : presentMs + Fingerprints.EARLY_MS);
-    for (int span : unknown) {
-      if (!judgement.taken.contains(batch.spans().fingerprint(span))) {
-        judgement.judge(span);
+    // Both tries of a span can be in one batch.
+    FingerprintSet taken = new FingerprintSet();
+    for (int span = 0; span < batch.size(); span++) {
+      byte[] fingerprint = batch.spans().fingerprint(span);
+      int alias = batch.spans().aliasOf(span);
+      if (Arrays.binarySearch(unknown, span) < 0
+          || taken.contains(fingerprint)
+          || (alias >= 0 && isSavedByItself(search, span, alias))) {
+        judgement.noteRetry(span);
+      } else if (judgement.judge(span) && search.mayRepeatItself()) {
+        taken.add(fingerprint, (byte) 0);
       }
     }
+    judgement.finish();
     return new NewSpans(judgement.toLog(), judgement.rejection());
+  }
+
+  /** Whether the span's lender was saved, and left no mark to be paired by. So it was in 0.3. */
+  private boolean isSavedByItself(SpanSearch search, int span, int alias) {
+    Lineage own = search.lineageOf(span);
+    return knows(search, alias) && (own == null || search.pairing().partnersOf(own).isEmpty());
   }
 
   /** As {@link #judge}, for the group that is the arbiter of the batch's source. */
   Arbitration arbitrate(
-      Batch batch, Account account, long presentMs, long lostBelowMs, long latestMs) {
-    // All that an arbiter has logged is on the heap, so this search needs no entry.
-    SpanSearch search = new SpanSearch(batch.id().source(), batch.spans());
+      Batch batch,
+      SpanSearch search,
+      Account account,
+      long presentMs,
+      long lostBelowMs,
+      long latestMs,
+      int flagOfDoubt) {
     int[] unknown = unknownAmong(search);
     Arbitration arbitration =
         new Arbitration(
             batch,
-            reachOf(batch, lostBelowMs),
+            search,
+            reachOf(search, lostBelowMs),
             latestWithRoom(batch, unknown, account, presentMs, latestMs),
+            flagOfDoubt,
             winners);
+    FingerprintSet taken = new FingerprintSet();
     for (int span = 0; span < batch.size(); span++) {
-      byte[] asLoser = keyOfLoser(batch.spans().fingerprint(span));
-      if (!arbitration.repeats(span)
-          && Arrays.binarySearch(unknown, span) >= 0
-          && !saved.contains(search.source(), batch.spans().timeMs(span), asLoser)) {
+      byte[] fingerprint = batch.spans().fingerprint(span);
+      if (arbitration.repeats(span) || !taken.add(fingerprint, (byte) 0)) {
+        arbitration.noteRetry(span);
+      } else if (Arrays.binarySearch(unknown, span) >= 0
+          && !saved.contains(
+              search.source(), batch.spans().timeMs(span), Arbitration.disguised(fingerprint))) {
         arbitration.judge(span);
       }
     }
+    arbitration.finish();
     return arbitration;
   }
 
-  /** A try that loses does not prove its span saved: an earlier try may have won, and failed. */
-  private static byte[] keyOfLoser(byte[] fingerprint) {
-    byte[] key = fingerprint.clone();
-    key[0] ^= 1;
-    return key;
-  }
-
-  private SpanJudgement.Reach reachOf(Batch batch, long lostBelowMs) {
+  /** Also tells the search's pairing what is forgotten. */
+  private SpanJudgement.Reach reachOf(SpanSearch search, long lostBeforeMs) {
+    String source = search.sourceName();
+    long lostBelowMs = Math.max(lostBeforeMs, search.lostBelowMs());
     long forgottenBelowMs =
-        Math.max(
-            saved.forgottenBelowMs(batch.id().source()),
-            traces.forgottenBelowMs(batch.id().source()));
-    boolean shared = Fingerprint.isSharedSource(batch.id().source());
-    return (timeMs, fingerprint) ->
-        timeMs < lostBelowMs
+        Math.max(saved.forgottenBelowMs(source), traces.forgottenBelowMs(source));
+    search.pairing().noteHidden(Math.max(lostBelowMs, forgottenBelowMs), false);
+    search.pairing().noteHidden(briefMarks.forgottenBelowMs(source), true);
+    boolean shared = Fingerprint.isSharedSource(source);
+    return new SpanJudgement.Reach() {
+      @Override
+      public boolean mayBeForgotten(long timeMs, byte[] fingerprint) {
+        return timeMs < lostBelowMs
             || (timeMs < forgottenBelowMs
                 && !(shared && withoutSource.provesNew(timeMs, fingerprint)));
+      }
+
+      @Override
+      public boolean hasMarkFor(Lineage span) {
+        return (shared || winners.bytes() > 0)
+            && span.soughtKeys()
+                .anyMatch(
+                    key ->
+                        briefMarks.contains(key)
+                            || saved.contains(key)
+                            || winners.find(key) != null);
+      }
+    };
   }
 
   /** Lowers the latest time that is taken, unless there is room for the batch's distant spans. */
@@ -179,76 +211,57 @@ final class SpanMemory {
     return saved.hasRoomForDistant(batch, account, source, distantTimesMs) ? latestMs : distantMs;
   }
 
-  /** By the group that saves the spans. Both tries of a span can be in one batch. */
+  /** By the group that saves the spans. */
   private final class Judgement extends SpanJudgement {
-    private final SpanSearch search;
     private final long byTraceBelowMs;
-    // Only the keys that a later span of the batch may seek.
-    private final FingerprintSet taken = new FingerprintSet();
-    private final ByteSink logged = new ByteSink(256);
-    private final BitSet counted = new BitSet();
+    // The flags of each span's event, or -1 if it does not count.
+    private final int[] counted;
 
-    Judgement(Batch batch, SpanSearch search, Reach reach, long latestMs, long byTraceBelowMs) {
-      super(batch, reach, latestMs, briefMarks.forgottenBelowMs(batch.id().source()));
-      this.search = search;
+    Judgement(
+        Batch batch,
+        SpanSearch search,
+        Reach reach,
+        long latestMs,
+        int flagOfDoubt,
+        long byTraceBelowMs) {
+      super(batch, search, reach, latestMs, flagOfDoubt);
       this.byTraceBelowMs = byTraceBelowMs;
+      counted = new int[batch.size()];
+      Arrays.fill(counted, -1);
     }
 
     @Override
-    boolean finds(int record, Mark from, Mark to) {
-      return search.hasFound(record)
-          || taken.containsAny(from.key(), to.key())
-          || briefMarks.containsAny(from.key(), to.key())
-          || saved.containsAny(from.key(), to.key());
-    }
-
-    @Override
-    void count(int span, List<Mark> marks) {
-      byte[] fingerprint = batch.spans().fingerprint(span);
-      counted.set(span);
-      if (search.mayRepeatItself()) {
-        taken.add(fingerprint, (byte) 0);
-      }
-      SpanIds.write(logged, batch.spans().timeMs(span), fingerprint);
+    void count(int span, int flags) {
+      counted[span] = flags;
+      SpanIds.write(logged, batch.spans().timeMs(span), batch.spans().fingerprint(span));
       byte[] trace = batch.spans().traceOf(span);
-      // A request under a connection's span leaves lasting marks, and its trace may go on for
-      // hours.
       if (trace != null
           && batch.spans().timeMs(span) < byTraceBelowMs
-          && marks.stream().noneMatch(mark -> mark.use() == Use.KEEP)
           && traces.takesMoreOf(search.sourceName(), trace)) {
         new Mark(Use.TRACE, 0, trace).writeTo(logged);
       }
-      marks.forEach(this::keep);
     }
 
     @Override
-    void ignore(int span, List<Mark> marks) {
-      keep(markOfRetry(span));
-      marks.forEach(this::keep);
-    }
-
-    private void keep(Mark mark) {
-      if (search.maySeek(mark.key())) {
-        taken.add(mark.key(), (byte) 0);
-      }
-      mark.writeTo(logged);
+    void ignore(int span, @Nullable Lineage partner) {
+      markOfRetry(span).writeTo(logged);
     }
 
     /** A piece that came without spans is kept, since it tells that its source is live. */
     @Nullable Batch toLog() {
-      byte[] ids = logged.toBytes();
-      if (Arrays.equals(ids, batch.spans().bytes())) {
-        return batch;
+      SpanIds ids = new SpanIds(logged.toBytes());
+      if (IntStream.range(0, counted.length).allMatch(i -> counted[i] == batch.flagsOf(i))) {
+        return batch.withSpans(ids);
       }
-      if (ids.length == 0) {
-        return null;
+      List<Event> all = batch.events();
+      BatchBuilder events = new BatchBuilder();
+      for (int span = 0; span < counted.length; span++) {
+        if (counted[span] >= 0) {
+          events.add(all.get(span));
+          events.flagLast(counted[span]);
+        }
       }
-      Batch events =
-          counted.cardinality() == batch.size()
-              ? batch
-              : new BatchSplitter(batch, 2, event -> counted.get(event.index()) ? 0 : 1).piece(0);
-      return events.withSpans(new SpanIds(ids));
+      return ids.records() == 0 ? null : batchOf(events, ids);
     }
   }
 
@@ -270,9 +283,7 @@ final class SpanMemory {
         + 4L * rest.winners().length;
   }
 
-  /**
-   * Leaves out the spans that are logged with their trace, and their marks, which are all brief.
-   */
+  /** Only the fingerprints, without those of spans that are logged with their trace. */
   private static SpanIds notFoundByTrace(SpanIds spans) {
     ByteSink rest = new ByteSink(SpanIds.BYTES_EACH);
     boolean byTrace = false;
@@ -281,7 +292,7 @@ final class SpanMemory {
       if (use == null) {
         byTrace = spans.traceOf(span++) != null;
       }
-      if (!byTrace || use == Use.KEEP) {
+      if (use == null ? !byTrace : use == Use.KEEP && spans.timeOf(record) > 0) {
         rest.raw(spans.bytes(), record * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
       }
     }
@@ -295,16 +306,14 @@ final class SpanMemory {
     return Math.min(index.firstEntry(), traces.firstEntry());
   }
 
-  /**
-   * Notes what {@link #judge} gave to be logged, and in which entry it is.
-   *
-   * @param spareBytes the most that {@link #markIndexBytes} should be
-   */
-  void add(
-      BatchId id, SpanIds spans, long entry, Account account, long presentMs, long spareBytes) {
+  /** Notes what {@link #judge} gave to be logged, and in which entry it is. */
+  void add(BatchId id, SpanIds spans, long entry, Account account, long presentMs) {
     long source = ForgottenTimes.hashOf(id.source());
-    if (isIndexed(id, spans, presentMs)) {
-      index.add(source, account, spans, entry, presentMs, spareBytes);
+    boolean indexed = isIndexed(id, spans, presentMs);
+    if (indexed || spans.records() > spans.size()) {
+      index.add(source, account, spans, entry, presentMs);
+    }
+    if (indexed) {
       return;
     }
     for (int i = 0; i < spans.size(); i++) {
@@ -323,15 +332,12 @@ final class SpanMemory {
       saved.add(spans.fingerprint(i), spans.timeMs(i), source, account, presentMs);
     }
     byte[] arbitrated = spans.winners();
-    winners.addAll(new ByteSource(arbitrated), source, account, presentMs);
+    winners.addAll(new ByteSource(arbitrated), source, account);
     for (Mark mark : spans.marks()) {
-      if (mark.use() == Use.KEEP) {
+      if (mark.use() == Use.KEEP && mark.timeMs() > 0) {
         addToFilter(id.source(), mark.timeMs(), mark.key());
-        byte[] key = arbitrated.length > 0 ? keyOfLoser(mark.key()) : mark.key();
+        byte[] key = arbitrated.length > 0 ? Arbitration.disguised(mark.key()) : mark.key();
         saved.add(key, mark.timeMs(), source, account, presentMs);
-      } else {
-        // A search by range does not see what is dated ahead.
-        briefMarks.add(mark.key(), Math.min(mark.timeMs(), presentMs), source, account, presentMs);
       }
     }
   }
@@ -355,11 +361,10 @@ final class SpanMemory {
 
   /** To be called at each seal, with the time before which all windows are sealed. */
   void age(long sealedMs, long liveFromWindow) {
-    index.age(sealedMs, saved.forgotten());
+    index.age(sealedMs, saved.forgotten(), briefMarks.forgotten());
     saved.age(sealedMs);
     briefMarks.age(sealedMs);
     winners.age();
-    entryIndexes.values().forEach(EntryIndex::age);
     traces.age(sealedMs);
     saved.dropLiveBelow(liveFromWindow);
     withoutSource.shrinkTo((long) (FILTER_UP_TO * budgetBytes) - bytes() + withoutSource.bytes());
@@ -378,11 +383,13 @@ final class SpanMemory {
 
   /** It does not count against the room for spans, since it gives way to all else. */
   long markIndexBytes() {
-    return markIndex.bytes();
+    return index.traces().bytes();
   }
 
   void shrinkMarkIndexTo(long bytes) {
-    markIndex.shrinkTo(bytes);
+    while (markIndexBytes() > Math.max(0, bytes)) {
+      index.traces().forgetOldest();
+    }
   }
 
   /** Neither does this. A group without spans is charged nothing. */
@@ -396,7 +403,6 @@ final class SpanMemory {
     withoutSource.writeTo(checkpoint);
     index.writeTo(checkpoint);
     winners.writeTo(checkpoint);
-    entryIndexes.forEach((name, table) -> table.writeTo(checkpoint, name));
     traces.writeTo(checkpoint);
     if (!briefMarks.isEmpty()) {
       checkpoint.begin(Checkpoint.Item.BRIEF_MARKS);
@@ -415,14 +421,23 @@ final class SpanMemory {
       case SPAN_FILTER -> withoutSource.loadPage(in);
       case SPAN_RUNS -> index.load(in, accounts);
       case WINNER -> winners.load(in, accounts);
-      case FORGOTTEN_WINNERS -> winners.loadForgotten(in);
+      case FORGOTTEN_WINNERS -> briefMarks.loadForgotten(in);
       case TRACES -> loading = traces.load(in);
       case BRIEF_MARKS -> loading = briefMarks;
-      case KEY_PAGE, KEY_BUFFER -> Objects.requireNonNull(loadingIndex).load(item, in);
-      default -> {
-        loadingIndex = checkNotNull(entryIndexes.get(item), "%s is not about spans", item);
-        loadingIndex.load(item, in);
+      case OUTER_MARKS, INNER_MARKS -> {
+        index.noteTracesUnknown();
+        dropped().load(item, in);
       }
+      case TRACE_ENTRIES, KEY_PAGE, KEY_BUFFER -> {
+        loadsTraces |= item == Checkpoint.Item.TRACE_ENTRIES;
+        (loadsTraces ? index.traces() : dropped()).load(item, in);
+      }
+      default -> throw new IllegalArgumentException(item + " is not about spans");
     }
+  }
+
+  /** Reads past an index of marks, which 0.4 kept. */
+  private static EntryIndex dropped() {
+    return new EntryIndex(1, 1);
   }
 }

@@ -3,17 +3,19 @@ package dev.magpie.server.pipeline.shard.session;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Use;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for one batch's spans, and for the marks that they seek, in what its source has in the log.
- * {@link Sessions#direct} names the entries, and the caller brings each to {@link #scan}. The batch
- * can be judged once none is missing. Not thread-safe.
+ * Looks for one batch's spans, and for the others of their traces, in what its source has in the
+ * log. {@link Sessions#direct} names the entries, and the caller brings each to {@link #scan}. The
+ * batch can be judged once none is missing. Not thread-safe.
  */
 public final class SpanSearch {
   /** Secret, so that no choice of spans can crowd the table. No outcome depends on it. */
@@ -31,9 +33,13 @@ public final class SpanSearch {
   private final NavigableMap<Long, Long> missing = new TreeMap<>();
   private long directedBelow;
   private boolean mayRepeatItself;
-  private long outerFromMs = Long.MAX_VALUE;
-  private long innerFromMs = Long.MAX_VALUE;
   private long lostBelowMs;
+  private final Pairing pairing = new Pairing();
+  private final List<Lineage> requests = new ArrayList<>();
+  // By the batch's records.
+  private final @Nullable Lineage[] lineages;
+  private boolean seeksOuter;
+  private boolean lacksTraces;
 
   public SpanSearch(String sourceName, SpanIds spans) {
     this.sourceName = sourceName;
@@ -41,18 +47,21 @@ public final class SpanSearch {
     this.source = ForgottenTimes.hashOf(sourceName);
     this.sought = new long[4 * Integer.highestOneBit(spans.records() + 1)];
     this.shift = Long.numberOfLeadingZeros(sought.length - 1);
+    this.lineages = new Lineage[spans.records()];
     for (int record = 0; record < spans.records(); record++) {
       Use use = spans.useOf(record);
-      if (use == null) {
+      if (use == null || use == Use.ALIAS) {
         mayRepeatItself |= !seek(spans.prefixOf(record));
-      } else if (use.seeks()) {
-        seek(spans.prefixOf(record));
       }
-      if (use == Use.SEEK_OUTER) {
-        outerFromMs = Math.min(outerFromMs, spans.timeOf(record));
-      } else if (use == Use.SEEK_INNER) {
-        innerFromMs = Math.min(innerFromMs, spans.timeOf(record));
-      }
+      seeksOuter |= use == Use.SEEK_OUTER;
+    }
+    if (spans.size() > 0) {
+      Lineage.forEachIn(spans, requests::add);
+    }
+    for (Lineage span : requests) {
+      lineages[span.from()] = span;
+      lacksTraces |= span.trace() == 0;
+      seek(span.trace() >>> Short.SIZE);
     }
   }
 
@@ -100,11 +109,23 @@ public final class SpanSearch {
           hits.add(some.keyOf(record), (byte) 0);
         }
       }
+      Lineage.forEachIn(some, this::noteLogged);
     }
     for (int record = 0; hits.size() > 0 && record < spans.records(); record++) {
-      int last = spans.useOf(record) == Use.SEEK_FROM ? record + 1 : record;
-      if (hits.containsAny(spans.keyOf(record), spans.keyOf(last))) {
+      if (hits.contains(spans.keyOf(record))) {
         found.set(record);
+      }
+    }
+  }
+
+  private void noteLogged(Lineage span) {
+    if (span.trace() == 0 && span.is(Lineage.LOCAL)) {
+      pairing.noteHidden(span.times().endUs() / 1000, true);
+    }
+    if (lacksTraces || span.trace() == 0 || sought[slotOf(span.trace() >>> Short.SIZE)] != 0) {
+      pairing.addMarks(span);
+      if (!span.is(Lineage.LINK)) {
+        pairing.note(span.trace(), span.traits());
       }
     }
   }
@@ -112,6 +133,7 @@ public final class SpanSearch {
   /** The entry can never be read, so the spans that it may have held are too old to tell. */
   public void skipLost(long entry) {
     lostBelowMs = Math.max(lostBelowMs, finish(entry) + 1);
+    pairing.noteHidden(Long.MAX_VALUE, true);
   }
 
   private long finish(long entry) {
@@ -122,21 +144,28 @@ public final class SpanSearch {
     return source;
   }
 
-  /** Whether a span that seeks a partner may have been under way between these times. */
-  boolean wasUnderWay(long fromMs, long toMs) {
-    return Math.min(outerFromMs, innerFromMs) <= toMs && fromMs <= spans.latestMs();
+  /** It has what was scanned so far. */
+  Pairing pairing() {
+    return pairing;
   }
 
-  /**
-   * Whether spans that are dated between these times matter. The partner of a nested span ends
-   * after that span starts.
-   *
-   * @param endMs when they may have ended by the batch's clock, if that was set in between
-   */
-  boolean concerns(long fromMs, long toMs, boolean hasInner, long endMs) {
-    return (fromMs <= spans.latestMs() && toMs >= spans.earliestMs())
-        || endMs >= outerFromMs
-        || (hasInner && endMs >= innerFromMs);
+  /** Those of the batch's spans that have ids. */
+  List<Lineage> requests() {
+    return requests;
+  }
+
+  @Nullable Lineage lineageOf(int span) {
+    return lineages[spans.recordOf(span)];
+  }
+
+  /** If not, all its spans are roots, and only a loose span can be the partner of one. */
+  boolean seeksOuter() {
+    return seeksOuter;
+  }
+
+  /** Whether a node of 0.4 has read the export. */
+  boolean lacksTraces() {
+    return lacksTraces;
   }
 
   void require(long entry, long toMs) {
@@ -145,15 +174,9 @@ public final class SpanSearch {
     }
   }
 
-  /**
-   * Whether the log has the span, or the mark that is sought, which is this record of the batch.
-   */
+  /** Whether the log has the fingerprint that is this record of the batch. */
   boolean hasFound(int record) {
     return found.get(record);
-  }
-
-  boolean maySeek(byte[] key) {
-    return sought[slotOf(SpanIds.prefixOf(key))] != 0;
   }
 
   /** False proves that no span is in the batch twice. */

@@ -835,7 +835,7 @@ class SessionsTest {
 
     search.skipLost(search.missing().first());
 
-    NewSpans judged = sessions.newSpansOf(retry, search, OPEN);
+    NewSpans judged = sessions.newSpansOf(retry, search, OPEN, 10);
     assertThat(requireNonNull(judged.batch()).earliestMs()).isEqualTo(10 * WINDOW_MS);
     assertThat(requireNonNull(judged.rejection()).reason()).isEqualTo(Reason.TOO_OLD);
   }
