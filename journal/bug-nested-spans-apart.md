@@ -1,6 +1,7 @@
 # Nested server spans in separate exports counted twice
 
 Status: fixed, except where the spans do not say that they are nested. Those cases are proved below.
+The pairing by times that is described here lost requests, and [was replaced](pairing-by-proof.md). What cannot be known is now stated as doubt.
 
 ## How it showed
 

@@ -21,6 +21,11 @@ public interface Claims {
 
   long failedEvents();
 
+  /** The spans that may tell of the same request as another event. */
+  default long doubtfulEvents() {
+    return regions().stream().mapToLong(WindowResult.Region::doubtfulEvents).sum();
+  }
+
   List<WindowResult.Merchant> topMerchants();
 
   long unlistedUpper();

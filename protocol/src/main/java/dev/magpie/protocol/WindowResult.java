@@ -192,6 +192,7 @@ public record WindowResult(
    *
    * @param slowUs an event that took longer is slow. A new region has none, nor has a range in
    *     which it changed
+   * @param doubtfulEvents those that may tell of the same request as another. Bounds allow for them
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Region(
@@ -200,7 +201,8 @@ public record WindowResult(
       long failedEvents,
       @Nullable Long slowUs,
       List<Percentile> percentiles,
-      @Nullable Under under) {
+      @Nullable Under under,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long doubtfulEvents) {
     /** One that was not asked how many events were quick. */
     public Region(
         String region,
@@ -208,7 +210,7 @@ public record WindowResult(
         long failedEvents,
         @Nullable Long slowUs,
         List<Percentile> percentiles) {
-      this(region, events, failedEvents, slowUs, percentiles, null);
+      this(region, events, failedEvents, slowUs, percentiles, null, 0);
     }
 
     /** One without a limit for slow events. */

@@ -45,6 +45,7 @@ public final class QueryRecorder {
   // A source keeps to one row of shards, so a row's error is not charged to the others' sources.
   private final SortedMap<Integer, CounterTable> sourcesByRow = new TreeMap<>();
   private final Map<String, Region> regions = new HashMap<>();
+  private final Doubts.Recorder doubts = new Doubts.Recorder();
   private long redated;
   private long sampled;
 
@@ -72,6 +73,10 @@ public final class QueryRecorder {
 
   public void addRedated(int events) {
     redated += events;
+  }
+
+  public Doubts.Recorder doubts() {
+    return doubts;
   }
 
   public void addSampled(int events) {
@@ -107,6 +112,7 @@ public final class QueryRecorder {
         latencies,
         new Failures(failed),
         redated,
-        sampled);
+        sampled,
+        doubts.summarize());
   }
 }

@@ -24,6 +24,7 @@ public final class QuerySummary {
   private final Failures failures;
   private final long redated;
   private final long sampled;
+  private final Doubts doubts;
 
   QuerySummary(
       CounterSummary merchants,
@@ -31,7 +32,8 @@ public final class QuerySummary {
       RegionLatencies latencies,
       Failures failures,
       long redated,
-      long sampled) {
+      long sampled,
+      Doubts doubts) {
     if (merchants.total() != sources.total() || merchants.total() != latencies.events()) {
       throw new IllegalArgumentException("the counts and the latencies cover different events");
     }
@@ -41,6 +43,7 @@ public final class QuerySummary {
     this.failures = failures;
     this.redated = redated;
     this.sampled = sampled;
+    this.doubts = doubts;
   }
 
   /** Folds each summary type through its own tree. The parts must have no event in common. */
@@ -63,7 +66,8 @@ public final class QuerySummary {
             .root(),
         Failures.sum(parts.stream().map(part -> part.failures).toList()),
         parts.stream().mapToLong(part -> part.redated).sum(),
-        parts.stream().mapToLong(part -> part.sampled).sum());
+        parts.stream().mapToLong(part -> part.sampled).sum(),
+        Doubts.sum(parts.stream().map(part -> part.doubts).toList()));
   }
 
   public long events() {
@@ -76,6 +80,10 @@ public final class QuerySummary {
 
   public long sampled() {
     return sampled;
+  }
+
+  public Doubts doubts() {
+    return doubts;
   }
 
   public Failures failures() {
@@ -101,7 +109,8 @@ public final class QuerySummary {
     return merchants.heapBytes()
         + sources.heapBytes()
         + latencies.heapBytes()
-        + failures.heapBytes();
+        + failures.heapBytes()
+        + doubts.heapBytes();
   }
 
   public byte[] toBytes() {
@@ -113,6 +122,7 @@ public final class QuerySummary {
           failures.writeTo(out);
           out.writeVarint(redated);
           out.writeVarint(sampled);
+          doubts.writeTo(out);
         });
   }
 
@@ -132,6 +142,7 @@ public final class QuerySummary {
                     in, found -> found.rankError() == LatencySettings.DEFAULT.rankError(), 0),
                 Failures.readFrom(in),
                 in.readLong("the number of redated events", 0, Long.MAX_VALUE),
-                in.readLong("the number of sampled events", 0, Long.MAX_VALUE)));
+                in.readLong("the number of sampled events", 0, Long.MAX_VALUE),
+                Doubts.readFrom(in)));
   }
 }

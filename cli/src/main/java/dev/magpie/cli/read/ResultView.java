@@ -72,8 +72,17 @@ public final class ResultView {
   static String tables(Claims claims, Collection<String> registered, int rows) {
     List<Region> regions = claims.regionsWith(registered);
     return sampled(claims.sampledEvents())
+        + doubtful(claims.doubtfulEvents())
         + (claims.events() == 0 ? "" : "\n" + merchants(claims, rows))
         + (regions.isEmpty() ? "" : "\n" + regions(regions, rows));
+  }
+
+  private static String doubtful(long spans) {
+    return spans == 0
+        ? ""
+        : "DOUBTFUL: "
+            + number(spans)
+            + " of the events may repeat a request. The bounds allow for that.\n";
   }
 
   /** A line of warning, if any event is a sampled span. */

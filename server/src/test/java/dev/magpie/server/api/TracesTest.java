@@ -13,6 +13,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.api.otlp.Encoding;
 import dev.magpie.server.api.otlp.Export;
 import dev.magpie.server.api.otlp.Omission;
@@ -409,6 +410,34 @@ class TracesTest extends ServedApi {
             merchantsSavedOf(
                 export(resource("api-1", "eu", inner)), export(resource("api-1", "eu", outer))))
         .containsExactly("inner");
+  }
+
+  /** Release 0.3 rejected the outer span, and saved the inner one without any mark. */
+  @ParameterizedTest
+  @ValueSource(strings = {"api-1", ""})
+  void aRequestThatWasSavedAsItsInnerSpanIsKnownAfterTheUpgrade(String source) {
+    Span.Builder outer = span(1, "").clearAttributes();
+    Span.Builder inner = span(2, "m").setParentSpanId(outer.getSpanId());
+    Batch alone = read(export(resource(source, "eu", inner))).takeBatches().get(0);
+    SpanIds bare = new SpanIds(Arrays.copyOf(alone.spans().bytes(), SpanIds.BYTES_EACH));
+    SpanGroups groups = new SpanGroups(START_NANOS / 1_000_000, 20 << 20);
+
+    assertThat(groups.save(List.of(alone.withSpans(bare)))).containsExactly("m");
+    assertThat(groups.save(read(export(resource(source, "eu", inner, outer))))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"api-1", ""})
+  void anOuterSpanCountsOnceWhicheverInnerSpanLendsItAMerchant(String source) {
+    Span.Builder outer = span(1, "").clearAttributes();
+    Span.Builder one = span(2, "a").setParentSpanId(outer.getSpanId());
+    Span.Builder other = span(3, "b").setParentSpanId(outer.getSpanId());
+
+    assertThat(
+            merchantsSavedOf(
+                export(resource(source, "eu", one, outer)),
+                export(resource(source, "eu", other, outer))))
+        .containsExactly("a");
   }
 
   @Test

@@ -78,7 +78,7 @@ final class ExactAnswer {
     if (all.events() > 0 || !events.isEmpty()) {
       checkRegion(
           judge,
-          new WindowResult.Region("all", all.events(), 0, null, all.percentiles(), all.under()),
+          new WindowResult.Region("all", all.events(), 0, null, all.percentiles(), all.under(), 0),
           new ArrayList<>(events.stream().map(saved -> saved.event().latencyUs()).toList()));
     }
   }

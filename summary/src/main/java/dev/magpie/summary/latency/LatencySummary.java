@@ -156,6 +156,16 @@ public final class LatencySummary {
     return atRank(rankOf(q, count));
   }
 
+  /** The same, with an interval that still holds if up to so many values are taken out. */
+  public Percentile quantile(double q, long doubtful) {
+    Percentile ofAll = quantile(q);
+    long out = Math.min(doubtful, count - 1);
+    long rank = rankOf(q, count - out);
+    return out == 0
+        ? ofAll
+        : new Percentile(ofAll.value(), atRank(rank).lower(), atRank(rank + out).upper());
+  }
+
   /**
    * Computes max(1, ceil(q·n)) exactly, taking q as the decimal that it prints as. In doubles, 0.07
    * × 100 is a little over 7, and would give 8.

@@ -51,6 +51,10 @@ public final class LatestAnswer {
         "Spans in the result that were sampled, and so stand for more requests.",
         result.sampledEvents());
     page.gauge(
+        "window_doubtful_events",
+        "Spans in the result that may repeat a request.",
+        result.doubtfulEvents());
+    page.gauge(
         "window_failed_events",
         "Events in the result that failed, exactly.",
         result.failedEvents());

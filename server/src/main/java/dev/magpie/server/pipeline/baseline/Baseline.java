@@ -10,6 +10,7 @@ import dev.magpie.protocol.WindowResult.Region;
 import dev.magpie.protocol.WindowResult.Suspect;
 import dev.magpie.server.pipeline.baseline.SlowLimits.Step;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.Doubts;
 import dev.magpie.summary.suspect.SuspectSummary;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,7 +57,13 @@ public final class Baseline {
 
   /** Gives the next window's result its limits, suspects and changes, and learns from it. */
   public WindowResult assess(WindowResult result, Contribution root, SuspectSummary summary) {
-    List<Suspect> suspects = Suspects.of(result, root, summary, limits, layout);
+    return assess(result, root, summary, Doubts.NONE);
+  }
+
+  /** The same for a result that may have doubtful events. */
+  public WindowResult assess(
+      WindowResult result, Contribution root, SuspectSummary summary, Doubts doubts) {
+    List<Suspect> suspects = Suspects.of(result, root, summary, doubts, limits, layout);
     if (result.complete() && !result.cutShort()) {
       observe(result, root);
     } else {
@@ -154,7 +161,9 @@ public final class Baseline {
         region.events(),
         region.failedEvents(),
         slowUs == SuspectSummary.NO_LIMIT ? null : slowUs,
-        region.percentiles());
+        region.percentiles(),
+        null,
+        region.doubtfulEvents());
   }
 
   public byte[] toBytes() {

@@ -4,6 +4,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Suspect;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.Doubts;
 import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.latency.LatencySummary;
 import dev.magpie.summary.suspect.Outcomes.Kind;
@@ -38,6 +39,8 @@ final class Suspects {
 
   private final Kind kind;
   private final SuspectSummary summary;
+  private final Doubts doubts;
+  // At least so many of all events are requests.
   private final long events;
   // At most so many bad events were not counted, since their group had a higher limit.
   private final long uncounted;
@@ -46,10 +49,16 @@ final class Suspects {
   private final long badUpper;
 
   private Suspects(
-      Kind kind, SuspectSummary summary, long events, long uncounted, List<Tail> tails) {
+      Kind kind,
+      SuspectSummary summary,
+      Doubts doubts,
+      long events,
+      long uncounted,
+      List<Tail> tails) {
     this.kind = kind;
     this.summary = summary;
-    this.events = events;
+    this.doubts = doubts;
+    this.events = Math.max(1, events - doubts.total());
     this.uncounted = uncounted;
     this.tails = tails;
     this.badUpper = summary.merchants(kind).total() + uncounted;
@@ -60,6 +69,7 @@ final class Suspects {
       WindowResult result,
       Contribution root,
       SuspectSummary summary,
+      Doubts doubts,
       SlowLimits planned,
       Layout layout) {
     long uncounted = 0;
@@ -81,8 +91,8 @@ final class Suspects {
     List<Suspect> all = new ArrayList<>();
     for (Suspects suspects :
         List.of(
-            new Suspects(Kind.FAILED, summary, result.events(), 0, List.of()),
-            new Suspects(Kind.SLOW, summary, result.events(), uncounted, tails))) {
+            new Suspects(Kind.FAILED, summary, doubts, result.events(), 0, List.of()),
+            new Suspects(Kind.SLOW, summary, doubts, result.events(), uncounted, tails))) {
       suspects.sources().sorted(WORST_FIRST).limit(LISTED).forEach(all::add);
       suspects.merchants(root, layout).sorted(WORST_FIRST).limit(LISTED).forEach(all::add);
     }
@@ -101,11 +111,20 @@ final class Suspects {
 
   private Optional<Suspect> judge(SourceSummary.Line line) {
     return judge(
-        line.source(), null, line.lower().of(kind), line.upper().of(kind), line.upper().events());
+        line.source(),
+        null,
+        doubts.leastOfSource(line.source(), line.lower().of(kind)),
+        line.upper().of(kind),
+        line.upper().events());
   }
 
   private Optional<Suspect> judge(KeyCount bad, KeyCount all) {
-    return judge(null, bad.name(), bad.lower(), bad.upper(), all.upper());
+    return judge(
+        null,
+        bad.name(),
+        doubts.leastOfMerchant(bad.name(), bad.lower()),
+        bad.upper(),
+        all.upper());
   }
 
   private Optional<Suspect> judge(

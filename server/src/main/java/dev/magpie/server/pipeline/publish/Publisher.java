@@ -419,7 +419,7 @@ public final class Publisher {
         || Results.isRanked(first, root.summaries())) {
       return assessAndStore(first, root.summaries(), root);
     }
-    return SecondRound.run(context, loop, root.summaries(), top.get(top.size() - 1).lower())
+    return SecondRound.run(context, loop, root.summaries(), top.get(top.size() - 1).count())
         .thenComposeAsync(
             second -> {
               Contribution best = second.map(Narrowed::root).orElse(root.summaries());
@@ -435,7 +435,7 @@ public final class Publisher {
   private CompletableFuture<Prepared> assessAndStore(
       WindowResult result, Contribution best, WindowPart root) {
     return store(
-        usual.baseline().assess(result, best, root.suspects()),
+        usual.baseline().assess(result, best, root.suspects(), root.counts().doubts()),
         SummaryWriter.summaryOf(best, root.counts(), context.heap()));
   }
 

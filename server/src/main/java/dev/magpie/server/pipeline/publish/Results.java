@@ -5,16 +5,19 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.pipeline.shard.WindowCounts;
 import dev.magpie.summary.Answer;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.Level;
 import dev.magpie.summary.ShardSet;
 import dev.magpie.summary.Stage;
 import dev.magpie.summary.counter.KeyCount;
+import dev.magpie.summary.counter.TopKeys;
 import dev.magpie.summary.latency.Percentile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToLongBiFunction;
 
 /** Turns the root of a fold into what readers see. */
 public final class Results {
@@ -38,26 +41,36 @@ public final class Results {
             treeOf(answer.latencyTree(), root.latencyLevels()),
             secondRound,
             rootBytes);
-    return of(layout, root.window(), root.shards(), answer, counts, fold);
+    List<WindowResult.Region> regions =
+        answer.regions().stream().map(region -> regionOf(region, root, counts)).toList();
+    return of(layout, root.window(), root.shards(), answer, regions, counts, fold);
   }
 
-  /** A sampled span may stand for any number of requests, so with one no rank is proven. */
+  /**
+   * A sampled span may stand for any number of requests, so with one no rank is proven.
+   *
+   * @param least the fewest requests that a name with so many events can have
+   */
+  public static List<WindowResult.Merchant> merchantsOf(
+      TopKeys top, long sampled, ToLongBiFunction<String, Long> least) {
+    List<WindowResult.Merchant> lines = new ArrayList<>();
+    for (KeyCount key : top.entries()) {
+      long lower = least.applyAsLong(key.name(), key.lower());
+      // Fewer than a full list are listed beside it, so only an unlisted one can push it out.
+      boolean holds = lower == key.lower() || lower >= Math.max(1, top.unlistedUpper());
+      boolean certain = key.certain() && holds && sampled == 0;
+      lines.add(new WindowResult.Merchant(key.name(), key.count(), lower, key.upper(), certain));
+    }
+    return List.copyOf(lines);
+  }
+
   public static List<WindowResult.Merchant> merchantsOf(List<KeyCount> top, long sampled) {
-    return top.stream()
-        .map(
-            key ->
-                new WindowResult.Merchant(
-                    key.name(),
-                    key.count(),
-                    key.lower(),
-                    key.upper(),
-                    key.certain() && sampled == 0))
-        .toList();
+    return merchantsOf(new TopKeys(top, 0), sampled, Doubts.NONE::leastOfMerchant);
   }
 
-  /** Whether the top is proven for the events that are counted, be they sampled or not. */
+  /** Whether the top is proven for the events that are counted, whatever requests they are. */
   static boolean isRanked(WindowResult result, Contribution root) {
-    return result.sampledEvents() == 0
+    return result.sampledEvents() + result.doubtfulEvents() == 0
         ? result.topMerchants().stream().allMatch(WindowResult.Merchant::certain)
         : root.answer(WindowResult.TOP).top().stream().allMatch(KeyCount::certain);
   }
@@ -74,6 +87,7 @@ public final class Results {
         window,
         ShardSet.of(),
         new Answer(0, List.of(), 0, List.of(), counters, latency),
+        List.of(),
         WindowCounts.NONE,
         new WindowResult.Fold(treeOf(counters, List.of()), treeOf(latency, List.of())));
   }
@@ -83,6 +97,7 @@ public final class Results {
       long window,
       ShardSet shards,
       Answer answer,
+      List<WindowResult.Region> regions,
       WindowCounts counts,
       WindowResult.Fold fold) {
     List<Integer> missing = shards.missing(layout.shards());
@@ -98,19 +113,34 @@ public final class Results {
         counts.sampled(),
         counts.failures().total(),
         counts.sources(),
-        merchantsOf(answer.top(), counts.sampled()),
+        merchantsOf(
+            new TopKeys(answer.top(), answer.unlistedUpper()),
+            counts.sampled(),
+            counts.doubts()::leastOfMerchant),
         answer.unlistedUpper(),
-        answer.regions().stream().map(region -> regionOf(region, counts.failures())).toList(),
+        regions,
         fold);
   }
 
-  private static WindowResult.Region regionOf(Answer.Region region, Failures failures) {
+  private static WindowResult.Region regionOf(
+      Answer.Region region, Contribution root, WindowCounts counts) {
+    long doubtful = counts.doubts().inRegion(region.name());
     List<WindowResult.Percentile> percentiles = new ArrayList<>();
     for (int i = 0; i < QUANTILES.length; i++) {
-      percentiles.add(percentileOf(QUANTILES[i], region.percentiles().get(i)));
+      Percentile found =
+          doubtful == 0
+              ? region.percentiles().get(i)
+              : root.latenciesOf(region.name()).quantile(QUANTILES[i], doubtful);
+      percentiles.add(percentileOf(QUANTILES[i], found));
     }
     return new WindowResult.Region(
-        region.name(), region.events(), failures.in(region.name()), percentiles);
+        region.name(),
+        region.events(),
+        counts.failures().in(region.name()),
+        null,
+        percentiles,
+        null,
+        doubtful);
   }
 
   private static WindowResult.Tree treeOf(Answer.Tree tree, List<Level> levels) {

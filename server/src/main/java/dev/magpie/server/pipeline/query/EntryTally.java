@@ -52,6 +52,15 @@ final class EntryTally {
       if (size > 0) {
         addEvents(batch, size, regions);
         addTotals(batch, size, regions);
+        for (int i = selection.listFlagged(batch, EventFlags.DOUBTFUL) - 1; i >= 0; i--) {
+          int event = selection.flagged(i);
+          recorder
+              .doubts()
+              .add(
+                  columns.regions().get(batch.regionOf(event)),
+                  names.nameOf(batch.merchantOf(event)),
+                  batch.head().id().source());
+        }
       }
     }
     if (waitingEvents >= MAX_WAITING_EVENTS) {

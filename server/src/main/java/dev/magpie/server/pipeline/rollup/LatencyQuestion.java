@@ -6,6 +6,7 @@ import dev.magpie.protocol.WindowResult.Percentile;
 import dev.magpie.protocol.WindowResult.Region;
 import dev.magpie.protocol.WindowResult.Under;
 import dev.magpie.server.pipeline.publish.Results;
+import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.QuerySummary;
 import dev.magpie.summary.RangeSummary;
@@ -42,16 +43,18 @@ public record LatencyQuestion(List<Double> quantiles, @Nullable Long underUs) {
 
   /** A percentile that is among {@code published}, for the same events, is taken from there. */
   Answer answer(RangeSummary range, List<Region> published) {
-    return answer(range::visitRegions, range.failures(), range.limits(), published);
+    return answer(range::visitRegions, range.failures(), Doubts.NONE, range.limits(), published);
   }
 
   public Answer answer(QuerySummary found) {
-    return answer(found::visitRegions, found.failures(), RangeLimits.NONE, List.of());
+    return answer(
+        found::visitRegions, found.failures(), found.doubts(), RangeLimits.NONE, List.of());
   }
 
   private Answer answer(
       Function<BiConsumer<String, LatencySummary>, LatencySummary> visitRegions,
       Failures failures,
+      Doubts doubts,
       RangeLimits limits,
       List<Region> published) {
     Map<String, List<Percentile>> known = new HashMap<>();
@@ -66,14 +69,20 @@ public record LatencyQuestion(List<Double> quantiles, @Nullable Long underUs) {
                         region.count(),
                         failures.in(name),
                         limits.commonTo(name, region.count()),
-                        percentilesOf(region, known.getOrDefault(name, List.of())),
-                        underOf(region))));
+                        percentilesOf(
+                            region, doubts.inRegion(name), known.getOrDefault(name, List.of())),
+                        underOf(region, doubts.inRegion(name)),
+                        doubts.inRegion(name))));
     return new Answer(
         List.copyOf(regions),
-        new AllRegions(all.count(), percentilesOf(all, List.of()), underOf(all)));
+        new AllRegions(
+            all.count(),
+            percentilesOf(all, doubts.total(), List.of()),
+            underOf(all, doubts.total())));
   }
 
-  private List<Percentile> percentilesOf(LatencySummary latencies, List<Percentile> known) {
+  private List<Percentile> percentilesOf(
+      LatencySummary latencies, long doubtful, List<Percentile> known) {
     if (latencies.count() == 0) {
       return List.of();
     }
@@ -83,15 +92,15 @@ public record LatencyQuestion(List<Double> quantiles, @Nullable Long underUs) {
                 known.stream()
                     .filter(one -> one.q() == q)
                     .findAny()
-                    .orElseGet(() -> Results.percentileOf(q, latencies.quantile(q))))
+                    .orElseGet(() -> Results.percentileOf(q, latencies.quantile(q, doubtful))))
         .toList();
   }
 
-  private @Nullable Under underOf(LatencySummary latencies) {
+  private @Nullable Under underOf(LatencySummary latencies, long doubtful) {
     if (underUs == null) {
       return null;
     }
     CountBounds bounds = latencies.atMost(underUs);
-    return new Under(bounds.lower(), bounds.upper());
+    return new Under(Math.max(0, bounds.lower() - doubtful), bounds.upper());
   }
 }

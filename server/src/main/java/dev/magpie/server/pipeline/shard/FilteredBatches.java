@@ -47,7 +47,7 @@ final class FilteredBatches {
     long[] timesMs = new long[batch.head().size()];
     int[] flags = new int[timesMs.length];
     batch.readTimes(timesMs);
-    for (int flag : List.of(EventFlags.SAMPLED, EventFlags.FAILED)) {
+    for (int flag : List.of(EventFlags.SAMPLED, EventFlags.FAILED, EventFlags.DOUBTFUL)) {
       for (int i = selection.listFlagged(batch, flag) - 1; i >= 0; i--) {
         flags[selection.flagged(i)] |= flag;
       }

@@ -2,6 +2,7 @@ package dev.magpie.server.pipeline.shard;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.pipeline.shard.entry.Shortfall;
+import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
 import java.util.HashSet;
 import java.util.Set;
@@ -35,11 +36,12 @@ final class SourceRoll {
     return own.size() + shared.size();
   }
 
-  WindowCounts counts(long redated, long sampled, Failures failures) {
+  WindowCounts counts(long redated, long sampled, Failures failures, Doubts doubts) {
     return new WindowCounts(
         redated,
         sampled,
         failures,
+        doubts,
         new WindowCounts.Sources(own.size(), shared.stream().sorted().toList()),
         behind);
   }

@@ -2,7 +2,10 @@ package dev.magpie.server.pipeline.shard;
 
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.server.pipeline.shard.entry.BatchCursor;
+import dev.magpie.server.pipeline.shard.entry.Columns;
+import dev.magpie.server.pipeline.shard.entry.Dictionary;
 import dev.magpie.server.pipeline.shard.entry.Scratch;
+import dev.magpie.summary.Doubts;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.latency.LatencyRecorder;
 import java.util.List;
@@ -14,6 +17,8 @@ final class Tally {
   private final List<String> regions;
   private final GroupFold fold;
   private final BadEvents bad;
+  private final Dictionary names;
+  private final Doubts.Recorder doubts;
   // By the entry's number for the region, once an event of it has counted.
   private final LatencyRecorder[] latencies;
   private final long[] limitsUs;
@@ -21,8 +26,10 @@ final class Tally {
   private final int[] failedByRegion;
   private int sampled;
 
-  Tally(List<String> regions, GroupFold fold, BadEvents bad) {
-    this.regions = regions;
+  Tally(Columns columns, GroupFold fold, BadEvents bad, Doubts.Recorder doubts) {
+    this.regions = columns.regions();
+    this.names = columns.names();
+    this.doubts = doubts;
     this.fold = fold;
     this.bad = bad;
     latencies = new LatencyRecorder[regions.size()];
@@ -71,6 +78,12 @@ final class Tally {
     }
     for (int i = 0, count = batch.listFlagged(EventFlags.SAMPLED, events); i < count; i++) {
       sampled += counts.test(events[i]) ? 1 : 0;
+    }
+    for (int i = 0, count = batch.listFlagged(EventFlags.DOUBTFUL, events); i < count; i++) {
+      if (counts.test(events[i])) {
+        String merchant = names.nameOf(batch.merchantOf(events[i]));
+        doubts.add(regions.get(batch.regionOf(events[i])), merchant, batch.head().id().source());
+      }
     }
   }
 

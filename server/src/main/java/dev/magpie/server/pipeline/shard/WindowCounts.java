@@ -4,6 +4,7 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.pipeline.shard.entry.Shortfall;
+import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
@@ -20,9 +21,14 @@ import java.util.List;
  *     it
  */
 public record WindowCounts(
-    long redated, long sampled, Failures failures, Sources reporting, Shortfall behind) {
+    long redated,
+    long sampled,
+    Failures failures,
+    Doubts doubts,
+    Sources reporting,
+    Shortfall behind) {
   public static final WindowCounts NONE =
-      new WindowCounts(0, 0, Failures.NONE, Sources.NONE, Shortfall.NONE);
+      new WindowCounts(0, 0, Failures.NONE, Doubts.NONE, Sources.NONE, Shortfall.NONE);
 
   /**
    * A set of sources. Those that only one group can know are just counted, which in the default
@@ -55,7 +61,8 @@ public record WindowCounts(
   }
 
   public static WindowCounts of(long reporting, Failures failures) {
-    return new WindowCounts(0, 0, failures, new Sources(reporting, List.of()), Shortfall.NONE);
+    return new WindowCounts(
+        0, 0, failures, Doubts.NONE, new Sources(reporting, List.of()), Shortfall.NONE);
   }
 
   /** The parts must have no shard in common. */
@@ -64,6 +71,7 @@ public record WindowCounts(
         parts.stream().mapToLong(WindowCounts::redated).sum(),
         parts.stream().mapToLong(WindowCounts::sampled).sum(),
         Failures.sum(parts.stream().map(WindowCounts::failures).toList()),
+        Doubts.sum(parts.stream().map(WindowCounts::doubts).toList()),
         Sources.union(parts.stream().map(WindowCounts::reporting).toList()),
         parts.stream().map(WindowCounts::behind).reduce(Shortfall.NONE, Shortfall::plus));
   }
@@ -76,22 +84,29 @@ public record WindowCounts(
   }
 
   long heapBytes() {
-    return (long) SourceId.HEAP_BYTES * reporting.listed.size() + failures.heapBytes();
+    return (long) SourceId.HEAP_BYTES * reporting.listed.size()
+        + failures.heapBytes()
+        + doubts.heapBytes();
   }
 
   void writeTo(ByteSink out) {
     WireWriter failed = new WireWriter();
     failures.writeTo(failed);
+    doubts.writeTo(failed);
     out.unsigned(redated).unsigned(sampled).sized(failed.toByteArray());
     reporting.writeTo(out);
     behind.writeTo(out);
   }
 
   static WindowCounts readFrom(ByteSource in) {
+    long redated = in.unsigned();
+    long sampled = in.unsigned();
+    WireReader flagged = new WireReader(in.sized());
     return new WindowCounts(
-        in.unsigned(),
-        in.unsigned(),
-        Failures.readFrom(new WireReader(in.sized())),
+        redated,
+        sampled,
+        Failures.readFrom(flagged),
+        Doubts.readFrom(flagged),
         Sources.readFrom(in),
         Shortfall.readFrom(in));
   }

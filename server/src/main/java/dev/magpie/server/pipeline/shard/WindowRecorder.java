@@ -11,6 +11,7 @@ import dev.magpie.server.pipeline.shard.entry.BatchCursor;
 import dev.magpie.server.pipeline.shard.entry.Columns;
 import dev.magpie.server.pipeline.shard.entry.NewLimits;
 import dev.magpie.server.pipeline.shard.entry.Scratch;
+import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
@@ -39,6 +40,7 @@ final class WindowRecorder {
   private boolean measured = true;
   private long redated;
   private long sampled;
+  private final Doubts.Recorder doubts = new Doubts.Recorder();
   private final SortedMap<String, Long> failed = new TreeMap<>();
 
   WindowRecorder(Layout layout, FoldSettings foldSettings, int group, long window) {
@@ -139,7 +141,7 @@ final class WindowRecorder {
     }
     measured = false;
     BadEvents bad = new BadEvents(suspects, window, columns, limits);
-    Tally tally = new Tally(columns.regions(), fold, bad);
+    Tally tally = new Tally(columns, fold, bad, doubts);
     counts.turnTo(columns.names(), events);
     for (BatchCursor batch = columns.cursorWithNames(); batch.next(); ) {
       BatchHead head = batch.head();
@@ -255,7 +257,7 @@ final class WindowRecorder {
     counts.release();
     return new WindowPart(
         fold.seal(window, whenFolded),
-        sources.counts(redated, sampled, new Failures(failed)),
+        sources.counts(redated, sampled, new Failures(failed), doubts.summarize()),
         suspects.summarize());
   }
 }

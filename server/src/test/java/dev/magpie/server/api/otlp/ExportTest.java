@@ -288,6 +288,25 @@ class ExportTest {
   }
 
   @Test
+  void aNestedSpansRegionComesBeforeThatOfTheResource() {
+    String inner = span(2, "us", under(1, LOCAL)).replace("merchant.id", "cloud.region");
+
+    assertThat(read(inner, span(1, "m", "")).takeBatches().get(0).regions()).containsExactly("us");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'endTimeUnixNano': 0",
+        "'parentSpanId': '0000000000000002'",
+        "'attributes': [{'key': 'merchant.id', 'value': {'boolValue': true}}]"
+      })
+  void aRequestCountsThoughItsOuterSpanIsOdd(String fields) {
+    assertThat(merchantsOf(read(span(2, "m", under(1, LOCAL)), span(1, "m", fields))))
+        .containsExactly("m");
+  }
+
+  @Test
   void aByteOrderMarkOrABareNanCostsNoSpan() {
     String json =
         """

@@ -1,6 +1,5 @@
 package dev.magpie.server.api.otlp;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,7 +111,8 @@ class NestingMarksTest {
   @Test
   void threeNestedSpansCountOnce() {
     assertOneIsSureInAnyOrder(server(1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 2, 2, 98));
-    assertThat(send(server(1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 2, 2, 98))).hasSize(1);
+    assertThat(send(server(1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 2, 2, 98)))
+        .hasSize(1);
     groups = new SpanGroups(NOW_MS, 20 << 20);
     statesFlags = false;
     assertThat(send(server(3, 2, 2, 98), server(2, 1, 1, 99), server(1, CALLER, 0, 100)))
@@ -311,7 +312,8 @@ class NestingMarksTest {
     groups = new SpanGroups(NOW_MS, 20 << 20, OWN_RUNS);
     for (long endMs = 0; endMs < 50_000; endMs += 1000) {
       String request = server(7, CALLER, endMs - 300_000, endMs);
-      assertThat(sureOf(request.replaceFirst("01", HexFormat.of().toHexDigits(++traces)))).hasSize(1);
+      assertThat(sureOf(request.replaceFirst("01", HexFormat.of().toHexDigits(++traces))))
+          .hasSize(1);
     }
     assertThat(groups.scannedEntries()).isZero();
   }
@@ -325,9 +327,11 @@ class NestingMarksTest {
             .mapToObj(id -> span(INTERNAL, id, id - 1, 1, 99))
             .collect(Collectors.joining(","));
 
-    assertThat(send(server(199, CALLER, 0, 100) + "," + between, server(3000, 2999, 2, 98))).hasSize(1);
+    assertThat(send(server(199, CALLER, 0, 100) + "," + between, server(3000, 2999, 2, 98)))
+        .hasSize(1);
     groups = new SpanGroups(NOW_MS, 20 << 20);
-    assertThat(send(server(3000, 2999, 2, 98), server(199, CALLER, 0, 100) + "," + between)).hasSize(1);
+    assertThat(send(server(3000, 2999, 2, 98), server(199, CALLER, 0, 100) + "," + between))
+        .hasSize(1);
   }
 
   /** Any further span that counts is in doubt. Each export is then sent again. */

@@ -47,9 +47,13 @@ public final class SpanGroups {
 
   /** Returns the merchants of the spans that count. */
   public List<String> save(Export export) {
+    return save(export.takeBatches());
+  }
+
+  public List<String> save(List<Batch> batches) {
     OpenWindows open = new OpenWindows(window, window + 1);
     List<String> merchants = new ArrayList<>();
-    for (Batch batch : export.takeBatches()) {
+    for (Batch batch : batches) {
       Sessions group = groups[LAYOUT.groupOf(LAYOUT.rowStartOf(batch.id().source()))];
       NewSpans judged = log.newSpansOf(group, batch, open);
       Batch added = judged.batch();

@@ -1,5 +1,7 @@
 package dev.magpie.server.pipeline.shard.entry;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.magpie.protocol.Digits;
 import dev.magpie.protocol.Slice;
 import dev.magpie.protocol.Words;
@@ -85,6 +87,10 @@ public final class Dictionary {
   /** The array in which the names lie. */
   public byte[] bytes() {
     return bytes;
+  }
+
+  public String nameOf(int number) {
+    return new String(bytes(), offsetOf(number), lengthOf(number), UTF_8);
   }
 
   public int offsetOf(int number) {

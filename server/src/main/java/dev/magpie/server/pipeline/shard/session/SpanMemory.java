@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most stay in the log, and are found by their source and time. Spans without a source come from
  * many clocks, so that their time says little, and those that are dated far ahead would outlast the
- * log. The fingerprints of both are kept on the heap. When that begins to fill, the former are found
- * by their trace, which takes less memory but more reads.
+ * log. The fingerprints of both are kept on the heap. When that begins to fill, the former are
+ * found by their trace, which takes less memory but more reads.
  */
 final class SpanMemory {
   /** For how long 0.4 kept most marks of the spans that are on the heap. */
@@ -155,12 +155,13 @@ final class SpanMemory {
     FingerprintSet taken = new FingerprintSet();
     for (int span = 0; span < batch.size(); span++) {
       byte[] fingerprint = batch.spans().fingerprint(span);
-      if (arbitration.repeats(span) || !taken.add(fingerprint, (byte) 0)) {
+      if (arbitration.repeats(span) || taken.contains(fingerprint)) {
         arbitration.noteRetry(span);
       } else if (Arrays.binarySearch(unknown, span) >= 0
           && !saved.contains(
-              search.source(), batch.spans().timeMs(span), Arbitration.disguised(fingerprint))) {
-        arbitration.judge(span);
+              search.source(), batch.spans().timeMs(span), Arbitration.disguised(fingerprint))
+          && arbitration.judge(span)) {
+        taken.add(fingerprint, (byte) 0);
       }
     }
     arbitration.finish();
@@ -323,8 +324,8 @@ final class SpanMemory {
         traces.add(id.source(), source, trace, spans.timeMs(i), entry, account);
       }
     }
-    addToHeap(
-        id, traces.reaches(entry) ? notFoundByTrace(spans) : spans, source, account, presentMs);
+    boolean byTrace = spans.size() > 0 && traces.reaches(entry);
+    addToHeap(id, byTrace ? notFoundByTrace(spans) : spans, source, account, presentMs);
   }
 
   private void addToHeap(BatchId id, SpanIds spans, long source, Account account, long presentMs) {

@@ -1,0 +1,131 @@
+package dev.magpie.summary;
+
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Counts the events that may tell of the same request as another one. Any of them may have to be
+ * taken out, and every bound must hold then too. Immutable.
+ */
+public final class Doubts {
+  public static final Doubts NONE = new Doubts();
+
+  /** So many merchants and sources keep a count of their own. */
+  private static final int NAMED = 128;
+
+  /** Counts by name. A name's true count is at most its own plus {@code dropped}. */
+  private static final class Counts {
+    final SortedMap<String, Long> byName = new TreeMap<>();
+    final long named;
+    long dropped;
+
+    Counts(long named) {
+      this.named = named;
+    }
+
+    void add(String name, long count) {
+      byName.merge(name, count, Math::addExact);
+      if (byName.size() > 2 * named) {
+        long bar = byName.values().stream().sorted(Comparator.reverseOrder()).toList().get(NAMED);
+        byName.values().removeIf(each -> each <= bar);
+        dropped += bar;
+      }
+    }
+
+    long atMost(String name) {
+      return byName.getOrDefault(name, 0L) + dropped;
+    }
+  }
+
+  /** Not thread-safe. */
+  public static final class Recorder {
+    private final Doubts soFar = new Doubts();
+
+    public void add(String region, String merchant, String source) {
+      soFar.regions.add(region, 1);
+      soFar.merchants.add(merchant, 1);
+      soFar.sources.add(source, 1);
+    }
+
+    public Doubts summarize() {
+      return sum(List.of(soFar));
+    }
+  }
+
+  private final Counts regions = new Counts(Integer.MAX_VALUE);
+  private final Counts merchants = new Counts(NAMED);
+  private final Counts sources = new Counts(NAMED);
+  private final List<Counts> all = List.of(regions, merchants, sources);
+
+  private Doubts() {}
+
+  /** The parts must have no event in common. */
+  public static Doubts sum(List<Doubts> parts) {
+    Doubts sum = new Doubts();
+    for (Doubts part : parts) {
+      for (int i = 0; i < sum.all.size(); i++) {
+        part.all.get(i).byName.forEach(sum.all.get(i)::add);
+        sum.all.get(i).dropped += part.all.get(i).dropped;
+      }
+    }
+    return sum.total() == 0 ? NONE : sum;
+  }
+
+  /** Exact. */
+  public long total() {
+    return regions.byName.values().stream().reduce(0L, Math::addExact);
+  }
+
+  /** Exact. */
+  public long inRegion(String region) {
+    return regions.atMost(region);
+  }
+
+  /** The fewest requests that a merchant can have, which has at least so many events. */
+  public long leastOfMerchant(String merchant, long events) {
+    return Math.max(0, events - merchants.atMost(merchant));
+  }
+
+  /** The same for a source. */
+  public long leastOfSource(String source, long events) {
+    return Math.max(0, events - sources.atMost(source));
+  }
+
+  public long heapBytes() {
+    return all.stream()
+        .flatMap(counts -> counts.byName.keySet().stream())
+        .mapToLong(name -> 200 + 2L * name.length())
+        .sum();
+  }
+
+  /** It must come last. Without a doubt it writes nothing, which is what format 9 has. */
+  public void writeTo(WireWriter out) {
+    for (Counts counts : total() == 0 ? List.<Counts>of() : all) {
+      out.writeVarint(counts.dropped);
+      out.writeVarint(counts.byName.size());
+      counts.byName.forEach(
+          (name, count) -> {
+            out.writeString(name);
+            out.writeVarint(count);
+          });
+    }
+  }
+
+  public static Doubts readFrom(WireReader in) {
+    if (in.remaining() == 0) {
+      return NONE;
+    }
+    Doubts doubts = new Doubts();
+    for (Counts counts : doubts.all) {
+      counts.dropped = in.readLong("the doubts of other names", 0, Long.MAX_VALUE);
+      for (int left = in.readCount("the number of names in doubt", 2); left > 0; left--) {
+        counts.add(in.readString(), in.readLong("the number of doubts", 1, Long.MAX_VALUE));
+      }
+    }
+    return doubts;
+  }
+}
