@@ -90,6 +90,7 @@ public final class RangeSummary {
   private final long redated;
   private final long sampled;
   private final Failures failures;
+  private final Doubts doubts;
   private final RangeLimits limits;
   // The most folds between a window and this range.
   private final int folds;
@@ -105,6 +106,7 @@ public final class RangeSummary {
       long redated,
       long sampled,
       Failures failures,
+      Doubts doubts,
       RangeLimits limits,
       int folds,
       byte[] counters,
@@ -117,6 +119,7 @@ public final class RangeSummary {
     this.redated = redated;
     this.sampled = sampled;
     this.failures = failures;
+    this.doubts = doubts;
     this.limits = limits;
     this.folds = folds;
     this.counters = counters;
@@ -138,6 +141,7 @@ public final class RangeSummary {
         redated,
         0,
         Failures.NONE,
+        Doubts.NONE,
         RangeLimits.NONE,
         0,
         root.counters(),
@@ -192,6 +196,7 @@ public final class RangeSummary {
         parts.stream().mapToLong(part -> part.redated).sum(),
         parts.stream().mapToLong(part -> part.sampled).sum(),
         Failures.sum(parts.stream().map(part -> part.failures).toList()),
+        Doubts.sum(parts.stream().map(part -> part.doubts).toList()),
         RangeLimits.sum(parts.stream().map(part -> part.limits).toList()),
         below + 1,
         execute(
@@ -274,6 +279,7 @@ public final class RangeSummary {
         redated,
         sampled,
         failures,
+        doubts,
         limits,
         folds,
         counters,
@@ -311,24 +317,25 @@ public final class RangeSummary {
         redated,
         sampled,
         failures,
+        doubts,
         limits,
         folds,
         counters,
         latencies);
   }
 
-  /** The same, with so many of its events noted as sampled spans, and as failed. */
-  public RangeSummary withFlagged(long spans, Failures failed) {
+  /** The same, with so many of its events noted as sampled spans, as failed, and as doubtful. */
+  public RangeSummary withFlagged(long spans, Failures failed, Doubts doubted) {
     return new RangeSummary(
-        from, to, gaps, cutShort, events, redated, spans, failed, limits, folds, counters,
+        from, to, gaps, cutShort, events, redated, spans, failed, doubted, limits, folds, counters,
         latencies);
   }
 
   /** The same, with the limits for slow events that its result states. */
   public RangeSummary withLimits(RangeLimits stated) {
     return new RangeSummary(
-        from, to, gaps, cutShort, events, redated, sampled, failures, stated, folds, counters,
-        latencies);
+        from, to, gaps, cutShort, events, redated, sampled, failures, doubts, stated, folds,
+        counters, latencies);
   }
 
   public RangeLimits limits() {
@@ -366,6 +373,10 @@ public final class RangeSummary {
   /** How many events each stand for an unknown number of requests. */
   public long sampled() {
     return sampled;
+  }
+
+  public Doubts doubts() {
+    return doubts;
   }
 
   public Failures failures() {
@@ -426,6 +437,7 @@ public final class RangeSummary {
         redated,
         sampled,
         failures,
+        doubts,
         limits,
         folds,
         counters,
@@ -454,6 +466,7 @@ public final class RangeSummary {
   public long heapBytes() {
     return 200L
         + failures.heapBytes()
+        + doubts.heapBytes()
         + limits.heapBytes()
         + counters.length
         + latencies.length
@@ -512,6 +525,7 @@ public final class RangeSummary {
         0,
         0,
         Failures.NONE,
+        Doubts.NONE,
         RangeLimits.NONE,
         0,
         none.counters(),
@@ -526,6 +540,7 @@ public final class RangeSummary {
       long redated,
       long sampled,
       Failures failures,
+      Doubts doubts,
       RangeLimits limits,
       int folds,
       CounterSummary counters,
@@ -542,6 +557,7 @@ public final class RangeSummary {
         redated,
         sampled,
         failures,
+        doubts,
         limits,
         folds,
         counters.toBytes(),
@@ -598,6 +614,7 @@ public final class RangeSummary {
       out.writeVarint(summary.length);
       out.writeBytes(summary, 0, summary.length);
     }
+    doubts.writeTo(out);
   }
 
   private static List<Run> readRuns(WireReader in, long from, long span) {
@@ -630,18 +647,26 @@ public final class RangeSummary {
     }
     List<Run> cutShort = version > 1 ? readRuns(in, from, span) : List.of();
     long events = in.readLong("the number of events", 0, Long.MAX_VALUE);
+    long redated = in.readLong("the number of redated events", 0, events);
+    long sampled = version > 1 ? in.readLong("the number of sampled events", 0, events) : 0;
+    Failures failures = version > 1 ? Failures.readFrom(in) : Failures.NONE;
+    RangeLimits limits = version > 1 ? RangeLimits.readFrom(in) : RangeLimits.NONE;
+    int folds = in.readInt("the number of folds", 0, MAX_FOLDS);
+    byte[] counters = in.readBytes(in.readCount("the counts' length", 1));
+    byte[] latencies = in.readBytes(in.readCount("the latencies' length", 1));
     return new RangeSummary(
         from,
         to,
         List.copyOf(gaps),
         cutShort,
         events,
-        in.readLong("the number of redated events", 0, events),
-        version > 1 ? in.readLong("the number of sampled events", 0, events) : 0,
-        version > 1 ? Failures.readFrom(in) : Failures.NONE,
-        version > 1 ? RangeLimits.readFrom(in) : RangeLimits.NONE,
-        in.readInt("the number of folds", 0, MAX_FOLDS),
-        in.readBytes(in.readCount("the counts' length", 1)),
-        in.readBytes(in.readCount("the latencies' length", 1)));
+        redated,
+        sampled,
+        failures,
+        Doubts.readFrom(in),
+        limits,
+        folds,
+        counters,
+        latencies);
   }
 }

@@ -5,7 +5,6 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.pipeline.shard.WindowCounts;
 import dev.magpie.summary.Answer;
 import dev.magpie.summary.Contribution;
-import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.Level;
@@ -64,10 +63,6 @@ public final class Results {
     return List.copyOf(lines);
   }
 
-  public static List<WindowResult.Merchant> merchantsOf(List<KeyCount> top, long sampled) {
-    return merchantsOf(new TopKeys(top, 0), sampled, Doubts.NONE::leastOfMerchant);
-  }
-
   /** Whether the top is proven for the events that are counted, whatever requests they are. */
   static boolean isRanked(WindowResult result, Contribution root) {
     return result.sampledEvents() + result.doubtfulEvents() == 0
@@ -101,6 +96,7 @@ public final class Results {
       WindowCounts counts,
       WindowResult.Fold fold) {
     List<Integer> missing = shards.missing(layout.shards());
+    TopKeys top = new TopKeys(answer.top(), answer.unlistedUpper());
     return new WindowResult(
         window,
         layout.startOf(window),
@@ -113,11 +109,8 @@ public final class Results {
         counts.sampled(),
         counts.failures().total(),
         counts.sources(),
-        merchantsOf(
-            new TopKeys(answer.top(), answer.unlistedUpper()),
-            counts.sampled(),
-            counts.doubts()::leastOfMerchant),
-        answer.unlistedUpper(),
+        merchantsOf(top, counts.sampled(), counts.doubts()::leastOfMerchant),
+        top.unlistedUpper(),
         regions,
         fold);
   }

@@ -68,7 +68,8 @@ public final class SummaryWriter {
   }
 
   private static RangeSummary exactly(Contribution root, WindowCounts counts) {
-    return RangeSummary.of(root, counts.redated()).withFlagged(counts.sampled(), counts.failures());
+    return RangeSummary.of(root, counts.redated())
+        .withFlagged(counts.sampled(), counts.failures(), counts.doubts());
   }
 
   static RangeLimits limitsIn(WindowResult result) {

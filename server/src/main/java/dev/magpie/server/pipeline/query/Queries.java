@@ -116,9 +116,9 @@ public final class Queries {
         root.redated(),
         root.sampled(),
         root.failures().total(),
-        Results.merchantsOf(merchants.entries(), root.sampled()),
+        Results.merchantsOf(merchants, root.sampled(), root.doubts()::leastOfMerchant),
         merchants.unlistedUpper(),
-        Results.merchantsOf(sources.entries(), root.sampled()).stream()
+        Results.merchantsOf(sources, root.sampled(), root.doubts()::leastOfSource).stream()
             .map(
                 line ->
                     new QueryAnswer.Source(

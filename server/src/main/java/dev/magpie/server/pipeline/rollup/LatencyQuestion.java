@@ -43,7 +43,7 @@ public record LatencyQuestion(List<Double> quantiles, @Nullable Long underUs) {
 
   /** A percentile that is among {@code published}, for the same events, is taken from there. */
   Answer answer(RangeSummary range, List<Region> published) {
-    return answer(range::visitRegions, range.failures(), Doubts.NONE, range.limits(), published);
+    return answer(range::visitRegions, range.failures(), range.doubts(), range.limits(), published);
   }
 
   public Answer answer(QuerySummary found) {

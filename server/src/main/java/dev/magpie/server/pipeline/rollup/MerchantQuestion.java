@@ -67,7 +67,7 @@ record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
         part.events(),
         part.sampled(),
         count.count(),
-        count.lower(),
+        part.doubts().leastOfMerchant(count.name(), count.lower()),
         count.upper());
   }
 

@@ -61,7 +61,7 @@ record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Ques
         root.redated(),
         root.sampled(),
         root.failures().total(),
-        Results.merchantsOf(top.entries(), root.sampled()),
+        Results.merchantsOf(top, root.sampled(), root.doubts()::leastOfMerchant),
         top.unlistedUpper(),
         timed.regions(),
         timed.all());

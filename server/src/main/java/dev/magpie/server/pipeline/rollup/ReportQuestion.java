@@ -90,7 +90,8 @@ record ReportQuestion(WindowRuns span, Step step, int merchants)
       Column column = columns.get(columns.size() - 1);
       List<KeyCount> counts = part.countsOf(names, name -> layout.columnOf(name, 0, name.length));
       for (int i = 0; i < counts.size(); i++) {
-        column.lowers[i] += counts.get(i).lower();
+        column.lowers[i] +=
+            part.doubts().leastOfMerchant(counts.get(i).name(), counts.get(i).lower());
         column.uppers[i] += counts.get(i).upper();
       }
     }
