@@ -1,5 +1,7 @@
 package dev.magpie.protocol;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,11 +18,21 @@ public final class Durations {
   private Durations() {}
 
   public static long parseMs(String text) {
+    return exactMs(text).setScale(0, RoundingMode.HALF_UP).longValueExact();
+  }
+
+  /** For a latency. It is exact, since a duration has at most three decimals. */
+  public static long parseUs(String text) {
+    return exactMs(text).movePointRight(3).min(BigDecimal.valueOf(Long.MAX_VALUE)).longValueExact();
+  }
+
+  private static BigDecimal exactMs(String text) {
     Matcher form = FORM.matcher(text);
     if (!form.matches()) {
       throw new IllegalArgumentException("'" + text + "' is not a duration like 500ms, 10s or 1h");
     }
-    return Math.round(Double.parseDouble(form.group(1)) * UNIT_MS[UNITS.indexOf(form.group(2))]);
+    return new BigDecimal(form.group(1))
+        .multiply(BigDecimal.valueOf(UNIT_MS[UNITS.indexOf(form.group(2))]));
   }
 
   /** Also takes {@code never} and {@code forever}. */

@@ -43,7 +43,7 @@ final class AnswerOptions {
     StringBuilder query = new StringBuilder();
     quantiles.forEach(q -> query.append("&q=").append(q.toPlainString()));
     if (under != null) {
-      query.append("&under_us=").append(Durations.parseMs(under)).append("000");
+      query.append("&under_us=").append(Durations.parseUs(under));
     }
     return query.toString();
   }

@@ -2,7 +2,6 @@ package dev.magpie.cli.read;
 
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.EventFilter;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -29,8 +28,7 @@ final class FilterOptions {
   private @Nullable String minLatency;
 
   EventFilter filter() {
-    Long leastUs =
-        minLatency == null ? null : TimeUnit.MILLISECONDS.toMicros(Durations.parseMs(minLatency));
+    Long leastUs = minLatency == null ? null : Durations.parseUs(minLatency);
     return new EventFilter(region, merchant, source, failed, leastUs);
   }
 }
