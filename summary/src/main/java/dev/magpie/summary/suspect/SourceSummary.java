@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +34,9 @@ public record SourceSummary(List<Line> lines, Outcomes unlisted) {
   private static final int WHOLE_KEPT = 32;
   private static final int SPLIT_KEPT = 1024;
 
+  /** So many, at three times the fair share, come by luck with a chance below e^-20. */
+  private static final int CONCLUSIVE_BAD_EVENTS = 47;
+
   /** A line and its bounds, without the name. */
   static final int LINE_BYTES = 4 + 32 + 2 * 40;
 
@@ -47,8 +51,7 @@ public record SourceSummary(List<Line> lines, Outcomes unlisted) {
               .filter(line -> line.whole && line.lower.of(kind) >= SuspectSummary.MIN_BAD_EVENTS);
       Stream<Line> split = lines.stream().filter(line -> !line.whole);
       Stream.concat(
-              highest(
-                  whole, WHOLE_KEPT, line -> (double) line.lower.of(kind) / line.upper.events()),
+              contenders(whole, kind),
               highest(split, SPLIT_KEPT, line -> (double) line.lower.of(kind)))
           .forEach(line -> kept.put(line.source, line));
     }
@@ -58,6 +61,25 @@ public record SourceSummary(List<Line> lines, Outcomes unlisted) {
       }
     }
     return new SourceSummary(List.copyOf(kept.values()), unlisted);
+  }
+
+  /**
+   * A suspect needs both a high rate and enough bad events to rule out luck. So a source makes way
+   * only for others that beat it in both.
+   */
+  private static Stream<Line> contenders(Stream<Line> whole, Kind kind) {
+    List<Line> kept = new ArrayList<>();
+    int[] keptWithAtLeast = new int[CONCLUSIVE_BAD_EVENTS + 1];
+    highest(whole, Integer.MAX_VALUE, line -> (double) line.lower.of(kind) / line.upper.events())
+        .forEachOrdered(
+            line -> {
+              int bad = (int) Math.min(line.lower.of(kind), CONCLUSIVE_BAD_EVENTS);
+              if (keptWithAtLeast[bad] < WHOLE_KEPT) {
+                kept.add(line);
+                IntStream.rangeClosed(0, bad).forEach(fewer -> keptWithAtLeast[fewer]++);
+              }
+            });
+    return kept.stream();
   }
 
   private static Stream<Line> highest(Stream<Line> lines, int count, ToDoubleFunction<Line> by) {

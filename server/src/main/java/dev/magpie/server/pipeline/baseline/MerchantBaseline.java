@@ -171,7 +171,14 @@ final class MerchantBaseline {
                 .thenComparingDouble(name -> -usualOf(name).share.value()))
         .skip(Math.min(WindowResult.TOP + changed.size(), MAX_TRACKED))
         .toList()
-        .forEach(tracked::remove);
+        .forEach(this::forget);
+  }
+
+  /** A quiet window lists all its merchants, so only this keeps the bound on the others true. */
+  private void forget(String name) {
+    float share = Math.max(unlisted.share.value(), usualOf(name).share.value());
+    unlisted = new Usual(new Average(share, unlisted.share.weight()), unlisted.windows);
+    tracked.remove(name);
   }
 
   void writeTo(ByteSink out) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @SuppressWarnings("UnnecessaryLambda") // The incidents are combined as values.
 class BaselineTest {
@@ -75,6 +76,46 @@ class BaselineTest {
       assertThat(result.changes()).allMatch(change -> change.since() == since);
     }
     assertThat(windows.run(4, EVENTS, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aRiseOfAllTrafficFromAQuietSpellListsNoMerchant(long seed) {
+    Windows windows = new Windows(new Mix(1, 1, 300, 1, 0), seed);
+    windows.run(100, 20, USUAL);
+
+    assertThat(windows.run(8, 20_000, USUAL))
+        .flatExtracting(WindowResult::changes)
+        .extracting(change -> change.kind())
+        .doesNotContain("merchant_surged");
+  }
+
+  @Test
+  void smallSourcesWithHigherRatesDoNotCrowdOutOneThatProvablyFails() {
+    int[] next = {0};
+    // Source 0 fails 250 of 1,000, twenty fail 30 of 1,000, and forty fail 12 of 24.
+    Consumer<Request> fleet =
+        r -> {
+          int i = next[0]++;
+          boolean small = i >= 21_000;
+          r.source = small ? 24 + 4 * ((i - 21_000) / 24) : i / 1000;
+          r.failed = small ? i % 2 == 0 : i % 1000 < (r.source == 0 ? 250 : 30);
+        };
+
+    WindowResult result = new Windows(new Mix(1, 1, 5000, 0, 0), 1).next(21_000 + 40 * 24, fleet);
+
+    assertThat(findingsIn(result)).containsExactly("failed s0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the windows of the stop count towards the six hours",
+      withExceptions = AssertionError.class)
+  void aRegionThatDoesNotComeBackAfterALongStopIsSilent() {
+    Windows windows = settled();
+    windows.window += 7 * 360;
+
+    assertThat(findingsIn(windows.next(EVENTS, SILENT_REGION))).contains("region_silent r2");
   }
 
   @ParameterizedTest
