@@ -1,11 +1,9 @@
 package dev.magpie.server.api.routes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Lacks;
-import dev.magpie.protocol.MerchantReport;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Refusal;
@@ -26,6 +24,7 @@ import java.util.function.Supplier;
 /** The reads that span windows, and {@code complete_only}, which refuses an answer in part. */
 final class RangeReads {
   private static final String COMPLETE_ONLY = "complete_only";
+  private static final String CSV = "text/csv; charset=utf-8; header=present";
   private static final int INCOMPLETE = 409;
 
   private final Backend backend;
@@ -76,7 +75,7 @@ final class RangeReads {
                 () -> asked.completeExceptionally(Refusal.unavailable("the caller has left")))));
   }
 
-  CompletableFuture<Response> report(Request request, Executor workers) {
+  CompletableFuture<Response> report(Request request) {
     Range range = new WindowParameters(backend).range(request);
     Step step = Step.parse(Objects.requireNonNullElse(request.parameter("step"), "1d"));
     long top = Request.number("top", Objects.requireNonNullElse(request.parameter("top"), "100"));
@@ -84,14 +83,11 @@ final class RangeReads {
     if (!List.of("csv", "json").contains(format)) {
       throw Refusal.invalid("format", "must be csv or json");
     }
+    boolean asCsv = format.equals("csv");
     return respond(
-            isCompleteOnly(request), backend.rollups().report(range.from(), range.to(), step, top))
-        .thenApplyAsync(json -> format.equals("json") ? json : asCsv(json), workers);
-  }
-
-  private static Response asCsv(Response json) {
-    String csv = Json.read(json.bytes(), MerchantReport.class).toCsv(name -> name);
-    return Response.of(200, "text/csv; charset=utf-8; header=present", csv.getBytes(UTF_8));
+        isCompleteOnly(request),
+        backend.rollups().report(range.from(), range.to(), step, top, asCsv),
+        asCsv ? CSV : Response.JSON);
   }
 
   /** The name may come in the query, since browsers rewrite a path that ends in dots. */
@@ -126,10 +122,15 @@ final class RangeReads {
 
   private static CompletableFuture<Response> respond(
       boolean completeOnly, CompletableFuture<Rollups.Answer> asked) {
+    return respond(completeOnly, asked, Response.JSON);
+  }
+
+  private static CompletableFuture<Response> respond(
+      boolean completeOnly, CompletableFuture<Rollups.Answer> asked, String contentType) {
     return asked.thenApply(
         answer -> {
           check(completeOnly, answer.lacks());
-          return Response.of(200, Response.JSON, answer.json());
+          return Response.of(200, contentType, answer.json());
         });
   }
 

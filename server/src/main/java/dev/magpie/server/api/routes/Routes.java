@@ -99,7 +99,7 @@ public final class Routes {
     router.read("/v1/rollup", (request, none) -> ranges.rollup(request));
     router.read("/v1/summary", (request, none) -> ranges.summary(request));
     router.read("/v1/series", (request, none) -> ranges.series(request));
-    router.read("/v1/report", (request, none) -> ranges.report(request, workers));
+    router.read("/v1/report", (request, none) -> ranges.report(request));
     router.read("/v1/merchants", ranges::merchant);
     router.read("/v1/merchants/*", ranges::merchant);
     // Narrow filters single out one request, so a query needs the scope of the events themselves.

@@ -134,20 +134,29 @@ final class HistoryLog {
     return read.exceptionallyCompose(
             failure ->
                 LostEntries.in(failure) == null
-                    ? emptyIfTrimmed(period, failure)
+                    ? ifTrimmed(period, failure)
                     : failedFuture(failure))
         .thenApply(
             bytes ->
                 bytes.length == 0 ? Optional.empty() : Optional.of(RangeSummary.fromBytes(bytes)));
   }
 
-  /** The retention may have been shorter once. */
-  private CompletableFuture<byte[]> emptyIfTrimmed(Period period, Throwable failure) {
+  /**
+   * The retention may have been shorter once. The entries of a period's children come before its
+   * own, so only its windows can be left.
+   */
+  private CompletableFuture<byte[]> ifTrimmed(Period period, Throwable failure) {
     return context
         .logs()
         .firstIndex(Context.HISTORY_LOG)
         .thenCompose(
-            first -> period.index() < first ? completedFuture(new byte[0]) : failedFuture(failure));
+            first -> {
+              if (period.index() >= first) {
+                return failedFuture(failure);
+              }
+              boolean hasWindows = period.to() >= feed.oldestSummaryKept();
+              return completedFuture(hasWindows ? new byte[0] : gapFor(period, false).toBytes());
+            });
   }
 
   private boolean hasChildren(Period period) {

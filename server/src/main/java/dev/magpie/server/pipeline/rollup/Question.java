@@ -1,5 +1,6 @@
 package dev.magpie.server.pipeline.rollup;
 
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Lacks;
 import dev.magpie.server.Context;
 import java.util.concurrent.CompletableFuture;
@@ -11,4 +12,8 @@ interface Question<A> {
   CompletableFuture<A> answer(Context context, ArchiveWalk walk);
 
   Lacks lacksIn(A answer);
+
+  default byte[] encode(A answer) {
+    return Json.toBytes(answer);
+  }
 }

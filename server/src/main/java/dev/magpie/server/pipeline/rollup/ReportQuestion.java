@@ -2,6 +2,7 @@ package dev.magpie.server.pipeline.rollup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.MerchantReport;
@@ -9,6 +10,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.counter.KeyCount;
 import java.util.ArrayList;
@@ -23,10 +25,15 @@ import java.util.stream.IntStream;
  * The counts of a range's largest merchants in each of its steps. A rollup names them, and then
  * their bounds are added up as for one merchant.
  */
-record ReportQuestion(WindowRuns span, Step step, int merchants)
+record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
     implements Question<MerchantReport> {
-  /** Some 3 MB of JSON. */
   private static final int MAX_ROWS = 40_000;
+
+  /** About what a row takes beside its name, in either format. */
+  private static final int ROW_BYTES = 70;
+
+  /** Every node encodes the most rows with the longest names, unless those need escapes. */
+  private static final long LEAST_ROOM_BYTES = 8 << 20;
 
   @Override
   public CompletableFuture<MerchantReport> answer(Context context, ArchiveWalk walk) {
@@ -39,6 +46,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants)
             done -> merger.isEmpty() ? List.<KeyCount>of() : merger.fold().top(merchants).entries())
         .thenCompose(
             top -> {
+              checkBytes(top, pointsOf(grid), context.heap());
               Table table = new Table(layout, grid, top.stream().map(KeyCount::key).toList());
               return walk.forEach(grid.parts(), table::add).thenApply(done -> table.toReport(span));
             });
@@ -49,11 +57,32 @@ record ReportQuestion(WindowRuns span, Step step, int merchants)
     return new Lacks(answer.missing(), answer.cutShort());
   }
 
+  @Override
+  public byte[] encode(MerchantReport answer) {
+    return asCsv ? answer.toCsv(name -> name).getBytes(UTF_8) : Json.toBytes(answer);
+  }
+
+  private long pointsOf(Grid grid) {
+    return grid.pointAt(span.keptEnd() - 1) - grid.pointAt(span.keptFrom()) + 1;
+  }
+
+  /** Each row repeats its name, in which a control character takes six bytes of JSON. */
+  private static void checkBytes(List<KeyCount> top, long points, HeapShares heap) {
+    long room = Math.max(LEAST_ROOM_BYTES, heap.rangeFold());
+    for (int fitting = 0; fitting < top.size(); fitting++) {
+      room -= points * (ROW_BYTES + Json.toBytes(new String(top.get(fitting).key(), UTF_8)).length);
+      if (room < 0) {
+        throw Refusal.invalid(
+            "top", "must be at most " + fitting + " for these names to fit this node's memory");
+      }
+    }
+  }
+
   private void checkSize(Grid grid, Layout layout) {
     if (step.inHours() && grid.step() > step.length() * Hours.HOUR_MS / layout.windowMs()) {
       throw Refusal.invalid("step", "cuts the range into more than " + Grid.MAX_POINTS + " steps");
     }
-    long points = grid.pointAt(span.keptEnd() - 1) - grid.pointAt(span.keptFrom()) + 1;
+    long points = pointsOf(grid);
     if (points * merchants > MAX_ROWS) {
       throw Refusal.invalid("top", "must be at most " + MAX_ROWS / points + " for so many steps");
     }

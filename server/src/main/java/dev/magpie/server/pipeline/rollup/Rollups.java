@@ -102,11 +102,12 @@ public final class Rollups {
         .thenApply(answer -> Json.read(answer.json(), LatencyBuckets.class));
   }
 
-  public CompletableFuture<Answer> report(long from, long to, Step step, long merchants) {
+  public CompletableFuture<Answer> report(
+      long from, long to, Step step, long merchants, boolean asCsv) {
     if (merchants < 1 || merchants > MAX_REPORTED) {
       throw Refusal.invalid("top", "must be 1 to " + MAX_REPORTED);
     }
-    return ask(from, to, span -> new ReportQuestion(span, step, (int) merchants));
+    return ask(from, to, span -> new ReportQuestion(span, step, (int) merchants, asCsv));
   }
 
   public CompletableFuture<Answer> summary(long from, long to) {
@@ -182,7 +183,7 @@ public final class Rollups {
     loop.after(
         completedFuture(walk)
             .thenCompose(begun -> question.answer(context, begun))
-            .thenApply(value -> new Answer(Json.toBytes(value), question.lacksIn(value))),
+            .thenApply(value -> new Answer(question.encode(value), question.lacksIn(value))),
         answer -> {
           if (answer.isFinal()) {
             answers.put(question, answer);

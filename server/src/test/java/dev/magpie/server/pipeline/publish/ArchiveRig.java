@@ -157,10 +157,14 @@ public final class ArchiveRig {
   }
 
   public <A> A ask(Function<Rollups, CompletableFuture<Rollups.Answer>> question, Class<A> type) {
+    return Json.read(ask(question), type);
+  }
+
+  public byte[] ask(Function<Rollups, CompletableFuture<Rollups.Answer>> question) {
     CompletableFuture<Rollups.Answer> answer = question.apply(rollups);
     runFor(5000);
     assertThat(answer).isDone();
-    return Json.read(answer.join().json(), type);
+    return answer.join().json();
   }
 
   public void runFor(long ms) {

@@ -79,6 +79,18 @@ class LongRangesTest {
   }
 
   @Test
+  @Tag("slow")
+  void aLongRangeOverTrimmedHistoryIsAnsweredAfterTheRetentionWasRaised() {
+    rig.restart(3 * DAY_MS);
+    rig.archive();
+    publishFor(70 * DAY_MS);
+    rig.restart(RETENTION_MS);
+    rig.archive();
+
+    assertThat(reasonsIn(rig.firstWindow, rig.latest())).containsExactly(Missing.NOT_STORED);
+  }
+
+  @Test
   void aHistoryThatIsNoLongerKeptIsStillTakenOverAndTrimmed() {
     rig.archive();
     publishFor(DAY_MS);
@@ -143,7 +155,8 @@ class LongRangesTest {
     MerchantHistory counts =
         rig.ask(node -> node.history("a,0", from, to, day), MerchantHistory.class);
     String csv =
-        rig.ask(node -> node.report(from, to, day, 2), MerchantReport.class).toCsv(name -> name);
+        rig.ask(node -> node.report(from, to, day, 2, false), MerchantReport.class)
+            .toCsv(name -> name);
 
     assertThat(series.points()).hasSize(6);
     assertThat(csv).hasLineCount(14).contains("Z,,,,before_first\n");
