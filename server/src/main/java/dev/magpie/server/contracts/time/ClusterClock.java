@@ -299,6 +299,7 @@ public final class ClusterClock implements TimeOfDay {
   private void pollAndAdjust(long pauseMs) {
     Timeline before = time.isKnown() ? time.timeline() : null;
     long sentMs = loop.nowMs();
+    TimeFloor.Level level = floor == null ? TimeFloor.Level.NONE : floor.known();
     afterPoll(
         poller::pollVoters,
         poll -> {
@@ -314,7 +315,7 @@ public final class ClusterClock implements TimeOfDay {
             }
             if (!mayBeBehind()) {
               slew(poll);
-              heedFloor(poll);
+              heedFloor(poll, level);
               leaps.consider(poll, poll.includes(self.id()), pauseMs);
             }
           }
@@ -346,7 +347,7 @@ public final class ClusterClock implements TimeOfDay {
     loop.after(
         awaited.readLatest(),
         read -> {
-          if (isBehind(awaited)) {
+          if (isBehind(awaited.known())) {
             again.run();
           } else {
             reached.complete(null);
@@ -358,15 +359,18 @@ public final class ClusterClock implements TimeOfDay {
   /**
    * Only a time that a quorum has just confirmed may raise the floor, or be replaced by it.
    * Otherwise one machine with a wrong clock source could move the time of all.
+   *
+   * @param level as it was known when the poll was sent. This node may have been suspended since,
+   *     and the poll then says nothing of a later level
    */
-  private void heedFloor(Poll poll) {
+  private void heedFloor(Poll poll, TimeFloor.Level level) {
     checkState(poll.hasQuorum(), "no quorum has confirmed the time");
     if (floor == null || !poll.includes(self.id())) {
       return;
     }
-    if (isBehind(floor)) {
+    if (isBehind(level)) {
       LOG.warn("The voters have missed a leap or lost time, so it starts again from its floor");
-      time.begin(timeFrom(floor.known(), poll), false);
+      time.begin(timeFrom(level, poll), false);
     }
     floor.refresh(new TimeFloor.Level(timeMs(), time.timeline().beganMs()));
   }
@@ -382,8 +386,8 @@ public final class ClusterClock implements TimeOfDay {
         : level.timeMs();
   }
 
-  private boolean isBehind(TimeFloor stored) {
-    return stored.known().timeMs() > timeMs() + TOLERANCE_MS;
+  private boolean isBehind(TimeFloor.Level level) {
+    return level.timeMs() > timeMs() + TOLERANCE_MS;
   }
 
   private void afterPoll(Supplier<CompletableFuture<Poll>> polling, Consumer<Poll> then) {

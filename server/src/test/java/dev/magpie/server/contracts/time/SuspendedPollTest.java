@@ -1,0 +1,91 @@
+package dev.magpie.server.contracts.time;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.NoAnswer;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.contracts.time.ClusterClock.Times;
+import dev.magpie.server.contracts.time.ClusterClock.Voter;
+import dev.magpie.server.engine.storage.MemoryDocuments;
+import dev.magpie.server.pipeline.publish.SteppedLoop;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Voter a is suspended while its polls wait for the silent c. Meanwhile b keeps the floor. */
+class SuspendedPollTest {
+  private static final long BEGAN_MS = 1_000_000_000;
+
+  private final SteppedLoop loop = new SteppedLoop();
+  private long suspendedMs;
+
+  private final class Network implements Peers {
+    private final Map<Class<?>, Function<Object, CompletableFuture<?>>> own = new HashMap<>();
+
+    @Override
+    public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+      CompletableFuture<?> answer =
+          switch (address) {
+            case "a" -> Objects.requireNonNull(own.get(request.getClass())).apply(request);
+            case "b" ->
+                completedFuture(
+                    new Times(
+                        "b", trueMs(), trueMs(), new Timeline(BEGAN_MS, false, 0), 0, null, 0));
+            default ->
+                Futures.after(loop, timeoutMs)
+                    .thenCompose(late -> failedFuture(new NoAnswer(address, "silent")));
+          };
+      return answer.thenApply(request.replyType()::cast);
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+      own.put(type, request -> handler.apply(type.cast(request)));
+    }
+  }
+
+  /** It looks at the floor with every fourth or fifth poll. */
+  @ParameterizedTest
+  @ValueSource(longs = {5100, 5350, 5600, 5850, 6100})
+  void aPollFromBeforeASuspensionDoesNotSetTheTimeBackToTheFloor(long suspendedAtMs) {
+    ClusterClock clock =
+        new ClusterClock(
+            loop,
+            new Network(),
+            () -> Instant.ofEpochMilli(trueMs()),
+            new Member("a", "a", null, Set.of(Role.VOTER), "", "a", "", Availability.READY),
+            10_000,
+            null,
+            () -> Stream.of("a", "b", "c").map(id -> new Voter(id, id)).toList(),
+            () -> 1);
+    MemoryDocuments documents = MemoryDocuments.withoutThreads();
+    loop.runUntil(2000);
+    var unused = clock.keepFloorIn(documents);
+    loop.runUntil(suspendedAtMs);
+
+    suspendedMs = 60_000;
+    new TimeFloor(documents, loop).refresh(new TimeFloor.Level(trueMs() - 1500, BEGAN_MS));
+    loop.runUntil(10_000);
+
+    assertThat(clock.timeMs()).isCloseTo(trueMs(), within(50L));
+  }
+
+  private long trueMs() {
+    return BEGAN_MS + loop.nowMs() + suspendedMs;
+  }
+}
