@@ -32,3 +32,4 @@ A node that is cut off from all that can be reached looks like a dead one, and i
 ## Test
 
 Three cases of `RunningNodeGiveUpTest` fail without the fix. Both scripts that showed the bug now end in a refusal, with no event lost.
+`EarlyDepartureIT` has the node that only the voters' sessions show. It fails without the fix too.

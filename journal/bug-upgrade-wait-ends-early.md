@@ -7,10 +7,11 @@ Found by an outside test of the operator's tools.
 ## How it showed
 
 One of three nodes was restarted with 0.4.0, and waited as promised. The other two were paused for two seconds. The node took its folder to format 9, and 0.3.0 then refused that folder, in 3 of 3 runs.
+A later outside test showed the same with no silence at all, beside a voter that had got its seat by `replace-voter` and was in no configuration.
 
 ## Cause
 
-The node waited only while some voter answered "speaks only format 8" in the present round. A round of timeouts counted as "all have stopped".
+The node waited only while some voter answered "speaks only format 8" in the present round. A round of timeouts counted as "all have stopped". And it asked only the voters in its configuration.
 
 ## Fix
 
@@ -27,4 +28,4 @@ If a machine is heard as 0.3.0 and then dies, the nodes that heard it wait until
 ## Test
 
 In `UpgradeFromFormat8Test`, `aVoterOfVersion030ThatFallsSilentHasNotStopped` and `votersThatWereNeverHeardMayHaveAQuorumOfVersion030` fail without the fix.
-The earlier test ended its wait with a failure that was no closed port, and so asserted the bug. It now closes the port. In the script that showed the bug, the node now runs 0.3.0 again.
+The earlier test ended its wait with a failure that was no closed port, and so asserted the bug. It now closes the port. In both scripts that showed the bug, the node now runs 0.3.0 again.

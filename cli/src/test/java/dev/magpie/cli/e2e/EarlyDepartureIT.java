@@ -60,6 +60,21 @@ class EarlyDepartureIT {
     }
   }
 
+  @Test
+  void aNodeThatReachesTheVotersIsNotGivenUpThoughNobodyReachesIt() throws Exception {
+    try (Rig rig = new Rig(3, 1)) {
+      rig.cluster.start();
+      LocalNode node = rig.cluster.addNode();
+      Rig.edit(
+          node, toml -> "listen = \"127.0.0.2\"\n" + toml.replaceFirst("(?m)^listen = .*$", ""));
+      node.start();
+      eventually(() -> assertThat(rig.node(1).api().status().nodes()).hasSize(4));
+
+      Cli refused = Cli.run("give-up", "n4", "--yes", "--url", rig.node(1).url());
+      assertThat(refused.err()).contains("n4 still has a session with the voters");
+    }
+  }
+
   private static DrainStatus drainOfN3(Rig rig) throws Exception {
     return Json.read(rig.readers().read(node -> node.get("/v1/nodes/n3/drain")), DrainStatus.class);
   }

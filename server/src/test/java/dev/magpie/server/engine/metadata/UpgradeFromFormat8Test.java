@@ -49,6 +49,11 @@ class UpgradeFromFormat8Test {
   }
 
   @Test
+  void aVoterThatTheConfigurationDoesNotListIsAwaitedToo(@TempDir Path dir) throws Exception {
+    assertRaisedAfterTheLastLook(dir, "oo-", "nnn", "nnn");
+  }
+
+  @Test
   void theClusterStaysInFormat8WhileAnOldNodeIsPresent(@TempDir Path dir) throws Exception {
     try (Rig rig = new Rig(dir, 1)) {
       TestNode voter = rig.startVoter(0);
@@ -102,7 +107,10 @@ class UpgradeFromFormat8Test {
   /** Each voter has a letter for each look: old release, new release, closed port or silence. */
   private static void assertRaisedAfterTheLastLook(Path dir, String... voters) throws Exception {
     try (Rig rig = new Rig(dir, voters.length)) {
-      NodeConfig config = rig.config(Rig.endpoint("n"));
+      // Only the folder knows the others, as after `replace-voter`.
+      List<Endpoint> listed = rig.voters.subList(voters.length - 1, voters.length);
+      NodeConfig config =
+          NodeConfig.local(Rig.endpoint("n"), dir.resolve("n"), listed, 3, Rig.SETTINGS);
       Path data = Files.createDirectories(config.dataDir());
       new Identity("c", "n", 8).writeTo(Identity.fileIn(data));
       List<String> addresses = rig.voters.stream().map(Endpoint::peerAddress).toList();
