@@ -488,7 +488,7 @@ final class Database extends ZKDatabase {
     long snapshotZxid = skipDamagedSnapshots();
     if (expected == NOT_READ) {
       for (File log : snapLog.getSnapshotLogs(snapshotZxid)) {
-        files.write(new LogFile(log.toPath())::settle);
+        files.write(new LogFile(log.toPath(), zxidOf(log), history().leastEnd())::settle);
       }
     } else {
       checkNoneAppeared(unlistedFiles());

@@ -123,8 +123,10 @@ final class FailStopFiles extends FileTxnSnapLog {
         });
   }
 
+  /** Syncs first, or a power cut could keep the next log and lose the end of this one. */
   @Override
   public void rollLog() throws IOException {
+    commit();
     write(super::rollLog);
     logOpen = false;
   }

@@ -17,7 +17,7 @@ import org.apache.zookeeper.server.util.SerializeUtils;
 /**
  * One of ZooKeeper's logs, as a crash or a failed write left it. Those can strike all voters at
  * once, so they must not pass for damage. A write that they tore was never synced, nor
- * acknowledged.
+ * acknowledged, and neither was any behind it.
  */
 final class LogFile {
   /** A write's position, and the time that its leader gave it. */
@@ -26,6 +26,8 @@ final class LogFile {
   private static final int FILE_HEADER_BYTES = 16;
   // A record is a checksum, a length, that many bytes, and one that marks its end.
   private static final int RECORD_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  // A write begins with its session, its number in that, and its position.
+  private static final int ZXID_OFFSET = RECORD_HEADER_BYTES + Long.BYTES + Integer.BYTES;
   private static final byte END_MARK = 'B';
   // ZooKeeper reads no longer record.
   private static final int MAX_RECORD_BYTES = 2 << 20;
@@ -39,27 +41,37 @@ final class LogFile {
   private final long dataEnd;
   private final boolean torn;
 
-  /** Only reads. Throws on damage that ZooKeeper would take for the end of the log. */
-  LogFile(Path path) throws IOException {
+  /**
+   * Only reads. Throws on damage that ZooKeeper would take for the end of the log.
+   *
+   * @param first the position of its first write
+   * @param synced the writes up to this one are known to have been synced
+   */
+  LogFile(Path path, long first, long synced) throws IOException {
     this.path = path;
     try (FileChannel file = FileChannel.open(path)) {
       size = file.size();
       dataEnd = dataEnd(file);
       long at = FILE_HEADER_BYTES;
+      long lastSound = first - 1;
       for (long next = endOfRecord(file, at); next > 0; next = endOfRecord(file, at)) {
+        lastSound = read(file, at + ZXID_OFFSET, Long.BYTES).getLong();
         at = next;
       }
       soundEnd = at;
-      torn = dataEnd > soundEnd && isTorn(read(file, at, RECORD_HEADER_BYTES + MAX_RECORD_BYTES));
+      torn =
+          dataEnd > soundEnd
+              && isTorn(read(file, at, RECORD_HEADER_BYTES + MAX_RECORD_BYTES), lastSound < synced);
     }
   }
 
   /**
-   * Drops a torn last write, and puts the rest on disk. What we have just read may be only in the
-   * kernel's cache, and after a failed fsync no later one would write it, so we write it again.
+   * Drops a torn write and all behind it, and puts the rest on disk. What we have just read may be
+   * only in the kernel's cache, and after a failed fsync no later one would write it, so we write
+   * it again.
    */
   void settle() throws IOException {
-    if (dataEnd == 0 || size < FILE_HEADER_BYTES) {
+    if (dataEnd == 0 || size < FILE_HEADER_BYTES || (torn && soundEnd == FILE_HEADER_BYTES)) {
       Files.delete(path);
       return;
     }
@@ -115,8 +127,8 @@ final class LogFile {
         : -1;
   }
 
-  /** Whether the unsound record that begins these bytes is the last, and lacks a sector. */
-  private boolean isTorn(ByteBuffer record) throws IOException {
+  /** Whether the unsound record that begins these bytes lacks a sector, and may end the log. */
+  private boolean isTorn(ByteBuffer record, boolean wasSynced) throws IOException {
     long data = Math.min(record.limit(), dataEnd - soundEnd);
     Adler32 checksum = new Adler32();
     for (int at = RECORD_HEADER_BYTES; at < data - 1; at++) {
@@ -126,14 +138,16 @@ final class LogFile {
       }
     }
     long end = RECORD_HEADER_BYTES + 1L + record.getInt(Long.BYTES);
-    if (soundEnd + end < dataEnd || end > record.limit()) {
+    if ((wasSynced && soundEnd + end < dataEnd) || end > record.limit()) {
       return false;
     }
-    // The first sector may also hold earlier records.
+    // The first sector may also hold earlier records. A checksum's upper half is always zeros.
     for (int from = 0, to = SECTOR_BYTES - (int) (soundEnd % SECTOR_BYTES);
         from < end;
         from = to, to += SECTOR_BYTES) {
-      if (IntStream.range(from, Math.min(to, record.limit())).allMatch(at -> record.get(at) == 0)) {
+      if (to > Integer.BYTES
+          && IntStream.range(from, Math.min(to, record.limit()))
+              .allMatch(at -> record.get(at) == 0)) {
         return true;
       }
     }

@@ -112,9 +112,40 @@ class DatabaseTest {
   }
 
   @Test
-  void anEarlierWriteThatLacksASectorIsDamage() throws IOException {
-    loseASectorOf(19);
+  void anEarlierWriteThatLacksASectorIsDamageIfItWasCommitted() throws IOException {
+    database.serveIn(2);
+    apply(21);
+    log(22);
+    loseASectorOf(21);
+    byte[] damaged = Files.readAllBytes(logFrom(11));
     assertThatIOException().isThrownBy(this::reopen);
+    assertThat(logFrom(11)).hasBinaryContent(damaged);
+  }
+
+  /** Writes are synced together, and a disk may store their sectors in any order. */
+  @Test
+  void aPowerCutMayTearAWriteAndKeepALaterOne() throws IOException {
+    database.serveIn(2);
+    apply(21);
+    log(22);
+    log(23);
+    loseASectorOf(22);
+    reopen();
+    assertThat(database.getDataTreeLastProcessedZxid()).isEqualTo(zxidOf(21));
+    assertThat(database.hasHoles()).isFalse();
+  }
+
+  @Test
+  void aPowerCutMayLoseOnlyTheFirstSectorOfANewLog() throws IOException {
+    database.rollLog();
+    log(21);
+    log(22);
+    byte[] bytes = Files.readAllBytes(logFrom(21));
+    Arrays.fill(bytes, 0, SECTOR, (byte) 0);
+    Files.write(logFrom(21), bytes);
+    reopen();
+    assertThat(database.getDataTreeLastProcessedZxid()).isEqualTo(zxidOf(20));
+    assertThat(database.hasHoles()).isFalse();
   }
 
   @Test
