@@ -13,6 +13,7 @@ import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Reply;
 import io.micrometer.core.instrument.MeterRegistry;
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -69,6 +70,7 @@ class SpringBootTest {
     FilterRegistrationBean<MagpieFilter> magpieFilter(MagpieClient magpie) {
       var filter = new FilterRegistrationBean<>(new MagpieFilter(magpie, "eu", Shop::merchantOf));
       filter.setOrder(Ordered.HIGHEST_PRECEDENCE);
+      filter.setDispatcherTypes(DispatcherType.REQUEST, DispatcherType.ASYNC);
       return filter;
     }
 

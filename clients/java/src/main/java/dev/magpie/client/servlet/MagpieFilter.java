@@ -12,6 +12,7 @@ import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Records each request once, when its response is complete, also if that is made asynchronously. A
  * request has failed if it ends with an exception, or with a status of 500 or more. Put this filter
- * first, or it misses the requests that earlier filters turn away.
+ * first, or it misses the requests that earlier filters turn away. Register it for the dispatcher
+ * types {@code REQUEST} and {@code ASYNC}, since Jetty tells no listener of a stream that throws.
  */
 public final class MagpieFilter extends HttpFilter {
   /** The merchant of a request that has none, or none with a valid name. */
@@ -29,6 +31,7 @@ public final class MagpieFilter extends HttpFilter {
   private final MagpieClient client;
   private final String region;
   private final Function<HttpServletRequest, @Nullable String> merchant;
+  private final String attribute = MagpieFilter.class.getName() + "." + UUID.randomUUID();
   private final AtomicBoolean warned = new AtomicBoolean();
 
   /**
@@ -52,17 +55,18 @@ public final class MagpieFilter extends HttpFilter {
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws IOException, ServletException {
     if (request.getDispatcherType() != DispatcherType.REQUEST) {
-      chain.doFilter(request, response);
+      if (request.getDispatcherType() == DispatcherType.ASYNC
+          && request.getAttribute(attribute) instanceof Exchange begun) {
+        begun.dispatch(request, response, chain);
+      } else {
+        chain.doFilter(request, response);
+      }
       return;
     }
     Exchange exchange = new Exchange(request, response);
-    try {
-      chain.doFilter(request, response);
-    } catch (Throwable failure) {
-      exchange.record(true);
-      throw failure;
-    }
+    exchange.dispatch(request, response, chain);
     if (request.isAsyncStarted()) {
+      request.setAttribute(attribute, exchange);
       // The container completes nothing before this dispatch has returned.
       request.getAsyncContext().addListener(exchange);
     } else {
@@ -88,29 +92,39 @@ public final class MagpieFilter extends HttpFilter {
     private final HttpServletRequest request;
     private final HttpServletResponse response;
     private final AtomicBoolean completed = new AtomicBoolean();
-    private volatile boolean broken;
 
     Exchange(HttpServletRequest request, HttpServletResponse response) {
       this.request = request;
       this.response = response;
     }
 
-    void record(boolean threw) {
-      long latencyUs = (System.nanoTime() - startNanos) / 1000;
-      client.record(merchantOf(request), region, latencyUs, threw || response.getStatus() >= 500);
+    void dispatch(HttpServletRequest in, HttpServletResponse out, FilterChain chain)
+        throws IOException, ServletException {
+      try {
+        chain.doFilter(in, out);
+      } catch (Throwable failure) {
+        record(true);
+        throw failure;
+      }
     }
 
-    @Override
-    public void onComplete(AsyncEvent event) {
-      // Tomcat says so twice after a timeout.
+    /** A container may tell of a request's end in several ways, and the first counts. */
+    void record(boolean threw) {
       if (!completed.getAndSet(true)) {
-        record(broken);
+        long latencyUs = (System.nanoTime() - startNanos) / 1000;
+        client.record(merchantOf(request), region, latencyUs, threw || response.getStatus() >= 500);
       }
     }
 
     @Override
+    public void onComplete(AsyncEvent event) {
+      record(false);
+    }
+
+    /** Tomcat may say nothing more. */
+    @Override
     public void onError(AsyncEvent event) {
-      broken = true;
+      record(true);
     }
 
     /** The status decides, since a long poll may end like this and succeed. */
