@@ -5,26 +5,49 @@ import { performance } from "node:perf_hooks";
 
 const RENEW_MS = 600_000;
 const RENEW_ROUGH_MS = 20_000;
+const RENEW_WRONG_MS = 2_000;
 const TOLERANCE_MS = 100;
 
 export const nowMs = () => Math.floor(performance.now());
 
 const systemOffsetMs = () => Date.now() - nowMs();
 
+/** @type {(offsetMs: number, leastMs: number, mostMs: number) => boolean} */
+const fits = (offsetMs, leastMs, mostMs) => offsetMs >= leastMs - TOLERANCE_MS && offsetMs <= mostMs + TOLERANCE_MS;
+
 export class ClusterClock {
   #systemOffsetMs = systemOffsetMs();
+  #heardAtMs;
   #renewAtMs;
 
   /**
-   * A node read `timeMs` between the two other times. The system's clock is believed as far as it fits that.
+   * A node read `timeMs` between the two other times.
+   * The first guess that fits is believed: the former offset, that offset after a suspend, or the system's clock.
+   * @param {number} timeMs
+   * @param {number} askedAtMs
+   * @param {number} heardAtMs
+   * @param {ClusterClock | undefined} former
+   */
+  constructor(timeMs, askedAtMs, heardAtMs, former) {
+    const [leastMs, mostMs] = [timeMs - heardAtMs, timeMs - askedAtMs];
+    const guessesMs = former ? [former.offsetMs, former.offsetMs + this.#systemOffsetMs - former.#systemOffsetMs] : [];
+    guessesMs.push(this.#systemOffsetMs);
+    const bestMs = guessesMs.find((guess) => fits(guess, leastMs, mostMs)) ?? Math.floor((leastMs + mostMs) / 2);
+    /** @type {number} */
+    this.offsetMs = Math.min(Math.max(bestMs, leastMs), mostMs);
+    const rough = Math.abs(this.offsetMs - this.#systemOffsetMs) > TOLERANCE_MS && mostMs - leastMs > TOLERANCE_MS;
+    this.#heardAtMs = heardAtMs;
+    this.#renewAtMs = heardAtMs + (rough ? RENEW_ROUGH_MS : RENEW_MS);
+  }
+
+  /**
+   * Takes the time of a receipt. A slew moves both of the host's clocks alike, so only this shows it.
    * @param {number} timeMs
    * @param {number} askedAtMs
    * @param {number} heardAtMs
    */
-  constructor(timeMs, askedAtMs, heardAtMs) {
-    this.offsetMs = Math.min(Math.max(this.#systemOffsetMs, timeMs - heardAtMs), timeMs - askedAtMs);
-    const rough = this.offsetMs !== this.#systemOffsetMs && heardAtMs - askedAtMs > TOLERANCE_MS;
-    this.#renewAtMs = heardAtMs + (rough ? RENEW_ROUGH_MS : RENEW_MS);
+  check(timeMs, askedAtMs, heardAtMs) {
+    if (!fits(this.offsetMs, timeMs - heardAtMs, timeMs - askedAtMs)) this.#renewAtMs = this.#heardAtMs + RENEW_WRONG_MS;
   }
 
   /** Clocks drift. And if the two have moved apart, the monotonic one may have stood still with the machine. */

@@ -18,10 +18,11 @@ import { opening, ReplyReader } from "./wire.js";
 /**
  * @param {string} node
  * @param {{ca: string | undefined, token: string | undefined} | undefined} credentials
+ * @param {ClusterClock | undefined} lastClock
  * @param {Listener} listener
  * @returns {() => void} hangs up
  */
-export function connect(node, credentials, listener) {
+export function connect(node, credentials, lastClock, listener) {
   const url = new URL(node);
   const host = url.hostname.replace(/[[\]]/g, "");
   const port = Number(url.port || (credentials ? 443 : 80));
@@ -31,6 +32,8 @@ export function connect(node, credentials, listener) {
 
   if (net.isIP(host)) listener.stepped();
   socket.setNoDelay().unref();
+  // Each further address of a name is tried with a new handle.
+  socket.on("connect", () => socket.unref());
   socket.on("lookup", listener.stepped).on("connect", listener.stepped).on("error", listener.broke);
   socket.on("end", () => socket.destroy(new Error("it closed the connection")));
   socket.on(credentials ? "secureConnect" : "connect", () => {
@@ -45,7 +48,7 @@ export function connect(node, credentials, listener) {
         if ("sequence" in reply) {
           listener.answered(reply);
         } else {
-          const clock = new ClusterClock(reply.timeMs, askedAtMs, nowMs());
+          const clock = new ClusterClock(reply.timeMs, askedAtMs, nowMs(), lastClock);
           listener.greeted(reply, { windowMs: reply.windowMs, roundTripMs: nowMs() - askedAtMs, clock, socket });
         }
       }

@@ -10,7 +10,7 @@
  * @property {number} offsetMs
  * @property {number} position how many events were recorded before the first that it may hold
  */
-/** @typedef {Batch & {frame: Buffer, attempts: number, inFlight: boolean}} SentBatch */
+/** @typedef {Batch & {frame: Buffer, attempts: number, sentAtMs: number, inFlight: boolean}} SentBatch */
 
 // With so few, no names can take a batch over the limits on bytes and regions.
 const BATCH_EVENTS = 4000;
@@ -118,6 +118,10 @@ function remainder({ events, attempts }, answer) {
   if (answer.field === "withdrawn") return [byRegion(events), "refused"];
   // Any other refusal speaks for one attempt, and an earlier one may have been saved.
   if (answer.status === 409 || (attempts > 1 && answer.field !== "withdrawn_regions")) return [[], "unknown"];
+  if (answer.barredRegions?.size) {
+    const others = events.filter((event) => !answer.barredRegions?.has(event.region));
+    return [others.length > 0 ? [others] : [], "refused"];
+  }
   const regions = byRegion(events);
   return [answer.status === 400 && regions.length > 1 ? regions : [], "refused"];
 }

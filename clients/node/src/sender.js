@@ -127,7 +127,7 @@ export class Sender {
   #connect() {
     // A name server gets as long as a node that is stuck, and the steps after it the usual time.
     this.#heardAtMs = nowMs() + STUCK_MS;
-    this.#hangUp = connect(this.#nodes.pick(), this.#settings.credentials?.(), {
+    this.#hangUp = connect(this.#nodes.pick(), this.#settings.credentials?.(), this.#lastClock, {
       stepped: () => this.#heard(),
       greeted: (greeting, link) => this.#greeted(greeting, link),
       answered: (answer) => this.#take(answer),
@@ -230,7 +230,7 @@ export class Sender {
     const watermarkMs = outbox.ready.length === 1 ? this.#watermarkMs(link) : NO_WATERMARK;
     const stampMs = nowMs() + link.clock.offsetMs;
     const head = { source: this.#settings.source, session: this.#session, sequence: this.#sequence, settledBelow, stampMs, watermarkMs };
-    const sent = { ...batch, frame: encodeBatch(head, batch.events, batch.offsetMs), attempts: 0, inFlight: false };
+    const sent = { ...batch, frame: encodeBatch(head, batch.events, batch.offsetMs), attempts: 0, sentAtMs: 0, inFlight: false };
     outbox.ready.shift();
     if (outbox.sent.size === 0) this.#advancedAtMs = nowMs();
     outbox.sent.set(this.#sequence++, sent);
@@ -280,6 +280,7 @@ export class Sender {
    */
   #transmit(link, batch) {
     batch.attempts++;
+    batch.sentAtMs = nowMs();
     link.socket.write(batch.frame);
     if (!this.#awaitsReply()) this.#heardAtMs = nowMs();
     batch.inFlight = true;
@@ -292,7 +293,9 @@ export class Sender {
     if (answer.betterNode) this.#nodes.hinted(answer.betterNode);
     const batch = this.#outbox.sent.get(answer.sequence);
     if (!batch?.inFlight) return;
-    if (answer.status === 421 || answer.status === 503) throw new Error(answer.detail);
+    if (answer.timeMs) this.#link?.clock.check(answer.timeMs, batch.sentAtMs, nowMs());
+    // After 403 the next connection reads the token again.
+    if ([403, 421, 503].includes(answer.status)) throw new Error(answer.detail);
     if (answer.status === 429) {
       // The node works, and moving would only add to the load.
       batch.inFlight = false;

@@ -26,7 +26,7 @@ const FAILED = 2;
 /**
  * A receipt, which has the status 200, or a refusal. A refusal that lists withdrawn events has a receipt for the others.
  * @typedef {{sequence: number, status: number, field: string, detail: string, betterNode: string,
- *   withdrawn: number[], saved: number, redated: number}} Answer
+ *   withdrawn: number[], saved: number, redated: number, timeMs?: number, barredRegions?: Set<string>}} Answer
  */
 
 /** @param {string | undefined} token */
@@ -148,12 +148,13 @@ export class ReplyReader {
       const [windowMs] = [this.#unsigned(), this.#unsigned()];
       return { windowMs, timeMs: this.#signed(), cluster: this.#text(), nodes: this.#list(() => this.#text()), generation: this.#unsigned() };
     }
-    const [sequence] = [this.#signed(), this.#unsigned()];
-    if (kind === 1) return { sequence, status: 200, field: "", detail: "", withdrawn: [], ...this.#receipt(), betterNode: this.#optionalText() };
+    const [sequence, timeMs] = [this.#signed(), this.#unsigned()];
+    if (kind === 1) return { sequence, timeMs, status: 200, field: "", detail: "", withdrawn: [], ...this.#receipt(), betterNode: this.#optionalText() };
     if (kind !== 2) throw new Error("it sent an unknown kind of reply");
     const refusal = { sequence, status: this.#unsigned(), field: this.#text(), detail: this.#text(), betterNode: this.#optionalText() };
     if (this.#at === this.#payload.length) return { ...refusal, withdrawn: [], saved: 0, redated: 0 };
-    return { ...refusal, withdrawn: this.#list(() => this.#unsigned()), ...this.#receipt() };
+    const answer = { ...refusal, withdrawn: this.#list(() => this.#unsigned()), ...this.#receipt() };
+    return this.#at === this.#payload.length ? answer : { ...answer, barredRegions: new Set(this.#list(() => this.#text())) };
   }
 
   #receipt() {

@@ -2,25 +2,26 @@
 
 import atexit
 import os
-import sys
 import time
-from collections.abc import Iterable
+import uuid
+from collections.abc import Callable, Iterable
 
 from ._nodes import ClusterPin
 from ._outbox import Stats
 from ._sender import Sender
 from ._settings import Credentials, FilePath, Settings, parse_url
 from ._wire import LATENCY_LIMIT_US, MAX_NAME_BYTES, TIME_LIMIT_MS
+from ._worker import at_worker_exit
 
 _TIMEOUT = 10.0
 
-_open_clients: "set[Client]" = set()
+_open_clients: "dict[uuid.UUID, Client]" = {}
 
 
 class Client:
     """Sends one source's events to a Magpie cluster.
 
-    Share it between threads. Each forked process gets a session, a buffer and counts of its own.
+    Share it between threads. Each process that inherits it, or is passed it, gets a session, a buffer and counts of its own.
     A process that exits normally first closes its clients.
 
     Args:
@@ -60,12 +61,22 @@ class Client:
         if not isinstance(batch_interval, (int, float)) or not 0.001 <= batch_interval <= 86_400:
             raise ValueError("batch_interval must be 0.001 to 86400 seconds")
         credentials = Credentials(ca, token, token_file) if nodes[0].scheme == "https" else None
-        self._settings = Settings(source, nodes, credentials, max_pending, round(batch_interval * 1000), discover_nodes)
-        self._pin = ClusterPin(cluster)
-        self._closed = False
+        settings = Settings(source, nodes, credentials, max_pending, round(batch_interval * 1000), discover_nodes)
+        self._register(uuid.uuid4(), settings, ClusterPin(cluster), False)
+
+    def _register(self, key: uuid.UUID, settings: Settings, pin: ClusterPin, closed: bool) -> "Client":
+        """Returns the client that this process has under the key, which may be an earlier one."""
+        self._key = key
+        self._settings = settings
+        self._pin = pin
+        self._closed = closed
         # By process id, since servers such as uWSGI fork without telling Python.
         self._senders: dict[int, Sender] = {}
-        _open_clients.add(self)
+        return self if closed else _open_clients.setdefault(key, self)
+
+    def __reduce__(self) -> "tuple[Callable[..., Client], tuple[object, ...]]":
+        """However often a process is passed this client, it has one copy, which its exit closes."""
+        return _unpickle, (self._key, self._settings, self._pin, self._closed)
 
     def record(self, merchant: str, region: str, latency_us: float, failed: bool = False, *, time_ms: float | None = None) -> bool:
         """Buffers a request that ended just now, or at `time_ms` since 1970. It never waits for the network or for room, and never raises.
@@ -104,7 +115,8 @@ class Client:
         sender = self._sender()
         sender.begin_close()
         sender.finish_close(timeout)
-        _open_clients.discard(self)
+        if _open_clients.get(self._key) is self:
+            _open_clients.pop(self._key, None)
         return self.stats()
 
     def __enter__(self) -> "Client":
@@ -120,10 +132,13 @@ class Client:
             sender = Sender(self._settings, self._pin)
             sender.outbox.closed = self._closed
             self._senders.setdefault(pid, sender)
-            # The children of multiprocessing end without running atexit.
-            if "multiprocessing.util" in sys.modules and sys.modules["multiprocessing"].parent_process():
-                sys.modules["multiprocessing.util"].Finalize(None, _close_all, exitpriority=0)
+            if not self._closed:
+                at_worker_exit(_close_all)
         return self._senders[pid]
+
+
+def _unpickle(key: uuid.UUID, settings: Settings, pin: ClusterPin, closed: bool) -> Client:
+    return Client.__new__(Client)._register(key, settings, pin, closed)
 
 
 def _name(field: str, name: str) -> bytes:
@@ -147,8 +162,9 @@ def _number(field: str, number: float, least: int, limit: int) -> int:
 
 
 def _close_all() -> None:
-    clients = list(_open_clients)
+    clients = list(_open_clients.values())
     for client in clients:
+        client._closed = True
         client._sender().begin_close()
     deadline = time.monotonic() + _TIMEOUT
     for client in clients:
@@ -157,7 +173,7 @@ def _close_all() -> None:
 
 def _forget_inherited_senders() -> None:
     """A later descendant may get the id of a process that has ended."""
-    for client in list(_open_clients):
+    for client in list(_open_clients.values()):
         client._senders = {}
 
 

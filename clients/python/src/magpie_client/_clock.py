@@ -6,6 +6,7 @@ from ._wire import Event
 
 _RENEW_MS = 600_000
 _RENEW_ROUGH_MS = 20_000
+_RENEW_WRONG_MS = 2_000
 _TOLERANCE_MS = 100
 
 
@@ -17,13 +18,30 @@ def _system_offset_ms() -> int:
     return time.time_ns() // 1_000_000 - now_ms()
 
 
+def _fits(offset_ms: int, least_ms: int, most_ms: int) -> bool:
+    return least_ms - _TOLERANCE_MS <= offset_ms <= most_ms + _TOLERANCE_MS
+
+
 class ClusterClock:
-    def __init__(self, time_ms: int, asked_at_ms: int, heard_at_ms: int) -> None:
-        """A node read `time_ms` between the two other times. The system's clock is believed as far as it fits that."""
-        self._system_offset_ms = _system_offset_ms()
-        self.offset_ms = min(max(self._system_offset_ms, time_ms - heard_at_ms), time_ms - asked_at_ms)
-        rough = self.offset_ms != self._system_offset_ms and heard_at_ms - asked_at_ms > _TOLERANCE_MS
+    def __init__(self, time_ms: int, asked_at_ms: int, heard_at_ms: int, former: "ClusterClock | None") -> None:
+        """A node read `time_ms` between the two other times.
+
+        The first guess that fits is believed: the former offset, that offset after a suspend, or the system's clock.
+        """
+        self._system_offset_ms: int = _system_offset_ms()
+        least_ms, most_ms = time_ms - heard_at_ms, time_ms - asked_at_ms
+        guesses_ms = [former.offset_ms, former.offset_ms + self._system_offset_ms - former._system_offset_ms] if former else []
+        guesses_ms.append(self._system_offset_ms)
+        best_ms = next((guess for guess in guesses_ms if _fits(guess, least_ms, most_ms)), (least_ms + most_ms) // 2)
+        self.offset_ms: int = min(max(best_ms, least_ms), most_ms)
+        rough = abs(self.offset_ms - self._system_offset_ms) > _TOLERANCE_MS and most_ms - least_ms > _TOLERANCE_MS
+        self._heard_at_ms = heard_at_ms
         self._renew_at_ms = heard_at_ms + (_RENEW_ROUGH_MS if rough else _RENEW_MS)
+
+    def check(self, time_ms: int, asked_at_ms: int, heard_at_ms: int) -> None:
+        """Takes the time of a receipt. A slew moves both of the host's clocks alike, so only this shows it."""
+        if not _fits(self.offset_ms, time_ms - heard_at_ms, time_ms - asked_at_ms):
+            self._renew_at_ms = self._heard_at_ms + _RENEW_WRONG_MS
 
     def is_stale(self) -> bool:
         """Clocks drift. And if the two have moved apart, the monotonic one may have stood still with the machine."""

@@ -43,6 +43,7 @@ class Batch:
     position: int  # how many events were recorded before the first that it may hold
     frame: bytes = b""
     attempts: int = 0
+    sent_at_ms: int = 0
     in_flight: bool = False
 
 
@@ -157,6 +158,9 @@ def _remainder(batch: Batch, answer: Answer) -> tuple[list[list[Event]], str]:
     # Any other refusal speaks for one attempt, and an earlier one may have been saved.
     if answer.status == 409 or (batch.attempts > 1 and answer.field != "withdrawn_regions"):
         return [], "unknown"
+    if answer.barred_regions:
+        others = [event for event in events if event[3] not in answer.barred_regions]
+        return [others] if others else [], "refused"
     regions = _by_region(events)
     return regions if answer.status == 400 and len(regions) > 1 else [], "refused"
 

@@ -124,7 +124,7 @@ class Sender:
 
     def _connect(self) -> None:
         try:
-            self._link = Link(self._nodes.pick(), self._settings.credentials, self._connect_timeout_ms)
+            self._link = Link(self._nodes.pick(), self._settings.credentials, self._connect_timeout_ms, self._last_clock)
         except TimeoutError:
             self._connect_timeout_ms = min(2 * self._connect_timeout_ms, _MAX_CONNECT_TIMEOUT_MS)
             raise
@@ -177,7 +177,7 @@ class Sender:
             if isinstance(reply, _wire.Greeting):
                 self._pin.check(reply)
             else:
-                self._take(reply)
+                self._take(reply, link.clock)
         if self._awaits_reply() and now >= self._give_up_at_ms(link):
             self._silence_ms = min(2 * self._silence_ms, _MAX_SILENCE_MS)
             raise TimeoutError("it gave no receipt")
@@ -245,13 +245,14 @@ class Sender:
 
     def _transmit(self, link: Link, batch: Batch) -> None:
         batch.attempts += 1
+        batch.sent_at_ms = now_ms()
         link.unwritten.append(memoryview(batch.frame))
         link.write()
         if not self._awaits_reply():
             self._heard_at_ms = now_ms()
         batch.in_flight = True
 
-    def _take(self, answer: _wire.Answer) -> None:
+    def _take(self, answer: _wire.Answer, clock: ClusterClock) -> None:
         if answer.sequence == _wire.NO_SEQUENCE and answer.status != 200:
             raise ConnectionError(answer.detail)
         self._heard_at_ms = now_ms()
@@ -260,7 +261,10 @@ class Sender:
         batch = self.outbox.sent.get(answer.sequence)
         if batch is None:
             return
-        if answer.status in (421, 503):
+        if answer.time_ms:
+            clock.check(answer.time_ms, batch.sent_at_ms, now_ms())
+        # After 403 the next connection reads the token again.
+        if answer.status in (403, 421, 503):
             raise ConnectionError(answer.detail)
         if answer.status == 429:
             # The node works, and moving would only add to the load.

@@ -38,6 +38,8 @@ class Answer:
     withdrawn: list[int]
     saved: int
     redated: int
+    time_ms: int = 0  # the cluster's, if the node told it
+    barred_regions: frozenset[bytes] = frozenset()
 
 
 def opening(token: str | None) -> bytes:
@@ -121,15 +123,17 @@ class _Reader:
         if kind == 0:
             window_ms, _ = self._unsigned(), self._unsigned()
             return Greeting(window_ms, self._signed(), self._text(), [self._text() for _ in range(self._unsigned())], self._unsigned())
-        sequence, _ = self._signed(), self._unsigned()
+        sequence, time_ms = self._signed(), self._unsigned()
         if kind == 1:
             receipt = self._receipt()
-            return Answer(sequence, 200, "", "", self._optional_text(), [], *receipt)
+            return Answer(sequence, 200, "", "", self._optional_text(), [], *receipt, time_ms)
         if kind == 2:
             refusal = sequence, self._unsigned(), self._text(), self._text(), self._optional_text()
             if self._at == len(self._payload):
                 return Answer(*refusal, [], 0, 0)
-            return Answer(*refusal, [self._unsigned() for _ in range(self._unsigned())], *self._receipt())
+            withdrawn, receipt = [self._unsigned() for _ in range(self._unsigned())], self._receipt()
+            barred = self._unsigned() if self._at < len(self._payload) else 0
+            return Answer(*refusal, withdrawn, *receipt, barred_regions=frozenset(self._take(self._unsigned()) for _ in range(barred)))
         raise ConnectionError("it sent an unknown kind of reply")
 
     def _receipt(self) -> tuple[int, int]:

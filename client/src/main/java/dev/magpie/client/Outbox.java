@@ -13,8 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -331,26 +332,35 @@ final class Outbox {
 
   private static List<Draft> toSendAgain(SentBatch sent, Outcome outcome) {
     if (outcome instanceof Outcome.PartlySaved some) {
-      return split(sent, false, Set.copyOf(some.partial().withdrawn())::contains);
+      return split(
+          sent, Batch.Cursor::regionIndex, Set.copyOf(some.partial().withdrawn())::contains);
     }
     return outcome instanceof Outcome.Split why
-        ? split(sent, why.refusal().status() == Refusal.TOO_LARGE, index -> true)
+        ? split(sent, partsAfter(why.refusal(), sent.size()), index -> true)
         : List.of();
   }
 
-  /** In halves, or else by region. */
-  private static List<Draft> split(SentBatch sent, boolean halves, IntPredicate wanted) {
+  /** Halves, or the barred regions and the others, or else a part for each region. */
+  private static ToIntFunction<Batch.Cursor> partsAfter(Refusal refusal, int size) {
+    if (refusal.status() == Refusal.TOO_LARGE) {
+      return event -> 2 * event.index() / size;
+    }
+    Set<String> barred = refusal.barredRegions();
+    return barred.isEmpty()
+        ? Batch.Cursor::regionIndex
+        : event -> barred.contains(event.region()) ? 0 : 1;
+  }
+
+  private static List<Draft> split(
+      SentBatch sent, ToIntFunction<Batch.Cursor> partOf, IntPredicate wanted) {
     Batch batch = sent.decode();
-    List<Draft> parts =
-        Stream.generate(() -> new Draft().start(sent.position))
-            .limit(halves ? 2 : batch.regions().size())
-            .toList();
+    TreeMap<Integer, Draft> parts = new TreeMap<>();
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
       if (!wanted.test(event.index())) {
         continue;
       }
       parts
-          .get(halves ? 2 * event.index() / batch.size() : event.regionIndex())
+          .computeIfAbsent(partOf.applyAsInt(event), part -> new Draft().start(sent.position))
           .add(
               event.timeMs(),
               batch.bytes(),
@@ -360,7 +370,7 @@ final class Outbox {
               event.latencyUs(),
               event.failed());
     }
-    return parts.stream().filter(part -> part.events.size() > 0).toList();
+    return List.copyOf(parts.values());
   }
 
   /** How many events were accepted so far: the position of the next. */

@@ -328,7 +328,8 @@ final class Sender implements Host.Guest, EventLoop.Client {
 
   private void refused(Link link, Reply.Refused reply, long nowMs) {
     Refusal refusal = reply.refusal();
-    if (reply.sequence() == Frames.NO_SEQUENCE) {
+    // A link keeps the token with which it was opened, and the next one reads it again.
+    if (reply.sequence() == Frames.NO_SEQUENCE || refusal.status() == Refusal.FORBIDDEN) {
       broke(link, refusal.detail());
       return;
     }
@@ -376,9 +377,12 @@ final class Sender implements Host.Guest, EventLoop.Client {
     if (refusal.status() == Refusal.TOO_OLD || (batch.attempts > 1 && !withdrawn)) {
       return new Outcome.Unknown(refusal.detail());
     }
-    boolean oneRegionMayBeBad =
-        refusal.status() == Refusal.INVALID && batch.decode().regions().size() > 1;
-    return oneRegionMayBeBad ? new Outcome.Split(refusal) : new Outcome.Refused(refusal);
+    List<String> regions = batch.decode().regions();
+    boolean someMayBeGood =
+        refusal.status() == Refusal.INVALID
+            && regions.size() > 1
+            && !refusal.barredRegions().containsAll(regions);
+    return someMayBeGood ? new Outcome.Split(refusal) : new Outcome.Refused(refusal);
   }
 
   private void sendNew(long nowMs) {

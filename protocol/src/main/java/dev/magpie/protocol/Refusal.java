@@ -1,5 +1,9 @@
 package dev.magpie.protocol;
 
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Why a request got no answer. The status has its HTTP meaning on every protocol. */
@@ -23,13 +27,14 @@ public final class Refusal extends RuntimeException {
   private final Reason reason;
   private final int savedEvents;
   private final transient @Nullable PartialReceipt partialReceipt;
+  private final transient Set<String> barredRegions;
 
   public Refusal(int status, @Nullable String field, String detail) {
     this(status, field, detail, Reason.of(status));
   }
 
   public Refusal(int status, @Nullable String field, String detail, Reason reason) {
-    this(status, field, detail, reason, 0, null);
+    this(status, field, detail, reason, 0, null, Set.of());
   }
 
   private Refusal(
@@ -38,7 +43,8 @@ public final class Refusal extends RuntimeException {
       String detail,
       Reason reason,
       int savedEvents,
-      @Nullable PartialReceipt partialReceipt) {
+      @Nullable PartialReceipt partialReceipt,
+      Set<String> barredRegions) {
     // Refusals come by the thousand under overload, when a stack trace is least affordable.
     super(detail, null, false, false);
     this.status = status;
@@ -46,6 +52,7 @@ public final class Refusal extends RuntimeException {
     this.reason = reason;
     this.savedEvents = savedEvents;
     this.partialReceipt = partialReceipt;
+    this.barredRegions = barredRegions;
   }
 
   public static Refusal invalid(String field, String fault) {
@@ -67,17 +74,28 @@ public final class Refusal extends RuntimeException {
 
   /** The same refusal, to be counted under a reason that says more than its status. */
   public Refusal because(Reason closer) {
-    return new Refusal(status, field, detail(), closer, savedEvents, partialReceipt);
+    return new Refusal(status, field, detail(), closer, savedEvents, partialReceipt, barredRegions);
   }
 
   /** The same refusal, for a batch of spans of which this many are saved all the same. */
   public Refusal exceptFor(int saved) {
-    return new Refusal(status, field, detail(), reason, saved, partialReceipt);
+    return new Refusal(status, field, detail(), reason, saved, partialReceipt, barredRegions);
   }
 
   /** The same refusal, for a stamped batch that is saved in part and otherwise withdrawn. */
   public Refusal with(PartialReceipt receipt) {
-    return new Refusal(status, field, detail(), reason, savedEvents, receipt);
+    return new Refusal(status, field, detail(), reason, savedEvents, receipt, barredRegions);
+  }
+
+  /** The same refusal, for a batch with these regions, each of which would be refused alone too. */
+  public Refusal barring(Collection<String> regions) {
+    Set<String> barred = Collections.unmodifiableSet(new LinkedHashSet<>(regions));
+    return new Refusal(status, field, detail(), reason, savedEvents, partialReceipt, barred);
+  }
+
+  /** See {@link #barring}. */
+  public Set<String> barredRegions() {
+    return barredRegions;
   }
 
   /** See {@link #with}. */

@@ -2,6 +2,7 @@ package dev.magpie.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,16 +10,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * greeting = 0 windowMs 0 timeMs clusterId nodes generation
- * saved    = 1 sequence 0 receipt [betterNode]
- * refused  = 2 sequence 0 status field detail [betterNode [withdrawnCount index* receipt]]
+ * saved    = 1 sequence timeMs receipt [betterNode]
+ * refused  = 2 sequence 0 status field detail [betterNode [withdrawnCount index* receipt [barred]]]
  * held     = a saved for no sequence, with an empty receipt
  * receipt  = saved redatedCount (index windowStep)*
  * nodes    = count url*
+ * barred   = count region*
  * </pre>
  *
- * Numbers and text are written by {@link ByteSink}; absent text is empty. Sequences, times and
- * window steps are signed. Readers ignore bytes after these, so that later versions can add fields.
- * The zero after a window or a sequence is unused.
+ * Numbers and text are written by {@link ByteSink}; absent text is empty. Sequences, a greeting's
+ * time and window steps are signed. Readers ignore bytes after these, so that later versions can
+ * add fields. The zero after a window or a sequence is unused.
  */
 public sealed interface Reply {
   /** The frame's payload, without its length. */
@@ -52,32 +54,34 @@ public sealed interface Reply {
       in.unsigned();
       long timeMs = in.signed();
       String clusterId = in.text();
-      return new Greeting(windowMs, readNodes(in), timeMs, clusterId, in.unsigned());
-    }
-
-    private static List<String> readNodes(ByteSource in) {
-      List<String> nodes = new ArrayList<>();
-      for (int left = in.count(); left > 0; left--) {
-        nodes.add(in.text());
-      }
-      return nodes;
+      return new Greeting(windowMs, readTexts(in), timeMs, clusterId, in.unsigned());
     }
   }
 
-  /** {@code betterNode} is the URL of a node that would not have had to forward the batch. */
-  record Saved(long sequence, Receipt receipt, @Nullable String betterNode) implements Reply {
+  /**
+   * A receipt.
+   *
+   * @param betterNode the URL of a node that would not have had to forward the batch
+   * @param timeMs the cluster's time at this reply, or 0 if it is not told
+   */
+  record Saved(long sequence, Receipt receipt, @Nullable String betterNode, long timeMs)
+      implements Reply {
     private static final int KIND = 1;
+
+    public Saved(long sequence, Receipt receipt, @Nullable String betterNode) {
+      this(sequence, receipt, betterNode, 0);
+    }
 
     @Override
     public byte[] toBytes() {
-      ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).unsigned(0);
+      ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).unsigned(timeMs);
       return endWith(betterNode, writeReceipt(receipt, out));
     }
 
     private static Reply read(ByteSource in) {
       long sequence = in.signed();
-      in.unsigned();
-      Saved saved = new Saved(sequence, readReceipt(in, 0), readBetterNode(in));
+      long timeMs = in.unsigned();
+      Saved saved = new Saved(sequence, readReceipt(in, 0), readBetterNode(in), timeMs);
       return sequence == Frames.NO_SEQUENCE ? new Held(saved.betterNode) : saved;
     }
   }
@@ -102,12 +106,21 @@ public sealed interface Reply {
       ByteSink out = new ByteSink(128).unsigned(KIND).signed(sequence).unsigned(0);
       out.unsigned(refusal.status()).text(orEmpty(refusal.field())).text(refusal.detail());
       PartialReceipt partial = refusal.partialReceipt();
-      if (partial == null) {
+      Set<String> barred = refusal.barredRegions();
+      if (partial == null && barred.isEmpty()) {
         return endWith(betterNode, out);
+      }
+      if (partial == null) {
+        partial = new PartialReceipt(List.of(), new Receipt(0, List.of()));
       }
       out.text(orEmpty(betterNode)).unsigned(partial.withdrawn().size());
       partial.withdrawn().forEach(out::unsigned);
-      return writeReceipt(partial.receipt(), out).toBytes();
+      writeReceipt(partial.receipt(), out);
+      if (!barred.isEmpty()) {
+        out.unsigned(barred.size());
+        barred.forEach(out::text);
+      }
+      return out.toBytes();
     }
 
     private static Refused read(ByteSource in) {
@@ -120,7 +133,13 @@ public sealed interface Reply {
         for (int left = in.count(); left > 0; left--) {
           withdrawn.add(atMost(Batch.MAX_EVENTS, in.unsigned()));
         }
-        refusal = refusal.with(new PartialReceipt(withdrawn, readReceipt(in, withdrawn.size())));
+        Receipt receipt = readReceipt(in, withdrawn.size());
+        if (!withdrawn.isEmpty()) {
+          refusal = refusal.with(new PartialReceipt(withdrawn, receipt));
+        }
+      }
+      if (in.hasMore()) {
+        refusal = refusal.barring(readTexts(in));
       }
       return new Refused(sequence, refusal, betterNode);
     }
@@ -135,6 +154,14 @@ public sealed interface Reply {
       case Refused.KIND -> Refused.read(in);
       default -> throw ByteSource.malformed("unknown kind of reply");
     };
+  }
+
+  private static List<String> readTexts(ByteSource in) {
+    List<String> texts = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      texts.add(in.text());
+    }
+    return texts;
   }
 
   private static ByteSink writeReceipt(Receipt receipt, ByteSink out) {

@@ -21,6 +21,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -96,6 +98,75 @@ class ClientRulesIT {
           node.received.stream().filter(b -> b.size() > 0).map(Batch::bytes).toList();
       assertThat(sent).hasSizeGreaterThan(4).containsOnly(sent.get(0));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBatchThatItsTokenMayNotSendIsHeldForANewConnection(Language language) throws Exception {
+    AtomicInteger connections = new AtomicInteger();
+    AtomicInteger forbidden = new AtomicInteger();
+    try (ClientProcess client = new ClientProcess(language, node.url())) {
+      client.record(events("eu", "us"));
+      node.serve(
+          () -> {
+            connections.incrementAndGet();
+            return greeting("ours", 0);
+          },
+          batch -> {
+            forbidden.compareAndSet(0, connections.get());
+            return connections.get() == forbidden.get()
+                ? refuse(batch, Refusal.FORBIDDEN, "source")
+                : node.save(batch);
+          });
+
+      assertThat(client.flush()).isEqualTo(onlySaved(2));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void manyBarredRegionsDoNotCostABatchEach(Language language) throws Exception {
+    try (ClientProcess client = new ClientProcess(language, node.url())) {
+      client.record(
+          events(
+              IntStream.range(0, 200)
+                  .mapToObj(i -> (i % 2 == 0 ? "bad" : "good") + i)
+                  .toArray(String[]::new)));
+      node.serve(
+          batch -> {
+            List<String> bad = batch.regions().stream().filter(r -> r.startsWith("bad")).toList();
+            Refusal refusal = new Refusal(Refusal.INVALID, Batch.WITHDRAWN_REGIONS, "not listed");
+            return bad.isEmpty()
+                ? node.save(batch)
+                : new Reply.Refused(batch.id().sequence(), refusal.barring(bad), null);
+          });
+
+      assertThat(client.flush()).isEqualTo(new Counts(100, 0, 0, 0, 100, 0));
+      assertThat(node.received.stream().filter(b -> b.size() > 0).map(Batch::id).distinct().count())
+          .isLessThan(4);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PYTHON", "NODE"})
+  void aReceiptShowsThatTheHostsClocksHaveDrifted(Language language) throws Exception {
+    AtomicLong aheadMs = new AtomicLong();
+    LongSupplier time = () -> System.currentTimeMillis() + aheadMs.get();
+    node.serve(
+        () -> new Reply.Greeting(StubNode.WINDOW_MS, List.of(), time.getAsLong(), "ours", 0),
+        batch ->
+            new Reply.Saved(
+                batch.id().sequence(), node.save(batch).receipt(), null, time.getAsLong()));
+    try (ClientProcess client = new ClientProcess(language, node.url())) {
+      client.record("acct", "eu", 1, false);
+      client.flush();
+      aheadMs.set(HOUR_MS);
+      long laterMs = System.currentTimeMillis() + HOUR_MS / 2;
+      eventually(() -> assertThat(node.received).anyMatch(b -> b.label().madeMs() > laterMs));
+      client.record("acct", "eu", 2, false);
+      client.flush();
+    }
+    assertThat(hoursAheadOfSavedEvents()).containsExactly(0L, 1L);
   }
 
   @ParameterizedTest

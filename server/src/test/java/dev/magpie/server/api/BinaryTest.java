@@ -39,6 +39,14 @@ class BinaryTest extends ServedApi {
   private static final Receipt ONE = new Receipt(1, List.of());
 
   @Test
+  void aReceiptTellsTheTime() throws Exception {
+    Socket socket = open();
+    backend.timeMs = 1234;
+
+    assertThat(((Reply.Saved) read(say(socket, frame(batch(0, 1))))).timeMs()).isEqualTo(1234);
+  }
+
+  @Test
   void batchesArriveWholeHoweverTheBytesAreCut() throws Exception {
     Random random = new Random(3);
     List<byte[]> batches = new ArrayList<>();

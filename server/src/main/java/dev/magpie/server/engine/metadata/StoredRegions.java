@@ -148,7 +148,27 @@ final class StoredRegions implements RegionRegistry {
                   "region", "'" + fresh + "' is new, and one of more than any cluster allows")
               .because(Reason.REGIONS_FULL));
     }
-    return change(old -> adding(old, distinct, token, tokenLimit)).thenAccept(listing -> {});
+    return change(
+            old -> {
+              try {
+                return adding(old, distinct, token, tokenLimit);
+              } catch (Refusal refusal) {
+                throw barring(refusal, old, distinct, token, tokenLimit);
+              }
+            })
+        .thenAccept(listing -> {});
+  }
+
+  /** Names the new regions in the refusal, if not even one more may be registered. */
+  private Refusal barring(
+      Refusal refusal, Regions listed, List<String> regions, String token, int tokenLimit) {
+    if (!listed.fixed()
+        && listed.names().size() < limitOf(listed)
+        && Collections.frequency(listed.registrants().values(), token) < tokenLimit) {
+      return refusal;
+    }
+    Set<String> names = new HashSet<>(listed.names());
+    return refusal.barring(regions.stream().filter(name -> !names.contains(name)).toList());
   }
 
   @Override

@@ -352,7 +352,11 @@ public final class Ingest {
             withdrawal -> {
               throw withdrawal.saved().isEmpty()
                   ? new Refusal(
-                      refusal.status(), Batch.WITHDRAWN_REGIONS, refusal.detail(), refusal.reason())
+                          refusal.status(),
+                          Batch.WITHDRAWN_REGIONS,
+                          refusal.detail(),
+                          refusal.reason())
+                      .barring(refusal.barredRegions())
                   : Refusal.unavailable("an earlier try has just been saved; ask again");
             });
   }

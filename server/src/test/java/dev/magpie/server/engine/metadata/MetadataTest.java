@@ -176,6 +176,25 @@ class MetadataTest {
   }
 
   @Test
+  void aRefusalBarsOnlyRegionsThatWouldBeRefusedAlone() throws Exception {
+    RegionRegistry regions = first.regions();
+    List<String> sent = List.of("eu", "a", "b");
+    regions.replace(List.of("eu"), 2, true).get();
+    assertBars(regions.register(sent, "shop", 9), "a", "b");
+    regions.replace(List.of("eu"), 1, false).get();
+    assertBars(regions.register(sent, "shop", 9), "a", "b");
+    regions.replace(List.of("eu"), 2, false).get();
+    assertBars(regions.register(sent, "shop", 0), "a", "b");
+    assertBars(regions.register(sent, "shop", 9));
+  }
+
+  private static void assertBars(CompletableFuture<Void> registered, String... barred) {
+    assertThat(registered.handle((done, failure) -> failure.getCause()).join())
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.barredRegions()).containsExactly(barred));
+  }
+
+  @Test
   void moreRegionsThanAnyClusterAllowsAreRefusedWithoutAskingTheVoters() {
     List<String> names = IntStream.range(0, 50_000).mapToObj(i -> "r" + i).toList();
     CompletableFuture<Void> registered = first.regions().register(names, "", Integer.MAX_VALUE);

@@ -122,6 +122,23 @@ class SessionsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A session keeps its room for over an hour after its sender has left",
+      withExceptions = Refusal.class)
+  void workersThatHaveLeftDoNotLockOutTheirSource() {
+    sessions = new Sessions(SETTINGS, 100_000);
+    for (int worker = 0; worker < 2000; worker++) {
+      long nowMs = oldestOpen * WINDOW_MS;
+      BatchBuilder last = new BatchBuilder();
+      last.add(new Event(nowMs, "m", "r", 1));
+      offer(Batch.parse(last.toBytes(id("stamped:" + worker, 0), 0, nowMs, Long.MAX_VALUE)));
+      if (worker % 40 == 39) {
+        sessions.age(++oldestOpen);
+      }
+    }
+  }
+
+  @Test
   void aFullTableHasRoomAgainAfterADayThoughEventsAreKeptForEver() {
     ClusterSettings keepingAll =
         new ClusterSettings(SETTINGS.layout(), "auto", "auto", 500, 8000, Durations.FOREVER_MS);

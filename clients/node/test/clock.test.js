@@ -1,0 +1,30 @@
+// The cluster's time, on a host whose clocks the test sets.
+import assert from "node:assert/strict";
+import { performance } from "node:perf_hooks";
+import { mock, test } from "node:test";
+import { ClusterClock } from "../src/clock.js";
+
+let hostMs = 0;
+mock.method(performance, "now", () => hostMs);
+mock.method(Date, "now", () => hostMs);
+
+test("a slow greeting keeps the offset of a fast one", () => {
+  for (const offsetMs of [-40_000, 40_000]) {
+    assert.equal(new ClusterClock(offsetMs + 1500, 1000, 4000, new ClusterClock(offsetMs, 0, 0)).offsetMs, offsetMs);
+  }
+});
+
+test("a slow first greeting gives its middle", () => {
+  assert.equal(new ClusterClock(41_300, 0, 2600).offsetMs, 40_000);
+});
+
+test("a wrong clock that is slewed is not followed", () => {
+  let clock = new ClusterClock(20_000, 0, 0);
+  for (let second = 0; second < 120; second++) {
+    const clusterMs = 20_000 + 1000 * second;
+    hostMs = 1083 * second;
+    assert.ok(Math.abs(hostMs + clock.offsetMs - clusterMs) < 500);
+    clock.check(clusterMs, hostMs, hostMs);
+    if (clock.isStale()) clock = new ClusterClock(clusterMs, hostMs, hostMs, clock);
+  }
+});

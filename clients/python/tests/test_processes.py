@@ -1,0 +1,55 @@
+"""The client's life in workers and across forks."""
+
+import os
+import socket
+import subprocess
+import sys
+import unittest
+
+WORKERS = os.path.join(os.path.dirname(__file__), "workers.py")
+
+FORK_DURING_LOOKUP = """
+import os, socket, sys, threading, time
+from magpie_client import Client
+print("encodings.idna" in sys.modules, flush=True)
+resolver, entered = threading.Lock(), threading.Event()
+def look_up(*arguments, **options):
+    with resolver:
+        entered.set()
+        time.sleep(0.3)
+    return []
+socket.getaddrinfo = look_up
+Client("api-17", sys.argv[1]).record("acct", "eu", 1)
+entered.wait()
+if os.fork() == 0:
+    print(not resolver.locked(), flush=True)
+os._exit(0)
+"""
+
+
+class ProcessesTest(unittest.TestCase):
+    def output_of(self, program, *arguments):
+        with socket.socket() as port:
+            port.bind(("127.0.0.1", 0))
+            command = [sys.executable, "-B", *program, f"http://127.0.0.1:{port.getsockname()[1]}", *arguments]
+            return subprocess.run(command, capture_output=True, text=True, timeout=120, check=True).stdout.split()
+
+    def assert_closes_once_with_all_events(self, case):
+        for method in "fork", "spawn", "forkserver":
+            with self.subTest(method):
+                self.assertEqual(self.output_of([WORKERS], method, case), ["3"])
+
+    def test_a_worker_closes_only_after_its_threads(self):
+        self.assert_closes_once_with_all_events("thread_goes_on")
+
+    def test_a_worker_closes_though_its_first_event_follows_the_targets_end(self):
+        self.assert_closes_once_with_all_events("thread_begins_late")
+
+    def test_an_idle_thread_pool_does_not_hang_a_worker(self):
+        self.assert_closes_once_with_all_events("pool_stays_open")
+
+    def test_a_worker_has_one_copy_of_a_passed_client_and_closes_it(self):
+        self.assert_closes_once_with_all_events("passed")
+
+    def test_a_fork_copies_no_import_or_lookup_that_is_under_way(self):
+        self.assertEqual(self.output_of(["-c", FORK_DURING_LOOKUP]), ["True", "True"])

@@ -1,0 +1,54 @@
+"""Runs one case of test_processes.py. A worker prints how many events its client holds when it is closed."""
+
+import multiprocessing
+import sys
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+from magpie_client import Client
+from magpie_client._sender import Sender
+
+
+def report(sender, timeout):
+    if pending := sender.outbox.stats().pending:
+        print(pending, flush=True)
+    sender.outbox.abandon()
+
+
+setattr(Sender, "finish_close", report)
+shared = Client("api-17", sys.argv[1])
+pools = []
+
+
+def record(client=shared):
+    client.record("acct", "eu", 1)
+
+
+def record_late(count):
+    threading.main_thread().join()
+    for _ in range(count):
+        record()
+
+
+def thread_goes_on():
+    record()
+    threading.Thread(target=record_late, args=(2,)).start()
+
+
+def thread_begins_late():
+    threading.Thread(target=record_late, args=(3,)).start()
+
+
+def pool_stays_open():
+    pools.append(ThreadPoolExecutor())
+    for _ in range(3):
+        pools[0].submit(record).result()
+
+
+if __name__ == "__main__":
+    multiprocessing.set_start_method(sys.argv[2])
+    if sys.argv[3] == "passed":
+        with ProcessPoolExecutor(1) as pool:
+            list(pool.map(record, [shared] * 3))
+    else:
+        multiprocessing.Process(target=globals()[sys.argv[3]]).start()
