@@ -12,9 +12,7 @@ public sealed interface Outcome {
   /** No event is saved. */
   record Refused(Refusal refusal) implements Outcome {}
 
-  /**
-   * No event is saved, and all are sent again in new batches: one for each region, or two halves.
-   */
+  /** No event is saved, and all are sent again in new batches: by region, or in two halves. */
   record Split(Refusal refusal) implements Outcome {}
 
   /**
