@@ -159,12 +159,24 @@ public final class Disk implements AutoCloseable {
     }
     shared.forEach(file -> paths.add(SharedFiles.pathOf(ledgers(), file)));
     for (Path file : paths) {
-      if (Files.notExists(kept.resolve(file.getFileName())) && !Files.notExists(file)) {
-        Files.createLink(kept.resolve(file.getFileName()), file);
+      if (!Files.notExists(file)) {
+        link(file, kept);
       }
     }
     sync(kept);
     sync(folder);
+  }
+
+  /** A name can come back for another file, which then gets a number behind it. */
+  private static void link(Path file, Path kept) throws IOException {
+    Path name = kept.resolve(file.getFileName());
+    for (int version = 2; Files.exists(name); version++) {
+      if (Files.isSameFile(name, file)) {
+        return;
+      }
+      name = kept.resolve(file.getFileName() + "." + version);
+    }
+    Files.createLink(name, file);
   }
 
   /** Whether this disk is known to have lost entries, which may not have been fetched again yet. */
@@ -206,6 +218,11 @@ public final class Disk implements AutoCloseable {
   /** Counts a start that could write but not read, and says whether to take it for damage now. */
   boolean keepsFailingReads() {
     return failedReads.incrementAndGet() % FAILED_READS_ARE_DAMAGE == 0;
+  }
+
+  /** A start has read all that it needs, so the failures before it have passed. */
+  void forgetFailedReads() {
+    failedReads.set(0);
   }
 
   boolean isNearlyFull() {

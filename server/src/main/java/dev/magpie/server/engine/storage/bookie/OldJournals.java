@@ -45,6 +45,7 @@ final class OldJournals {
         Disk.delete(replayed);
       }
     }
+    disk.forgetFailedReads();
   }
 
   /** A read that fails may work at a later start. After several such starts, it is damage. */

@@ -36,6 +36,17 @@ class JournalReplayTest {
     }
   }
 
+  @Test
+  void readsThatFailedBeforeAGoodStartDoNotMakeTheNextFailureDamage(@TempDir Path folder)
+      throws Exception {
+    try (Disk disk = new Disk(folder, "test", Long.MAX_VALUE)) {
+      for (int incident = 0; incident < 10; incident++) {
+        assertThat(disk.keepsFailingReads()).as("incident %d", incident).isFalse();
+        OldJournals.replayAll(disk);
+      }
+    }
+  }
+
   /** A full disk would have to find room for it again, before the store could open. */
   @Test
   void aLedgerThatWasDiscardedWhileTheStoreWasClosedStaysDeleted(@TempDir Path folder)

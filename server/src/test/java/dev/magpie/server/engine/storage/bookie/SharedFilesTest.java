@@ -1,9 +1,11 @@
 package dev.magpie.server.engine.storage.bookie;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.log.StorageEngine;
 import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
@@ -11,7 +13,11 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -161,6 +167,66 @@ class SharedFilesTest {
 
     assertThat(folder.resolve("cluster-test/lost-segments").resolve(first.getFileName()))
         .hasSameBinaryContentAs(first);
+  }
+
+  @Test
+  void aSecondLedgerIsKeptThoughItsSharedFileHasTheNumberOfTheFirstOnes() throws Exception {
+    List<String> contents = new ArrayList<>();
+    for (long ledger : List.of(TRIMMED, KEPT)) {
+      try (TestBookie bookie = new TestBookie(folder)) {
+        assertThat(bookie.add(ledger, 0, SIZE).get()).isTrue();
+        bookie.disk.keepAsLost(ledger);
+        bookie.disk.keepAsLost(ledger);
+        bookie.run.close();
+        contents.add(Files.readString(bookie.journalFiles().get(0), ISO_8859_1));
+        // A start that fails after its replay, and then makes room.
+        OldJournals.replayAll(bookie.disk);
+        bookie.disk.discard(ledger);
+        SharedFiles.deleteUnusedOn(bookie.disk);
+      }
+    }
+
+    for (Path kept : LiveFolders.walk(folder.resolve("cluster-test/lost-segments"))) {
+      if (kept.getFileName().toString().contains(".data")) {
+        assertThat(contents.remove(Files.readString(kept, ISO_8859_1))).as("%s", kept).isTrue();
+      }
+    }
+    assertThat(contents.size()).as("files that were not kept").isZero();
+  }
+
+  /** The counts that decide what is deleted are changed by all of these steps. */
+  @Test
+  void noOrderOfWritesTrimsMovesAndRestartsDeletesAFileThatIsInUse() throws Exception {
+    Random random = new Random(Long.getLong("seed", 1));
+    NavigableMap<Long, Integer> entries = new TreeMap<>();
+    long nextLedger = KEPT;
+    for (int run = 0; run < Integer.getInteger("runs", 8); run++) {
+      StorageEngine engine = StorageEngine.values()[random.nextInt(StorageEngine.values().length)];
+      try (TestBookie bookie = new TestBookie(folder, engine)) {
+        for (int step = random.nextInt(300); step >= 0; step--) {
+          while (entries.size() < 5) {
+            entries.put(nextLedger++, 0);
+          }
+          long ledger = List.copyOf(entries.keySet()).get(random.nextInt(entries.size()));
+          int count = entries.getOrDefault(ledger, 0);
+          assertHas(bookie, ledger, count);
+          // The oldest outlives the others, and so is moved.
+          if (random.nextInt(ledger == entries.firstKey() ? 100 : 8) == 0) {
+            bookie.run.bookie().delete(ledger);
+            entries.remove(ledger);
+          } else {
+            int id = random.nextInt(5) == 0 ? random.nextInt(count + 1) : count;
+            assertThat(bookie.add(ledger, id, SIZE).get()).isTrue();
+            entries.put(ledger, Math.max(count, id + 1));
+          }
+        }
+        bookie.run.close();
+        if (random.nextBoolean()) {
+          bookie.disk.discard(entries.pollLastEntry().getKey());
+          SharedFiles.deleteUnusedOn(bookie.disk);
+        }
+      }
+    }
   }
 
   @Test
