@@ -172,6 +172,23 @@ class DamagedCopiesTest extends StorageFixture {
     StorageCluster.await(() -> cluster.node("a").storage().shortSegments() > 0);
   }
 
+  /** Nobody reads the entry, and its segment would stay open for an hour. */
+  @Test
+  void damageInAnOpenSegmentIsFoundAndRepaired() throws Exception {
+    cluster.start("a", "b", "c");
+    Client client = cluster.client();
+    StorageCluster.await(
+        () -> Stream.of("a", "b", "c").allMatch(n -> client.store.health().of(n).isFit()));
+    LogWriter writer = writeToThree(client, 1);
+    writer.append(LAST.getBytes(ISO_8859_1)).join();
+    cluster.node("a").awaitRepair();
+    StorageCluster.await(() -> filesWithLastEntry("a").size() == 2);
+
+    rot("a");
+
+    StorageCluster.await(() -> !filesWithLastEntry("a").isEmpty(), () -> "the repair");
+  }
+
   @Test
   void oneIntactCopyIsEnough() throws Exception {
     writeAndStop("a", "b", "c");

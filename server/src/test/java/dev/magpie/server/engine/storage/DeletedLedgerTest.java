@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.storage;
 
+import dev.magpie.server.engine.storage.manifest.LedgerIds;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
 import java.nio.file.Files;
@@ -23,12 +24,14 @@ class DeletedLedgerTest extends StorageFixture {
     StorageCluster.Node node = cluster.node("a");
     StorageCluster.await(() -> !node.files("/" + ledger + ".index").isEmpty());
     Path file = node.files("/" + ledger + ending).get(0);
+    LedgerIds ids = node.store().own().ids();
+    long run = ids.runOf("a");
 
     Files.delete(file);
 
     // An entry that was still to be written makes the file anew, so that alone shows nothing.
     StorageCluster.await(
-        () -> client.store.health().of("a").refuses(ledger), () -> "a has started again");
+        () -> ids.runOf("a") > run && client.store.health().of("a").refuses(ledger), () -> "a has started again");
     StorageCluster.await(() -> Files.exists(file), () -> file + " is back");
     node.awaitRepair();
     checkHeldBy("a", written);

@@ -190,14 +190,20 @@ public final class BookieGuard {
         && ledger > deletedUpTo.getOrDefault(LedgerIds.logNumberOf(ledger), 0L);
   }
 
-  /** Whether this run has itself taken all of the ledger's first entries, and missed none since. */
   boolean hasTakenAll(long ledger, long entries) {
+    return takenInARow(ledger) >= entries;
+  }
+
+  /**
+   * How many of the ledger's first entries this run has itself taken, or 0 if it has missed one.
+   */
+  long takenInARow(long ledger) {
     Witness witness = witnessed.get(ledger);
     if (witness == null) {
-      return false;
+      return 0;
     }
     synchronized (witness) {
-      return !witness.damaged && witness.taken.nextClearBit(0) >= entries;
+      return witness.damaged ? 0 : witness.taken.nextClearBit(0);
     }
   }
 

@@ -332,19 +332,25 @@ final class OwnCopies {
                 }));
   }
 
-  CompletableFuture<Void> scrub(List<ClosedSegment> mine) {
+  /** Damage in an open segment has that closed, and so repaired, by way of the guard. */
+  CompletableFuture<Void> scrub(List<ClosedSegment> mine, List<Long> openLedgers) {
     NavigableMap<Long, Long> whole = new TreeMap<>();
     mine.stream().filter(this::isWhole).forEach(copy -> whole.put(copy.ledger(), copy.entries()));
+    openLedgers.forEach(ledger -> whole.put(ledger, guard.takenInARow(ledger)));
+    whole.values().removeIf(entries -> entries == 0);
     return threads
         .onDisk(() -> scrubber.step(whole, disk.storedBytes(), loop.nowMs() - startedMs))
         .thenAcceptAsync(
             damaged ->
                 damaged.forEach(
-                    ledger -> {
+                    (ledger, entry) -> {
                       LOG.warn(
                           "Found damage in this node's copy of ledger {}; fetching it again",
                           ledger);
                       intactBelow.put(ledger, 0L);
+                      if (openLedgers.contains(ledger)) {
+                        guard.explainAbsence(ledger, entry, true);
+                      }
                     }),
             loop);
   }

@@ -176,7 +176,7 @@ public final class Repair {
             shrunk -> members.adopt(closed, replicas)),
         orphans ->
             threads.then(
-                copies.scrub(mine),
+                copies.scrub(mine, manifests.stream().map(Manifest::openLedger).toList()),
                 scrubbed -> {
                   underReplicated = countUnderReplicated(manifests, mine, replicas);
                   return report(manifests, copies.notWhole(mine).size() + orphans);

@@ -2,8 +2,7 @@ package dev.magpie.server.engine.storage.bookie;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 
@@ -36,6 +35,8 @@ final class Scrubber {
   private long bytesRead;
   private long ledger;
   private long entry;
+  // Where that copy ended when the pass came to it. An open one may grow faster than it is read.
+  private long end;
   private volatile long lastPassBeganMs;
 
   Scrubber(Copies copies, long nowMs) {
@@ -49,11 +50,12 @@ final class Scrubber {
   }
 
   /**
-   * Reads what is due by now, and gives the ledgers in which it met damage.
+   * Reads what is due by now, and gives the first damaged entry of each ledger that has one.
    *
    * @param whole by ledger, the number of entries in each copy that is believed to be whole
    */
-  List<Long> step(NavigableMap<Long, Long> whole, long storedBytes, long nowMs) throws IOException {
+  Map<Long, Long> step(NavigableMap<Long, Long> whole, long storedBytes, long nowMs)
+      throws IOException {
     if (!inPass) {
       inPass = true;
       passBeganMs = nowMs;
@@ -62,7 +64,7 @@ final class Scrubber {
       ledger = Long.MAX_VALUE;
     }
     long dueBytes = (long) ((double) passBytes * (nowMs - passBeganMs) / PASS.toMillis());
-    List<Long> damaged = new ArrayList<>();
+    Map<Long, Long> damaged = new LinkedHashMap<>();
     long before = bytesRead;
     long until = Math.min(dueBytes, before + MAX_STEP_BYTES);
     for (int read = 0;
@@ -74,18 +76,20 @@ final class Scrubber {
         lastPassBeganMs = passBeganMs;
         break;
       }
-      if (copy.getKey() != ledger) {
+      if (copy.getKey() != ledger || entry == 0) {
         ledger = copy.getKey();
         entry = 0;
+        end = copy.getValue();
       }
-      int size = copies.check(ledger, entry++);
+      // It may have been closed since, short of what it held.
+      int size = entry < copy.getValue() ? copies.check(ledger, entry) : 0;
       bytesRead += Math.max(0, size);
-      if (size < 0 || entry == copy.getValue()) {
+      if (size < 0) {
+        damaged.put(ledger, entry);
+      }
+      if (size < 0 || ++entry >= end) {
         entry = 0;
         ledger--;
-      }
-      if (size < 0) {
-        damaged.add(copy.getKey());
       }
     }
     return damaged;

@@ -40,7 +40,17 @@ class ScrubberTest {
   void namesEveryDamagedCopyThatOneStepMeets() throws IOException {
     whole.putAll(Map.of(1L, 5L, 2L, 5L, 3L, 5L));
     Scrubber scrubber = new Scrubber((ledger, entry) -> ledger < 3 && entry == 4 ? -1 : 100, 0);
-    assertThat(scrubber.step(whole, 1500, 0)).containsExactly(2L, 1L);
+    assertThat(scrubber.step(whole, 1500, 0).keySet()).containsExactly(2L, 1L);
+  }
+
+  @Test
+  void anOpenCopyThatGrowsFasterThanItIsReadHoldsUpNoOther() throws IOException {
+    whole.putAll(Map.of(1L, 5L, 2L, 300L));
+    Scrubber scrubber = new Scrubber((ledger, entry) -> ledger == 1 ? -1 : 100, 0);
+    assertThat(scrubber.step(whole, 0, 0)).isEmpty();
+
+    whole.put(2L, 3000L);
+    assertThat(scrubber.step(whole, 0, 1000)).containsOnlyKeys(1L);
   }
 
   private int check(long ledger, long entry) {
