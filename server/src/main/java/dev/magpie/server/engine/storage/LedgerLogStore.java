@@ -18,6 +18,8 @@ import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.engine.storage.fleet.BookieConnections;
 import dev.magpie.server.engine.storage.fleet.Fleet;
 import dev.magpie.server.engine.storage.fleet.Fleet.End;
+import dev.magpie.server.engine.storage.fleet.FourthMemberWaits;
+import dev.magpie.server.engine.storage.fleet.FourthMemberWaits.Attempt;
 import dev.magpie.server.engine.storage.fleet.Health;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
 import dev.magpie.server.engine.storage.fleet.OwnFleet;
@@ -75,6 +77,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   private final Loop loop;
   private final Runnable endThreads;
   private final SegmentWriter.Shared shared;
+  private final FourthMemberWaits waits = new FourthMemberWaits();
   // The logs whose last recovery has not succeeded.
   private final Set<String> unrecovered = ConcurrentHashMap.newKeySet();
   private final Map<String, DurableMark> heardMarks = new ConcurrentHashMap<>();
@@ -330,11 +333,18 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                       .map(
                           log ->
                               manifests.update(
-                                  log, m -> m.segmentsOn(node) > 0 ? m : m.heeding(drain)))
+                                  log, m -> segmentsNeeding(node, m) > 0 ? m : m.heeding(drain)))
                       .toList();
               return Futures.all(barred)
-                  .thenApply(all -> barred.stream().mapToInt(m -> m.join().segmentsOn(node)).sum());
+                  .thenApply(
+                      all -> barred.stream().mapToInt(m -> segmentsNeeding(node, m.join())).sum());
             });
+  }
+
+  /** A takeover also waits for the nodes that have yet to hear of the open segment. */
+  private int segmentsNeeding(String node, Manifest manifest) {
+    boolean untold = fleet.takesAnnouncements() && manifest.untold().contains(node);
+    return Math.max(manifest.segmentsOn(node), untold ? 1 : 0);
   }
 
   /** Why this node's recent takeovers have failed, in plain words. */
@@ -382,6 +392,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
   }
 
   private CompletableFuture<LogWriter> attempt(Takeover takeover) {
+    Attempt attempt = waits.begin(takeover.log(), takeover.epoch(), loop.nowMs());
     return manifests
         .readLatest(takeover.log())
         .thenCompose(old -> fleet.checkMetadata().thenApply(undisputed -> old))
@@ -391,7 +402,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
                 return LogException.failed(
                     "epoch " + old.manifest().epoch() + " has taken it over");
               }
-              return succeed(takeover, old.manifest())
+              return succeed(takeover, attempt, old.manifest())
                   .handle((writer, failure) -> retry(takeover, writer, failure))
                   .thenCompose(Function.identity());
             });
@@ -417,10 +428,11 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
    * One compare-and-set closes the old segment, opens the new one and raises the epoch. Gives null
    * if somebody else has continued that segment first, or has barred the new one.
    */
-  private CompletableFuture<@Nullable LogWriter> succeed(Takeover takeover, Manifest old) {
+  private CompletableFuture<@Nullable LogWriter> succeed(
+      Takeover takeover, Attempt attempt, Manifest old) {
     String log = takeover.log();
     long epoch = takeover.epoch();
-    CompletableFuture<End> end = fleet.recover(log, old, manifests, health);
+    CompletableFuture<End> end = fleet.recover(log, old, manifests, health, attempt);
     BiPredicate<Manifest, List<String>> admission = fleet.admission();
     // Opening beside the recovery saves time. But a recovery that keeps failing would leave a
     // ledger behind at each try.

@@ -468,16 +468,20 @@ final class SegmentWriter implements LogWriter {
     return delivered;
   }
 
-  /** If the manifest never hears of it, the next takeover only tells the same nodes again. */
+  /** Until the manifest hears of it, a takeover tells the same nodes again, and drains wait. */
   private void delivered(Manifest manifest) {
     report();
-    if (!manifest.untold().isEmpty()) {
-      shared
-          .manifests()
-          .update(
-              log,
-              now -> now.openLedger() == manifest.openLedger() ? now.yetToTell(List.of()) : now)
-          .exceptionally(failure -> null);
+    if (failure == null && !manifest.untold().isEmpty()) {
+      Loop loop = shared.loop();
+      loop.after(
+          shared
+              .manifests()
+              .update(
+                  log,
+                  now ->
+                      now.openLedger() == manifest.openLedger() ? now.yetToTell(List.of()) : now),
+          told -> {},
+          problem -> loop.schedule(Writers.TICK_MS, () -> delivered(manifest)));
     }
   }
 
@@ -487,6 +491,8 @@ final class SegmentWriter implements LogWriter {
     }
     LogException problem = new LogException("the writer of log " + log + " " + what);
     failure = problem;
+    // This node is the likeliest to take the log over next.
+    shared.fleet().hear(mark);
     tailDelivered.cancel(false);
     shared.writers().remove(this);
     while (!pending.isEmpty()) {

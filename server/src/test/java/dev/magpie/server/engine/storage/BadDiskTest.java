@@ -390,6 +390,17 @@ class BadDiskTest extends StorageFixture {
   }
 
   @Test
+  void aMarkThatComesLateDoesNotMakeAStandbyForgetWhatItHasHeard() throws Exception {
+    DurableMark last = loseTheLastEntriesToTwoOldDisks(false);
+    Client standby = cluster.client();
+    standby.store.expectReads(LOG, last);
+    standby.store.expectReads(LOG, new DurableMark(last.writer(), 10, last.segment()));
+
+    assertThatThrownBy(standby.store.takeOver(LOG, 2)::join)
+        .hasMessageContaining("from 10 on may have been acknowledged");
+  }
+
+  @Test
   void aStandbyStopsTheLogIfTheTwoDisksHadRecordedNothing() throws Exception {
     DurableMark last = loseTheLastEntriesToTwoOldDisks(false);
     Client standby = cluster.client();

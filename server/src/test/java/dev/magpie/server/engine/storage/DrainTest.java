@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.contracts.cluster.Guidance;
 import dev.magpie.server.contracts.log.LogWriter;
+import dev.magpie.server.engine.storage.FaultyDocuments.Fate;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
 import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import dev.magpie.server.engine.storage.manifest.Segment;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -49,6 +51,32 @@ class DrainTest extends StorageFixture {
     for (String node : List.of("d", "e", "f")) {
       StorageCluster.await(() -> isHeldBy(node));
     }
+  }
+
+  /** The write that says that they have heard of the next segment is lost several times. */
+  @Test
+  void noTakeoverWaitsForNodesThatWereReleased() throws Exception {
+    cluster.add("d", "e");
+    cluster.start("a", "b", "c");
+    Client owner = cluster.client();
+    written.append(writeToThree(owner, 1), 10);
+    cluster.start("d", "e");
+    StorageCluster.await(
+        () -> Stream.of("d", "e").allMatch(node -> owner.store.health().of(node).isFit()));
+    AtomicInteger writes = new AtomicInteger();
+    owner.documents.writes =
+        name ->
+            name.equals("logs/" + LOG) && writes.incrementAndGet() > 1 && writes.get() < 100
+                ? Fate.LOST
+                : Fate.ANSWERED;
+
+    cluster.guidance = cluster.guidance.withDrainOf("a").withDrainOf("b");
+    Client next = cluster.client();
+    awaitReleased(next, "a", "b");
+    owner.close();
+    cluster.stop("a", "b");
+
+    assertThat(next.store.takeOver(LOG, 2).join().start()).isEqualTo(10);
   }
 
   @Test

@@ -21,14 +21,21 @@ abstract class FourCopiesFixture extends StorageFixture {
   @SuppressWarnings("NullAway.Init")
   LogWriter writer;
 
+  @SuppressWarnings("NullAway.Init")
+  Client own;
+
   @BeforeEach
-  void writeTenToFour() throws Exception {
+  void startFour() throws Exception {
     cluster.copies(() -> copies);
     cluster.add("e");
     cluster.start(FOUR);
-    Client own = cluster.client("a");
+    writeTenToFour(1);
+  }
+
+  void writeTenToFour(long epoch) throws Exception {
+    own = cluster.client("a");
     await(() -> Stream.of(FOUR).allMatch(node -> own.store.health().of(node).isFit()));
-    writer = own.takeOver(LOG, 1);
+    writer = own.takeOver(LOG, epoch);
     written.append(writer, 10);
     await(() -> own.manifest(LOG).untold().isEmpty());
     own.documents.out = true;

@@ -86,6 +86,45 @@ class FourCopiesTest extends FourCopiesFixture {
   }
 
   @Test
+  void aFourthThatWasAwaitedInAnEarlierTakeoverGetsItsTimeAgain() throws Exception {
+    Client next = cluster.client();
+    cluster.stop("a", "b");
+    cluster.start("a", "b");
+    next.to("d").reset(1);
+    next.takeOver(LOG, 2).close();
+    next.to("d").reset(cluster.node("d").port);
+    writeTenToFour(3);
+
+    acknowledgeTenWithoutC();
+    cluster.stop("a", "b");
+    cluster.node("a").rollBack();
+    cluster.node("b").rollBack();
+    cluster.start("a", "b", "c");
+    next.to("d").reset(1);
+
+    assertThatThrownBy(next.store.takeOver(LOG, 4)::join)
+        .hasMessageContaining("waiting for storage node d,");
+    assertTheLogGoesOnWithAllThatWasAcknowledged();
+  }
+
+  @Test
+  void theNodeThatGaveTheReceiptsAwaitsTheFourthBeyondItsTime() throws Exception {
+    acknowledgeTenWithoutCAndStopAll();
+    writer.close();
+    cluster.node("a").rollBack();
+    cluster.node("b").rollBack();
+    cluster.start("a", "b", "c");
+    own.documents.out = false;
+
+    for (int tries = 0; tries < 5; tries++) {
+      assertThatThrownBy(own.store.takeOver(LOG, 2)::join)
+          .hasMessageContaining("waiting for storage node");
+    }
+    cluster.start("d");
+    assertTheLogGoesOnWithAllThatWasAcknowledged();
+  }
+
+  @Test
   void theFourthIsAwaitedBeyondItsTimeIfTwoDisksAreKnownToBeBad() throws Exception {
     Client next = cluster.client();
     Histories histories = new Histories(next.documents);
@@ -167,14 +206,18 @@ class FourCopiesTest extends FourCopiesFixture {
     }
   }
 
-  /** No mark records those ten, and the disks of a and b have a snapshot from before them. */
   private void acknowledgeTenWithoutCAndStopAll() throws Exception {
+    acknowledgeTenWithoutC();
+    cluster.stop("a", "b", "d");
+  }
+
+  /** No mark records those ten, and the disks of a and b have a snapshot from before them. */
+  private void acknowledgeTenWithoutC() throws Exception {
     Stream.of(FOUR).forEach(node -> cluster.node(node).documents().out = true);
     cluster.stop("c");
     cluster.node("a").snapshot();
     cluster.node("b").snapshot();
     written.append(writer, 10);
-    cluster.stop("a", "b", "d");
   }
 
   private void setAsideTheStoreOf(String node) throws Exception {

@@ -9,6 +9,7 @@ import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
 import dev.magpie.server.engine.storage.StorageCluster.Node;
+import dev.magpie.server.engine.storage.fleet.FourthMemberWaits;
 import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import dev.magpie.server.engine.storage.manifest.LedgerIds;
 import dev.magpie.server.engine.storage.manifest.Segment;
@@ -61,7 +62,8 @@ class ReplacedNodeTest extends StorageFixture {
     stale.to("b").pause();
     // Without the new ledger that a takeover makes meanwhile, which would tell it of the change.
     Segment open = stale.manifest(LOG).segments().get(0);
-    assertThatThrownBy(stale.store.fleet().recover(open)::join)
+    assertThatThrownBy(
+            stale.store.fleet().recover(open, new FourthMemberWaits().begin(LOG, 2, 0))::join)
         .hasMessageContaining("waiting for storage node");
     stale.to("b").resume();
     assertThat(stale.takeOver(LOG, 2).start()).isEqualTo(20);

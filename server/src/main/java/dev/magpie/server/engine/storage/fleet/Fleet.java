@@ -1,6 +1,7 @@
 package dev.magpie.server.engine.storage.fleet;
 
 import dev.magpie.server.contracts.log.DurableMark;
+import dev.magpie.server.engine.storage.fleet.FourthMemberWaits.Attempt;
 import dev.magpie.server.engine.storage.manifest.History.Mark;
 import dev.magpie.server.engine.storage.manifest.Manifest;
 import dev.magpie.server.engine.storage.manifest.Manifests;
@@ -134,13 +135,13 @@ public interface Fleet extends AutoCloseable {
    * Stops the segment's writer, and gives an index at which the segment may be closed: all below it
    * is durable, and the writer will never be told that of an entry from it on.
    */
-  CompletableFuture<End> recover(Segment open);
+  CompletableFuture<End> recover(Segment open, Attempt attempt);
 
   /** The same for a takeover, which fails if the bookies know of later segments. */
   default CompletableFuture<End> recover(
-      String log, Manifest manifest, Manifests manifests, Health health) {
+      String log, Manifest manifest, Manifests manifests, Health health, Attempt attempt) {
     Segment open = manifest.open();
-    return open == null ? CompletableFuture.completedFuture(End.at(0)) : recover(open);
+    return open == null ? CompletableFuture.completedFuture(End.at(0)) : recover(open, attempt);
   }
 
   /**
@@ -166,7 +167,7 @@ public interface Fleet extends AutoCloseable {
     return CompletableFuture.completedFuture(Map.of());
   }
 
-  /** Tells it how far a writer on another node has called its log durable. */
+  /** Tells it how far a writer has called its log durable. */
   default void hear(DurableMark mark) {}
 
   @Override

@@ -14,6 +14,7 @@ import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
+import dev.magpie.server.engine.storage.fleet.FourthMemberWaits.Attempt;
 import dev.magpie.server.engine.storage.manifest.Histories;
 import dev.magpie.server.engine.storage.manifest.History.Mark;
 import dev.magpie.server.engine.storage.manifest.LedgerIds;
@@ -29,7 +30,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -42,12 +42,7 @@ public final class OwnFleet implements Fleet {
 
   private static final int TOMBSTONES_AT_ONCE = 64;
 
-  // For a fourth member that starts later than the others. Two bad disks are outvoted only with it.
-  private static final long GRACE_MS = 5000;
   private static final long TELLING_MS = 2000;
-
-  /** Since when takeovers have been waiting for one run of a bookie. */
-  private record Absence(long run, long sinceMs) {}
 
   private record Sites(ClusterView view, List<Site> sites) {}
 
@@ -58,7 +53,6 @@ public final class OwnFleet implements Fleet {
   private final LedgerIds ids;
   private final WriteOffs writeOffs;
   private final Loop loop;
-  private final Map<String, Absence> absences = new ConcurrentHashMap<>();
   // They are asked for ten times a second, and a crowd is long to go through.
   private volatile @Nullable Sites lastSites;
   private volatile @Nullable Witnesses witnesses;
@@ -212,22 +206,22 @@ public final class OwnFleet implements Fleet {
   }
 
   @Override
-  public CompletableFuture<End> recover(Segment open) {
-    return recover(open, (node, knows) -> completedFuture(knows));
+  public CompletableFuture<End> recover(Segment open, Attempt attempt) {
+    return recover(open, attempt, (node, knows) -> completedFuture(knows));
   }
 
   @Override
   public CompletableFuture<End> recover(
-      String log, Manifest manifest, Manifests manifests, Health health) {
+      String log, Manifest manifest, Manifests manifests, Health health, Attempt attempt) {
     if (witnesses == null) {
-      return Fleet.super.recover(log, manifest, manifests, health);
+      return Fleet.super.recover(log, manifest, manifests, health, attempt);
     }
     Segment open = manifest.open();
     TailSurvey tails = new TailSurvey(this, manifests, health, loop, log, manifest);
     CompletableFuture<End> recovered =
         open == null
             ? tails.awaitAllButOneMachine().thenApply(heard -> End.at(0))
-            : recover(open, tails::weigh);
+            : recover(open, attempt, tails::weigh);
     CompletableFuture<End> end =
         recovered.thenCompose(found -> finishTelling(log, manifest).thenApply(told -> found));
     // Also after a failure: the ledger of a segment that stayed empty may be deleted by now.
@@ -252,10 +246,12 @@ public final class OwnFleet implements Fleet {
                     : told);
   }
 
-  private CompletableFuture<End> recover(Segment open, Recovery.Credibility credibility) {
+  private CompletableFuture<End> recover(
+      Segment open, Attempt attempt, Recovery.Credibility credibility) {
     Witnesses heeded = witnesses;
     CompletableFuture<End> found =
-        ids.learnRunsBefore(open.ledger()).thenCompose(unused -> findEnd(open, credibility));
+        ids.learnRunsBefore(open.ledger())
+            .thenCompose(unused -> findEnd(open, attempt, credibility));
     if (heeded == null) {
       return found;
     }
@@ -269,7 +265,8 @@ public final class OwnFleet implements Fleet {
                 .review(open, end)
                 .exceptionallyCompose(
                     failure ->
-                        findEnd(open, wary).thenCompose(again -> heeded.review(open, again))));
+                        findEnd(open, attempt, wary)
+                            .thenCompose(again -> heeded.review(open, again))));
   }
 
   @Override
@@ -367,21 +364,25 @@ public final class OwnFleet implements Fleet {
     bookies.close();
   }
 
-  private CompletableFuture<End> findEnd(Segment open, Recovery.Credibility credibility) {
+  private CompletableFuture<End> findEnd(
+      Segment open, Attempt attempt, Recovery.Credibility credibility) {
     // The write-offs cost a read, and matter only if somebody does not answer.
-    return findEnd(open, credibility, WriteOffs.Listing.NONE)
+    return findEnd(open, attempt, credibility, WriteOffs.Listing.NONE)
         .exceptionallyCompose(
             failure ->
                 notAwaited()
                     .thenCompose(
                         listing ->
                             open.members().stream().anyMatch(m -> listing.covers(m, open.ledger()))
-                                ? findEnd(open, credibility, listing)
+                                ? findEnd(open, attempt, credibility, listing)
                                 : failedFuture(failure)));
   }
 
   private CompletableFuture<End> findEnd(
-      Segment open, Recovery.Credibility credibility, WriteOffs.Listing notAwaited) {
+      Segment open,
+      Attempt attempt,
+      Recovery.Credibility credibility,
+      WriteOffs.Listing notAwaited) {
     Witnesses heeded = witnesses;
     Map<String, CompletableFuture<Boolean>> inStep = new HashMap<>();
     for (String node : open.members()) {
@@ -395,16 +396,7 @@ public final class OwnFleet implements Fleet {
                         yes && knows != Knows.HAS_IT
                             ? credibility.weigh(node, knows)
                             : completedFuture(yes ? knows : Knows.NO_ANSWER));
-    return new Recovery(bookies, loop, open, notAwaited, ifInStep, this::hasHadItsTime).run();
-  }
-
-  private boolean hasHadItsTime(String node) {
-    Absence absence =
-        absences.merge(
-            node,
-            new Absence(ids.runOf(node), loop.nowMs()),
-            (old, now) -> old.run() == now.run() ? old : now);
-    return loop.nowMs() - absence.sinceMs() >= GRACE_MS;
+    return new Recovery(bookies, loop, open, notAwaited, ifInStep, attempt).run();
   }
 
   private CompletableFuture<WriteOffs.Listing> notAwaited() {

@@ -9,6 +9,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.engine.storage.fleet.Bookies.Answer;
 import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
 import dev.magpie.server.engine.storage.fleet.Fleet.End;
+import dev.magpie.server.engine.storage.fleet.FourthMemberWaits.Attempt;
 import dev.magpie.server.engine.storage.manifest.Segment;
 import dev.magpie.server.engine.storage.manifest.WriteOffs;
 import java.util.ArrayList;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ final class Recovery {
   private final Segment segment;
   private final WriteOffs.Listing writeOffs;
   private final Credibility credibility;
-  private final Predicate<String> hasHadItsTime;
+  private final Attempt attempt;
   private final int quorum;
   // Every entry up to this one is durable, on the word of a later entry.
   private final AtomicLong confirmed = new AtomicLong(-1);
@@ -64,18 +64,16 @@ final class Recovery {
   // The entries whose versions tie, although one of them may have been acknowledged.
   private final Set<Long> undecided = ConcurrentHashMap.newKeySet();
   private volatile @Nullable LedgerEntry lastKept;
+  private volatile long lastDenialMs;
 
-  /**
-   * @param hasHadItsTime whether a fourth member has been awaited for long enough after a restart
-   */
   Recovery(
       Bookies bookies,
       Loop loop,
       Segment segment,
       WriteOffs.Listing writeOffs,
       Credibility credibility,
-      Predicate<String> hasHadItsTime) {
-    this.hasHadItsTime = hasHadItsTime;
+      Attempt attempt) {
+    this.attempt = attempt;
     this.credibility = credibility;
     this.bookies = bookies;
     this.loop = loop;
@@ -205,6 +203,7 @@ final class Recovery {
                   tails.get(node),
                   (knows, tail) -> {
                     if (knows != Knows.NO_ANSWER && tail.knows() != Knows.NO_ANSWER) {
+                      lastDenialMs = loop.nowMs();
                       lacking.put(node, knows);
                     }
                   }));
@@ -299,7 +298,7 @@ final class Recovery {
             .count();
     return segment.hasSpare()
         && silent.size() == 1
-        && (doubtful < 2 || hasHadItsTime.test(silent.get(0)));
+        && (doubtful < 2 || attempt.hasHadItsTime(segment, silent.get(0), lastDenialMs));
   }
 
   private CompletableFuture<Void> copy(LedgerEntry entry) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -45,7 +46,7 @@ public final class Witnesses {
 
   private final OwnFleet fleet;
   private final Histories histories;
-  // By log number, the last word of a writer on another node.
+  // By log number, the furthest word of a writer, on this node or another.
   private final Map<Integer, DurableMark> heard = new ConcurrentHashMap<>();
 
   Witnesses(OwnFleet fleet, Histories histories) {
@@ -96,7 +97,11 @@ public final class Witnesses {
   }
 
   void hear(DurableMark mark) {
-    heard.put(LedgerIds.logNumberOf(mark.segment()), mark);
+    heard.merge(
+        LedgerIds.logNumberOf(mark.segment()),
+        mark,
+        BinaryOperator.maxBy(
+            Comparator.comparingLong(DurableMark::segment).thenComparingLong(DurableMark::end)));
   }
 
   /**
