@@ -31,3 +31,15 @@ The nodes' own messages, ZooKeeper's sessions and the voters' links are now clos
 The tester's aimed run then lost nothing in six resumes. It had lost batches in one of three, so that is weak evidence.
 
 `NettyPeersTest.theAnswerToAnotherRequestWithTheSameNumberIsNotBelieved`.
+
+## With a real resume
+
+[The check that replaced this fix](forgotten-bytes.md) was later tried on five real nodes with four copies and five voters. All others were paused. CRIU 4.2.1 saved a node that owned no log, with its sockets, and it forwarded three batches.
+Then it was put back, forwarded four others of the same size, and the rest woke. TCP timestamps were off.
+
+| Build | Resumes | Outcome |
+|---|---|---|
+| `Transcript.verify` checks nothing | 4 | 12 of 3,876 events with a receipt were in no replay. Twice the resumed node stopped. In an earlier run it stopped because it took another answer for a heartbeat's. |
+| Unchanged | 6 | All 4,360 were kept, all 24 new batches got receipts, and no node stopped. |
+
+No hypervisor, vmclock or TLS was used, and nothing was aimed at the voters' sessions.

@@ -1,6 +1,6 @@
 # A bookie that was put back with its memory denied entries that it had taken
 
-Status: fixed with four copies, the default on five or more machines; open with three.
+Status: fixed where a receipt takes three copies, which is [now the default on most clusters of four or more machines](resumes-by-deployment.md); open where it takes two.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -56,4 +56,4 @@ The forgotten fence is treated with [the writer](bug-resumed-writer.md#why-no-fi
 ## With four copies
 
 The proof above is about three machines, and stands for three copies, as does the test that is expected to fail. [Four copies](four-copies.md) end the bug, and `TwoVersionsTest.aResumedMemberCannotDenyAnEntry` tells the same story with them.
-So the deployment that removes it is storage on five or more machines that do not lie in exactly three zones, or `copies = 4` on four or more.
+In 0.4.0, the deployment that removed it was storage on five or more machines that do not lie in exactly three zones, or `copies = 4` on four or more.

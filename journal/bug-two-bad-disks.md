@@ -1,6 +1,6 @@
 # Two disks that go back together lose events without a sign
 
-Status: fixed with four copies, the default on five or more machines; open with three.
+Status: fixed where a receipt takes three copies, which is [now the default on most clusters of four or more machines](resumes-by-deployment.md); open where it takes two.
 
 Found by the authors, who had described it as a limit. The checks from outside of commit d1b29dd counted it as a bug.
 
@@ -54,4 +54,17 @@ Someone else read it, and found no way for one bad disk to make a log wait for a
 ## With four copies
 
 The proof above is about three machines, and stands for three copies, as does the test that is expected to fail. [Four copies](four-copies.md) end the bug, and `FourCopiesTest.twoOldDisksLoseNothingThoughTheLastCopyStartsLate` tells the same story with them. It holds if all four members answer within five seconds of the takeover's first try. If the one with the entries stays away, the other three are as after a plain power cut, which must not need an operator.
-So the deployment that removes it is storage on five or more machines that do not lie in exactly three zones, or `copies = 4` on four or more.
+In 0.4.0, the deployment that removed it was storage on five or more machines that do not lie in exactly three zones, or `copies = 4` on four or more.
+
+## The silence
+
+Four machines now keep four copies too, and five in three zones [need all three](resumes-by-deployment.md). In the latter a takeover waits for the third member without a limit.
+The node that gave the receipts [is a witness too](bug-fourth-member-not-awaited.md), if it survives and takes the log over again.
+
+So the loss is silent only with two of three, or with a fourth member that is silent for five seconds, and only if neither a mark nor the next owner knows of the entries. These could still break the silence, and were not built:
+
+| Witness | What it would give |
+|---|---|
+| The fourth member, when it returns | An entry beyond the segment's end that calls an earlier such entry durable proves the loss. It comes after the window is published, and misses the last entry. The manifest would have to say that a takeover closed the segment, since a roll-over leaves such entries too. |
+| The other standbys, or the old owner if another takes over | What the next owner's own knowledge gives today. None survives a power cut of all. |
+| Senders that show their last receipt again | The only witness of the run in the proof. It needs a new field in every client, and no exporter has one. |

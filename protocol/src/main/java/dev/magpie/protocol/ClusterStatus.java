@@ -60,8 +60,10 @@ public record ClusterStatus(
           "4 copies, receipts at 3: logs go on without one machine, also after a restart of all,"
               + " and outvote one that is resumed from a snapshot";
       case 3 ->
-          "3 copies, receipts at 2: after a restart, logs may wait for an absent machine, and none"
-              + " may be resumed from a snapshot. Four copies, on five or more machines, have neither limit";
+          "3 copies: after a restart, logs may wait for an absent machine. Receipts are at 2, and no"
+              + " machine may be resumed from a snapshot, unless the default puts them at 3, as on"
+              + " five machines spread over three zones";
+      case 2 -> "2 copies, receipts at 2: logs wait while either node is down";
       default -> "1 copy: a lost disk loses events";
     };
   }

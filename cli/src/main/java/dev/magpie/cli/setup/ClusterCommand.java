@@ -211,7 +211,7 @@ public final class ClusterCommand {
       requireSameDuration("--partial-after", settings.partialAfterMs());
       requireSameDuration("--retention", settings.retentionMs());
       if (given("--nodes") != null) {
-        if (nodes < cluster.nodes().size() || config.copies() == 1) {
+        if (nodes < cluster.nodes().size() || config.copies() == 1 || config.copies() == 2) {
           requireSame("--nodes", cluster.nodes().size());
         }
         while (cluster.nodes().size() < nodes) {
@@ -246,7 +246,7 @@ public final class ClusterCommand {
     private void warn(LocalCluster cluster) {
       if (cluster.nodes().get(0).config().copies() == 1) {
         say(
-            "Warning: with fewer than 3 nodes there is one copy of everything. A receipt then"
+            "Warning: this cluster has one copy of everything. A receipt then"
                 + " means one disk, and losing it loses saved events.");
       } else {
         say("Each node counts as a machine of its own, though all copies lie on this one.");

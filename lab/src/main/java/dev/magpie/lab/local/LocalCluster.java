@@ -161,7 +161,7 @@ public final class LocalCluster {
 
   /**
    * Writes the configurations and starts nothing. The nodes' URLs have consecutive ports, and their
-   * other ports follow. The first nodes are the voters. Fewer than three nodes keep one copy.
+   * other ports follow. The first nodes are the voters. Fewer than three nodes keep one copy each.
    */
   public static LocalCluster create(
       Path dir, int nodes, int seats, int basePort, ClusterSettings settings) throws IOException {
@@ -184,7 +184,7 @@ public final class LocalCluster {
     List<Endpoint> voters = votersOf(basePort, nodes, seats);
     LocalCluster cluster = new LocalCluster(Files.createDirectories(dir));
     for (Endpoint self : all) {
-      cluster.add(self, voters, nodes < 3 ? 1 : Copies.AUTO, settings);
+      cluster.add(self, voters, nodes < 3 ? nodes : Copies.AUTO, settings);
     }
     return cluster;
   }

@@ -260,8 +260,9 @@ public record HostList(Path installDir, Path configDir, List<Node> nodes) {
   /** On how many machines these nodes will store each event. */
   public int copies() {
     return Copies.among(
-        nodes.stream().map(node -> node.config().member()).toList(),
-        nodes.get(0).config().copies());
+            nodes.stream().map(node -> node.config().member()).toList(),
+            nodes.get(0).config().copies())
+        .copies();
   }
 
   private void requireEveryRole() {

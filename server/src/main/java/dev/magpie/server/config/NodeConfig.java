@@ -75,8 +75,8 @@ public record NodeConfig(
             + " `magpie secrets` makes the files, or on a network that you trust set insecure = true");
     checkMetadata(self, roles, voters);
     require(
-        Set.of(Copies.AUTO, 1, 3, 4).contains(copies),
-        "storage.copies must be \"auto\", 3 or 4, or 1 for a single node");
+        Set.of(Copies.AUTO, 1, 3, 4).contains(copies) || (copies == 2 && voters.size() == 1),
+        "storage.copies must be \"auto\", 3 or 4, or 1 for a single node, or 2 for two nodes with one voter");
     require(copies != 1 || voters.size() <= 1, "storage.copies = 1 is only for a single node");
     require(maxStoredBytes > 0, "storage.max_bytes must be more than zero");
     require(replaceAfterMs > 0, "storage.replace_after must be more than zero");

@@ -5,7 +5,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Copies;
-import dev.magpie.server.contracts.cluster.Directory;
+import dev.magpie.server.contracts.cluster.Copies.Choice;
 import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.storage.LedgerLogStore;
@@ -20,7 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +49,11 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
   static Storage open(NodeConfig config, Metadata metadata, StorageFolder folder)
       throws IOException {
     List<String> names = Context.logsOf(config.settings().layout());
+    Supplier<Choice> choice = choiceIn(metadata, config.copies());
     LogSettings settings =
         new LogSettings(
-            copiesIn(metadata.directory(), config.copies()),
+            () -> choice.get().copies(),
+            () -> choice.get().allThree(),
             LogSettings.SEGMENT_BYTES,
             log -> segmentAge(config, log),
             log -> Placement.heirOf(log, metadata.directory().view(), names));
@@ -66,17 +68,18 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
   }
 
   /** Every writer asks at every tick, and a crowd is long to go through. */
-  private static IntSupplier copiesIn(Directory directory, int setting) {
-    record Known(ClusterView view, int copies) {}
+  private static Supplier<Choice> choiceIn(Metadata metadata, int setting) {
+    record Known(ClusterView view, int format, Choice choice) {}
     AtomicReference<@Nullable Known> last = new AtomicReference<>();
     return () -> {
-      ClusterView view = directory.view();
+      ClusterView view = metadata.directory().view();
+      int format = metadata.format();
       Known known = last.get();
-      if (known == null || !known.view().equals(view)) {
-        known = new Known(view, Copies.in(view, setting));
+      if (known == null || known.format() != format || !known.view().equals(view)) {
+        known = new Known(view, format, Copies.in(view, setting, format));
         last.set(known);
       }
-      return known.copies();
+      return known.choice();
     };
   }
 

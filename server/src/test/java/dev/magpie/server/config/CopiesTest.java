@@ -14,9 +14,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CopiesTest {
   @ParameterizedTest
-  @CsvSource({"4, 4, 1, 3", "5, 5, 1, 4", "8, 4, 1, 3", "6, 6, 2, 4", "6, 6, 3, 3", "8, 8, 4, 4"})
-  void theDefaultIsFourOnFiveMachinesUnlessTheyLieInThreeZones(
-      int nodes, int machines, int zones, int copies) {
+  @CsvSource({
+    "3, 3, 1, 3, false",
+    "4, 4, 1, 4, false",
+    "5, 5, 1, 4, false",
+    "8, 3, 1, 3, false",
+    "8, 4, 1, 4, false",
+    "6, 6, 2, 4, false",
+    "3, 3, 3, 3, false",
+    "4, 4, 3, 3, false",
+    "6, 3, 3, 3, false",
+    "5, 5, 3, 3, true",
+    "6, 6, 3, 3, true",
+    "8, 8, 4, 4, false"
+  })
+  void aReceiptTakesThreeCopiesWhereverTheLogsCanThenDoWithoutAMachineOrOneOfThreeZones(
+      int nodes, int machines, int zones, int copies, boolean allThree) {
     List<Member> members =
         IntStream.range(0, nodes)
             .mapToObj(
@@ -32,7 +45,7 @@ class CopiesTest {
                         Availability.READY))
             .toList();
 
-    assertThat(Copies.among(members, Copies.AUTO)).isEqualTo(copies);
-    assertThat(Copies.among(members, 3)).isEqualTo(3);
+    assertThat(Copies.among(members, Copies.AUTO)).isEqualTo(new Copies.Choice(copies, allThree));
+    assertThat(Copies.among(members, 3)).isEqualTo(new Copies.Choice(3, false));
   }
 }

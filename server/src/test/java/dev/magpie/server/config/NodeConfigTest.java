@@ -116,7 +116,8 @@ class NodeConfigTest {
           host = 'magpie_1'; insecure = true | cannot be part of a URL
           host = '1:2:3'; insecure = true   | cannot be part of a URL
           zookeeper = 'a:2181/x'            | `magpie migrate`
-          storage.copies = 2                | storage.copies must be "auto", 3 or 4
+          storage.copies = 5                | storage.copies must be "auto", 3 or 4
+          storage.copies = 2; voters = [{id='a', host='a'}, {id='b', host='b'}, {id='c', host='c'}] | 2 for two nodes with one voter
           storage.max_bytes = 'lots'        | storage.max_bytes: 'lots' is not a size
           voters = [{id = 'n1'}]            | voters[0].host is missing
           voters = []                       | 1, 3 or 5 voters

@@ -48,6 +48,7 @@ final class LogChecker {
   BiConsumer<String, Life> onSecondCopy = (log, writer) -> {};
 
   private final int quorum;
+  private final boolean allThree;
   private final Scheduler scheduler;
   private final Model model;
   private final Map<String, Host> hosts = new HashMap<>();
@@ -60,8 +61,9 @@ final class LogChecker {
       Model model,
       List<Host> hosts,
       SimulatedDocuments documents,
-      int copies) {
-    this.quorum = copies == 4 ? 3 : 2;
+      StoragePlan plan) {
+    this.quorum = plan.copies() == 4 ? 3 : 2;
+    this.allThree = plan.allThree();
     this.scheduler = scheduler;
     this.model = model;
     hosts.forEach(host -> this.hosts.put(host.id, host));
@@ -115,6 +117,10 @@ final class LogChecker {
     } else {
       check(index == log.committed.size(), () -> name + " has a gap before " + index);
       commit(name, log.manifest, entry);
+      Segment open = Objects.requireNonNull(log.manifest.open());
+      check(
+          !allThree || holdersOf(open.ledger(), open.entryOf(index)).size() == 3,
+          () -> "entry " + index + " of " + name + " is acknowledged without all three copies");
     }
   }
 

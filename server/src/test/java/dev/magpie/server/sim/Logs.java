@@ -75,7 +75,7 @@ final class Logs {
     down = new Spell(scheduler);
     flaky = new Spell(scheduler);
     documents = new SimulatedDocuments(scheduler, world.metadata);
-    checker = new LogChecker(scheduler, world.model, hosts, documents, plan.copies());
+    checker = new LogChecker(scheduler, world.model, hosts, documents, plan);
     Duration replaceAfter = Duration.ofMillis(plan.replaceAfterMs());
     machines =
         hosts.stream()
@@ -149,7 +149,7 @@ final class Logs {
             fleet,
             new Health(fleet, life.newStorageLoop(), random),
             seen,
-            new LogSettings(plan::copies, plan.segmentBytes(), log -> age, heir),
+            new LogSettings(plan::copies, plan::allThree, plan.segmentBytes(), log -> age, heir),
             loop,
             () -> {});
     if (life.host.member.has(Role.STORAGE)) {

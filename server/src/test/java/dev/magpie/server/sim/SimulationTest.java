@@ -27,6 +27,14 @@ class SimulationTest {
 
   @Test
   @Tag("slow")
+  void seedsWhoseReceiptsNeedAllThreeCopiesKeepEveryPromise() {
+    Seeds seeds =
+        Seeds.run(StoragePlan.ALL_THREE_FROM, 100, Runtime.getRuntime().availableProcessors());
+    assertThat(seeds.failures()).as("replay one with scripts/simulate SEED").isEmpty();
+  }
+
+  @Test
+  @Tag("slow")
   void theSameSeedGivesTheSameRunAndAnotherSeedAnother() {
     Seeds.silenceNodes();
     Set<Long> traces = new HashSet<>();

@@ -26,7 +26,7 @@ final class SafeToStop {
         .filter(node -> node.id().equals(status.node()))
         .flatMap(self -> self.roles().stream())
         .filter(
-            role -> (role.equals("storage") && status.copies() == 1) || !anotherHas(role, status))
+            role -> (role.equals("storage") && status.copies() < 3) || !anotherHas(role, status))
         .findFirst()
         .map(role -> "no other node can stand in for its role " + role);
   }

@@ -2,18 +2,17 @@ package dev.magpie.server.engine.storage;
 
 import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.engine.storage.fleet.Bookies.Extent;
-import dev.magpie.server.engine.storage.manifest.Segment;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Asks a ledger's members whether its log has gone further than its writer remembers. Belongs to
- * the store's loop.
+ * Asks a ledger's members whether its log has gone further than its writer remembers, or another
+ * way. Belongs to the store's loop.
  *
- * <p>Before an entry was acknowledged, three of four members had synced it, or the tail that leads
- * to its segment. Two of those are among any three that answer, and only one can have gone back
- * with the writer. Three members have no such spare, so all that seem to be up get some time.
+ * <p>It needs all members but one. If a receipt takes three copies, two of those have each
+ * acknowledged entry, and only one can have gone back with the writer. If it takes two there is no
+ * such spare, so all that seem to be up get some time.
  */
 final class EndCheck {
   private static final long THIRD_ANSWER_MS = 200;
@@ -22,6 +21,7 @@ final class EndCheck {
   private final String log;
   private final LedgerWriter ledger;
   private final long newestLedger;
+  private final int needed;
   private final Set<String> awaited;
   private final Set<String> silent = new TreeSet<>();
   private final CompletableFuture<Boolean> verdict = new CompletableFuture<>();
@@ -36,6 +36,7 @@ final class EndCheck {
     this.log = log;
     this.ledger = ledger;
     this.newestLedger = newestLedger;
+    this.needed = ledger.neededToClose();
     this.awaited = new TreeSet<>(ledger.members());
   }
 
@@ -46,40 +47,61 @@ final class EndCheck {
           .loop()
           .after(
               shared.fleet().bookies().extent(node, log, ledger.ledger()),
-              extent -> {
-                count(extent);
-                heardFrom(node);
-              },
-              failure -> {
-                silent.add(node);
-                heardFrom(node);
-              });
+              extent -> weigh(node, extent),
+              failure -> missed(node));
     }
     return verdict;
   }
 
-  private void count(Extent extent) {
+  /**
+   * Whether all members have agreed, or three. One of three would know of a later segment, since
+   * all but one were told of it, and only one can have gone back.
+   */
+  boolean isConclusive() {
+    return agreeing >= Math.min(3, ledger.members().size());
+  }
+
+  private void weigh(String node, Extent extent) {
     if (extent.entries() > ledger.added()) {
       verdict.complete(false);
     } else if (extent.openLedger() > newestLedger) {
       // One alone may have a disk from a copy of the cluster.
       knowingLaterSegments++;
+      heardFrom(node);
     } else {
-      agreeing++;
+      shared
+          .loop()
+          .after(
+              ledger.isOwnVersion(node, extent.entries()),
+              same -> compared(node, same),
+              failure -> missed(node));
     }
+  }
+
+  private void compared(String node, boolean same) {
+    if (same) {
+      agreeing++;
+      heardFrom(node);
+    } else {
+      verdict.complete(false);
+    }
+  }
+
+  private void missed(String node) {
+    silent.add(node);
+    heardFrom(node);
   }
 
   private void heardFrom(String node) {
     awaited.remove(node);
-    int members = ledger.members().size();
-    if (knowingLaterSegments > members - ledger.quorum()) {
+    if (knowingLaterSegments > ledger.members().size() - needed) {
       verdict.complete(false);
-    } else if (agreeing < ledger.quorum()) {
+    } else if (agreeing < needed) {
       if (awaited.isEmpty()) {
         verdict.completeExceptionally(
             new LogException("waiting for storage node " + String.join(" or ", silent)));
       }
-    } else if (Segment.hasSpare(members)
+    } else if (ledger.outvotesAResume()
         || awaited.stream().noneMatch(other -> shared.health().of(other).isUp())) {
       verdict.complete(true);
     } else {

@@ -37,20 +37,22 @@ final class LedgerOpener {
       // The first has no vote between two versions of an entry.
       members.sort(Comparator.comparing(node -> !fleet.isOnThisMachine(node)));
     }
-    String obstacle = health.obstacle(members, copies);
+    int quorum = settings.quorumOf(copies);
+    String obstacle = health.obstacle(members, copies, quorum);
     if (obstacle != null) {
       return LogException.failed(obstacle);
     }
     return fleet
         .create(log, members, rollOver)
         .thenComposeAsync(
-            id -> await(new LedgerWriter(log, id, members, fleet, health, loop)), loop);
+            id -> await(new LedgerWriter(log, id, members, quorum, fleet, health, loop)), loop);
   }
 
   /** Whether a new ledger would be better off than this one. */
   boolean canImprove(LedgerWriter ledger) {
     int copies = settings.copies();
-    boolean resize = ledger.members().size() != copies;
+    int quorum = settings.quorumOf(copies);
+    boolean resize = ledger.members().size() != copies || ledger.quorum() != quorum;
     if (!resize && ledger.fitMembers() == copies) {
       return health.canSpread(ledger.members());
     }
@@ -59,7 +61,7 @@ final class LedgerOpener {
     return ledger.hasRestartedMember()
         || ledger.liveMembers() < ledger.quorum()
         || fit > ledger.fitMembers()
-        || (resize && fit >= Segment.quorumOf(copies));
+        || (resize && fit >= quorum);
   }
 
   private CompletableFuture<LedgerWriter> await(LedgerWriter ledger) {

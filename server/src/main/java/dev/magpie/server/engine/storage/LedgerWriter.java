@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.engine.storage.fleet.Bookies;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>If the writer's machine is resumed from a snapshot, the writer uses ids again, and a member on
  * that machine has forgotten them too. Four members outvote it. Among three, it is sent an entry
  * only once another member has synced it, since only a member elsewhere can refuse the new bytes.
+ * If a receipt needs all three, one such member is sent each entry first, so that no two can hold
+ * different versions.
  */
 final class LedgerWriter {
   private static final int IN_FLIGHT_BYTES = 4 << 20;
@@ -49,7 +52,7 @@ final class LedgerWriter {
   private static final class Copy {
     final String node;
     final Health.State health;
-    // It is one of three, and on the writer's machine, and another member is not.
+    // It is sent an entry only once a member that comes first has synced it.
     final boolean comesSecond;
     final Set<Long> syncedOutOfOrder = new HashSet<>();
     long synced;
@@ -107,7 +110,7 @@ final class LedgerWriter {
   private Runnable onChange = () -> {};
   private long added;
   private long addedAtLastTick;
-  // A member on another machine has synced the entries below this. The marker needs none.
+  // A member that comes first has synced the entries below this. The marker needs none.
   private long syncedElsewhere = 1;
   private LedgerEntry last;
   private int durableChecksum;
@@ -118,21 +121,31 @@ final class LedgerWriter {
 
   /** Begins with the marker. */
   LedgerWriter(
-      String log, long ledger, List<String> members, Fleet fleet, Health health, Loop loop) {
+      String log,
+      long ledger,
+      List<String> members,
+      int quorum,
+      Fleet fleet,
+      Health health,
+      Loop loop) {
     this.ledger = ledger;
     this.bookies = fleet.bookies();
     this.health = health;
     this.loop = loop;
     this.createdMs = loop.nowMs();
-    List<String> here = members.stream().filter(fleet::isOnThisMachine).toList();
-    boolean holdBack = here.size() < members.size() && !Segment.hasSpare(members.size());
+    List<String> first =
+        members.stream()
+            .filter(node -> !fleet.isOnThisMachine(node))
+            .limit(quorum == members.size() ? 1 : members.size())
+            .toList();
+    boolean holdBack = !first.isEmpty() && !Segment.hasSpare(members.size());
     this.copies =
         members.stream()
-            .map(node -> new Copy(node, health.of(node), holdBack && here.contains(node)))
+            .map(node -> new Copy(node, health.of(node), holdBack && !first.contains(node)))
             .toList();
     verify(Set.copyOf(members).size() == members.size(), "one node would count as two copies");
     this.members = List.copyOf(members);
-    this.quorum = Segment.quorumOf(members.size());
+    this.quorum = quorum;
     this.alwaysSpent = isSpent();
     byte[] name = log.getBytes(UTF_8);
     this.marker = LedgerEntry.of(ledger, 0, -1, name.length, name);
@@ -150,6 +163,16 @@ final class LedgerWriter {
 
   int quorum() {
     return quorum;
+  }
+
+  /** How many members must be heard, and told, before its segment is closed. */
+  int neededToClose() {
+    return Segment.quorumOf(copies.size());
+  }
+
+  /** Whether two of those have each acknowledged entry. */
+  boolean outvotesAResume() {
+    return quorum == 3;
   }
 
   /** What a segment that ends with the durable entries is closed with. */
@@ -176,7 +199,8 @@ final class LedgerWriter {
 
   /**
    * Tells the members that are up that the segment may be closed, so that they refuse this writer
-   * if it forgets that. Completes when they have answered, or once three of four have taken note.
+   * if it forgets that. Completes when they have answered, or once all but one have taken note if
+   * it {@link #outvotesAResume}.
    */
   CompletableFuture<Void> announceRollOver() {
     rollOvers++;
@@ -185,11 +209,11 @@ final class LedgerWriter {
             .filter(copy -> copy.health.isUp())
             .map(copy -> send(copy, LedgerEntry.announcement(ledger)))
             .toList();
-    if (!Segment.hasSpare(copies.size())) {
+    if (!outvotesAResume()) {
       return Futures.all(answers);
     }
     CompletableFuture<Void> noted = new CompletableFuture<>();
-    AtomicInteger lacking = new AtomicInteger(quorum);
+    AtomicInteger lacking = new AtomicInteger(neededToClose());
     for (CompletableFuture<Added> answer : answers) {
       answer.thenAccept(
           added -> {
@@ -321,6 +345,42 @@ final class LedgerWriter {
     return count(copy -> synced.getOrDefault(copy.node, 0L) > copy.sentBelow) > 0;
   }
 
+  /**
+   * Whether a member's entries below this id are those of this writer, as far as they are not
+   * durable. Fails if the member does not show them.
+   */
+  CompletableFuture<Boolean> isOwnVersion(String node, long below) {
+    CompletableFuture<Boolean> same = new CompletableFuture<>();
+    flushed().thenRun(() -> same.complete(true));
+    compare(copies.get(members.indexOf(node)), 0, below, same);
+    return same;
+  }
+
+  private void compare(Copy copy, long compared, long below, CompletableFuture<Boolean> same) {
+    long from = Math.max(compared, Math.max(durable, copy.synced));
+    if (from >= below) {
+      same.complete(true);
+      return;
+    }
+    List<Integer> own =
+        kept.subMap(from, below).values().stream().map(LedgerEntry::checksum).toList();
+    loop.after(
+        bookies.read(copy.node, ledger, from, below),
+        row -> {
+          if (row.isEmpty()) {
+            same.completeExceptionally(new LogException(copy.node + " does not answer"));
+          } else if (row.stream()
+              .map(LedgerEntry::checksum)
+              .toList()
+              .equals(own.subList(0, row.size()))) {
+            compare(copy, from + row.size(), below, same);
+          } else {
+            same.complete(false);
+          }
+        },
+        same::completeExceptionally);
+  }
+
   /** The members that have not got all that was added. */
   List<String> laggards() {
     return copies.stream().filter(copy -> copy.synced < added).map(copy -> copy.node).toList();
@@ -350,6 +410,8 @@ final class LedgerWriter {
       copy.health.noteAwaited(copy.isLive() ? copy.ticksAwaited * Writers.TICK_MS : 0);
       health.use(copy.node);
       copy.dropped |= copy.health.refuses(ledger);
+      // One that has never heard of the ledger cannot tell for how long it was out of touch.
+      copy.dropped |= copy.synced == 0 && loop.nowMs() - createdMs > Bookies.OUT_OF_TOUCH_MS;
       if (copy.failed && copy.entriesInFlight == 0) {
         copy.failed = false;
         copy.next = copy.synced;
@@ -385,10 +447,11 @@ final class LedgerWriter {
 
   /**
    * A member is slow only beside a faster one, so a delay that all share is blamed on none. One
-   * that answers no probe either has another fault than its disk.
+   * that answers no probe either has another fault than its disk. One whose appends fail counts as
+   * slow only if no receipt can do without it.
    */
   private void checkPace(Copy copy) {
-    if (copy.pace() >= copy.target || copy.failed || !isFed(copy)) {
+    if (copy.pace() >= copy.target || (copy.failed && quorum < copies.size()) || !isFed(copy)) {
       for (Copy other : copies) {
         copy.target = Math.max(copy.target, other.pace());
       }

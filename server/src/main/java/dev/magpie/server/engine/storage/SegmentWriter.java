@@ -16,10 +16,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,8 @@ final class SegmentWriter implements LogWriter {
   private static final int TICKS_BETWEEN_ROLLS = 4;
   // A member that is silent for longer must not keep the log from moving away from it.
   private static final long ANNOUNCEMENT_MS = 200;
-  // Four members are never left unannounced. After this, the roll-over is dropped and tried anew.
+  // Members that outvote a resume are never left unasked. After this, the roll-over is dropped and
+  // tried anew.
   private static final long FULL_ANNOUNCEMENT_MS = 3000;
 
   /** What all writers of a store share. */
@@ -70,14 +71,6 @@ final class SegmentWriter implements LogWriter {
       return segment.indexOf(ledger.durable());
     }
   }
-
-  /**
-   * A new ledger, and what the metadata says of the open one.
-   *
-   * @param synced by member, how many entries it has recorded as synced
-   * @param superseded the manifest has a later segment
-   */
-  private record RollOver(LedgerWriter ledger, Map<String, Long> synced, boolean superseded) {}
 
   private final Shared shared;
   private final String log;
@@ -164,7 +157,7 @@ final class SegmentWriter implements LogWriter {
     long newest = newestLedger();
     List<CompletableFuture<Boolean>> checks =
         (next == null ? Stream.of(current) : Stream.of(current, next))
-            .map(open -> new EndCheck(shared, log, open.ledger(), newest).run())
+            .map(open -> knowsAllOf(open, newest))
             .toList();
     shared
         .loop()
@@ -176,12 +169,50 @@ final class SegmentWriter implements LogWriter {
                 confirmEnd(end);
                 return;
               }
-              if (agreed.contains(false)) {
-                fail("was taken over, or has been put back to an earlier state");
-              }
+              failUnless(!agreed.contains(false));
               completeAfterPending(end);
             },
             end::completeExceptionally);
+  }
+
+  /** The metadata stands in for a silent member that alone may know more. */
+  private CompletableFuture<Boolean> knowsAllOf(Open open, long newest) {
+    EndCheck check = new EndCheck(shared, log, open.ledger(), newest);
+    return check
+        .run()
+        .thenCompose(
+            agreed ->
+                agreed && !check.isConclusive()
+                    ? fitsMetadata(open, newest, shared.manifests()::readLatest)
+                    : CompletableFuture.completedFuture(agreed));
+  }
+
+  /**
+   * Whether the manifest has no later ledger than this writer knows, and no member has recorded an
+   * entry that it does not remember sending.
+   */
+  private CompletableFuture<Boolean> fitsMetadata(
+      Open open, long newest, Function<String, CompletableFuture<Manifests.Versioned>> read) {
+    if (!shared.fleet().takesAnnouncements()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return read.apply(log)
+        .thenCompose(
+            now ->
+                shared
+                    .fleet()
+                    .recordedProgress(open.segment())
+                    .thenApplyAsync(
+                        synced ->
+                            now.manifest().openLedger() <= newest
+                                && !open.ledger().hasForgotten(synced),
+                        shared.loop()));
+  }
+
+  private void failUnless(boolean knowsItsLog) {
+    if (!knowsItsLog) {
+      fail("was taken over, or has been put back to an earlier state");
+    }
   }
 
   private long newestLedger() {
@@ -326,12 +357,12 @@ final class SegmentWriter implements LogWriter {
       rolling = true;
       ticksSinceRoll = 0;
       BiPredicate<Manifest, List<String>> admission = shared.fleet().admission();
-      Segment open = current.segment();
+      Open open = current;
       shared
           .loop()
           .after(
               shared.opener().open(log, true).thenCompose(fresh -> prepare(open, fresh)),
-              rollOver -> opened(rollOver, admission),
+              fresh -> opened(fresh, admission),
               problem -> {
                 LOG.debug("Log {} cannot roll over yet", log, problem);
                 rolling = false;
@@ -354,32 +385,17 @@ final class SegmentWriter implements LogWriter {
    * past the members. So it looks at the manifest first. That read follows the write that took the
    * new ledger's id, and so shows all that this node has written before.
    */
-  private CompletableFuture<RollOver> prepare(Segment open, LedgerWriter fresh) {
-    CompletableFuture<Boolean> superseded =
-        shared.fleet().takesAnnouncements()
-            ? shared
-                .manifests()
-                .read(log)
-                .thenApply(now -> now.manifest().openLedger() > open.ledger())
-            : CompletableFuture.completedFuture(false);
-    return shared
-        .fleet()
-        .recordedProgress(open)
-        .thenCombine(superseded, (synced, late) -> new RollOver(fresh, synced, late));
+  private CompletableFuture<LedgerWriter> prepare(Open open, LedgerWriter fresh) {
+    return fitsMetadata(open, open.segment().ledger(), shared.manifests()::read)
+        .thenAcceptAsync(this::failUnless, shared.loop())
+        .thenApply(checked -> fresh);
   }
 
-  private void opened(RollOver rollOver, BiPredicate<Manifest, List<String>> admission) {
+  private void opened(LedgerWriter ledger, BiPredicate<Manifest, List<String>> admission) {
     report();
-    if (current.ledger().hasForgotten(rollOver.synced())) {
-      // To close the segment here would cut off entries that were acknowledged before.
-      fail("has been put back to an earlier state");
-    } else if (rollOver.superseded()) {
-      fail("was taken over");
-    }
     if (failure != null) {
       return;
     }
-    LedgerWriter ledger = rollOver.ledger();
     Verify.verify(reported == current.durableEnd(), "the digest is that of another entry");
     Segment segment = new Segment(ledger.ledger(), reported, ledger.members());
     Open successor = new Open(segment.after(current.ledger().digest()), ledger);
@@ -405,15 +421,21 @@ final class SegmentWriter implements LogWriter {
 
   /**
    * It also waits until the new ledger has the pending entries: the old members may have taken
-   * those already, and a resumed writer could still acknowledge them. Tells whether the roll-over
-   * may be recorded.
+   * those already, and a resumed writer could still acknowledge them. And it asks the old members
+   * for entries that this writer has forgotten, which the roll-over would cut off. Tells whether
+   * the roll-over may be recorded.
    */
   private CompletableFuture<Boolean> announce(LedgerWriter successor) {
+    CompletableFuture<Void> checked =
+        new EndCheck(shared, log, current.ledger(), successor.ledger())
+            .run()
+            // Late answers may know of its own later segments.
+            .thenAccept(agreed -> failUnless(agreed || newestLedger() > successor.ledger()));
     CompletableFuture<Void> safe =
-        CompletableFuture.allOf(current.ledger().announceRollOver(), successor.flushed());
-    boolean strict = current.segment().hasSpare();
+        CompletableFuture.allOf(current.ledger().announceRollOver(), successor.flushed(), checked);
+    boolean strict = current.ledger().outvotesAResume();
     return Futures.doneOrAfter(safe, shared.loop(), strict ? FULL_ANNOUNCEMENT_MS : ANNOUNCEMENT_MS)
-        .thenApply(due -> safe.isDone() || !strict);
+        .thenApply(due -> (safe.isDone() && !safe.isCompletedExceptionally()) || !strict);
   }
 
   /**

@@ -49,7 +49,7 @@ public final class Drains {
               .map(Member::machine)
               .distinct()
               .count();
-      int needed = role == Role.STORAGE ? Copies.in(view, after, copies) : 1;
+      int needed = role == Role.STORAGE ? Copies.machinesNeeded(view, after, copies) : 1;
       if (member.has(role) && machines < needed) {
         throw Refusal.conflict(
             "without %s, the role %s would be up on %d machines, and it needs %d; add a node first"

@@ -1,8 +1,8 @@
 package dev.magpie.server.engine.storage;
 
-import dev.magpie.server.engine.storage.manifest.LedgerIds;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
+import dev.magpie.server.engine.storage.manifest.LedgerIds;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
@@ -31,7 +31,8 @@ class DeletedLedgerTest extends StorageFixture {
 
     // An entry that was still to be written makes the file anew, so that alone shows nothing.
     StorageCluster.await(
-        () -> ids.runOf("a") > run && client.store.health().of("a").refuses(ledger), () -> "a has started again");
+        () -> ids.runOf("a") > run && client.store.health().of("a").refuses(ledger),
+        () -> "a has started again");
     StorageCluster.await(() -> Files.exists(file), () -> file + " is back");
     node.awaitRepair();
     checkHeldBy("a", written);

@@ -93,7 +93,7 @@ class FourCopiesTest extends FourCopiesFixture {
     next.to("d").reset(1);
     next.takeOver(LOG, 2).close();
     next.to("d").reset(cluster.node("d").port);
-    writeTenToFour(3);
+    writeTenTo(3, FOUR);
 
     acknowledgeTenWithoutC();
     cluster.stop("a", "b");

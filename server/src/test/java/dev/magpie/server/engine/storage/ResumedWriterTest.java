@@ -55,12 +55,72 @@ class ResumedWriterTest extends OldMetadataFixture {
   void oneOfThreeMembersKeepsItFromConfirmingItsOldEnd() throws Exception {
     Client client = cluster.client();
     LogWriter writer = writeTen(client);
+    client.documents.out = false;
+    cluster.node("b").documents().out = true;
     cluster.stop("c");
     assertThat(writer.confirmEnd().join()).isEqualTo(10);
 
     send(client, FORGOTTEN, 5, "b");
 
     assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("put back");
+  }
+
+  @Test
+  void theMarksOfASilentMemberKeepItFromConfirmingItsOldEnd() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    send(client, FORGOTTEN, 5, "b");
+    await(() -> recordedBy("b") == 16);
+    cluster.stop("b");
+    assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("out of reach");
+
+    client.documents.out = false;
+    assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("put back");
+  }
+
+  @Test
+  void itConfirmsNoEndInASegmentThatOnlyASilentMemberKnowsToBeClosed() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    rollOverAtTen(cluster.client().store, "b");
+    cluster.stop("b");
+    client.documents.out = false;
+
+    assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("put back");
+  }
+
+  /** Member c reaches the voters and the other nodes all the time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itAcknowledgesNothingThroughAMemberWhoseLinkWasCut(boolean fromTheStart) throws Exception {
+    Client client = cluster.client();
+    if (fromTheStart) {
+      client.to("c").reset(1);
+    }
+    LogWriter writer = fromTheStart ? client.takeOver(LOG, 1) : writeTen(client);
+    client.documents.out = true;
+    client.to("c").reset(1);
+    // The length of the cut is the fault.
+    Thread.sleep(6000);
+    cluster.stop("b");
+    client.to("c").reset(cluster.node("c").port);
+
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("waiting for");
+  }
+
+  @Test
+  void aWriterThatHasForgottenNothingGoesOnThroughSuchAMemberInANewSegment() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    client.documents.out = false;
+    client.to("c").reset(1);
+    written.append(writer, 10);
+    Thread.sleep(6000);
+    cluster.stop("b");
+    client.to("c").reset(cluster.node("c").port);
+
+    written.append(writer, 10);
+    written.check(client.store, 0);
   }
 
   @Test

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -263,13 +264,20 @@ public final class StorageCluster implements AutoCloseable {
   }
 
   void segmentBytes(long bytes) {
-    settings = new LogSettings(settings.copiesNow(), bytes, settings.segmentAge(), settings.heir());
+    settings =
+        new LogSettings(
+            settings.copiesNow(),
+            settings.allThreeNow(),
+            bytes,
+            settings.segmentAge(),
+            settings.heir());
   }
 
   /** For the clients and nodes that start from now on. */
-  void copies(IntSupplier copies) {
+  void copies(IntSupplier copies, BooleanSupplier allThree) {
     settings =
-        new LogSettings(copies, settings.segmentBytes(), settings.segmentAge(), settings.heir());
+        new LogSettings(
+            copies, allThree, settings.segmentBytes(), settings.segmentAge(), settings.heir());
   }
 
   /** Adds nodes. Those whose names begin with the same letter share a machine. */

@@ -22,8 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Tag("slow")
 class TwoVersionsTest extends FourCopiesFixture {
-  private static final byte[] FORGOTTEN = {1};
-  private static final byte[] AFTER_THE_RESUME = {2};
 
   @BeforeEach
   void recordNoMoreMarks() {
@@ -54,6 +52,28 @@ class TwoVersionsTest extends FourCopiesFixture {
   @Test
   void aResumedWriterDoesNotConfirmItsEndInASegmentThatItHasLeft() throws Exception {
     cluster.client().takeOver(LOG, 1).append(FORGOTTEN).join();
+
+    assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("put back");
+  }
+
+  @Test
+  void aResumedWriterThatRollsOverCutsOffNothing() throws Exception {
+    put(FORGOTTEN, 5, "b", "c");
+    copies = 3;
+
+    assertARollOverCutsOffNoForgottenEntry();
+  }
+
+  /** The members that have the forgotten entries refuse appends without looking at them. */
+  @Test
+  void aResumedWriterDoesNotTakeTheForgottenEntriesForAsManyPendingOnes() throws Exception {
+    put(FORGOTTEN, 5, "b", "c");
+    cluster.stop("b", "c");
+    cluster.start("b", "c");
+    own.to("d").pause();
+    for (int entry = 0; entry < 5; entry++) {
+      writer.append(AFTER_THE_RESUME);
+    }
 
     assertThatThrownBy(writer.confirmEnd()::join).hasMessageContaining("put back");
   }
@@ -155,30 +175,5 @@ class TwoVersionsTest extends FourCopiesFixture {
     List<LedgerEntry> held =
         cluster.node(node).store().fleet().bookies().read(node, ledger(), 11, 16).join();
     return held.size() == 5 && held.stream().allMatch(entry -> entry.payload()[0] == FORGOTTEN[0]);
-  }
-
-  private LedgerEntry entryOn(String node, long id) {
-    return cluster
-        .node(node)
-        .store()
-        .fleet()
-        .bookies()
-        .read(node, ledger(), id, id + 1)
-        .join()
-        .get(0);
-  }
-
-  /**
-   * Only what the writer has forgotten was acknowledged, so only there an entry confirms another.
-   */
-  private void put(byte[] payload, int count, String... nodes) {
-    for (String node : nodes) {
-      LedgerEntry entry = entryOn(node, 10);
-      for (int i = 0; i < count; i++) {
-        entry = entry.next(payload[0] == FORGOTTEN[0] ? entry.id() : 10, payload);
-        assertThat(cluster.node(node).store().fleet().bookies().append(node, entry).join())
-            .isEqualTo(Added.SYNCED);
-      }
-    }
   }
 }

@@ -54,7 +54,7 @@ class CopySetsTest {
     join("n", machines, zones, Role.SHARD, Role.STORAGE);
     ClusterView view = view();
     Placement placement = new Placement(view, List.copyOf(owners.keySet()));
-    int copies = Copies.in(view, Copies.AUTO);
+    int copies = Copies.among(members.values(), Copies.AUTO).copies();
     SetMultimap<String, String> links = HashMultimap.create();
     SetMultimap<String, String> met = HashMultimap.create();
     for (String owner : members.keySet()) {

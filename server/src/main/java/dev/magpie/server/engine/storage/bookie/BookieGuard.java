@@ -24,7 +24,7 @@ public final class BookieGuard {
   public enum Verdict {
     TAKEN,
     FENCED,
-    /** The ledger is older than this run, or deleted. */
+    /** The ledger is older than this run, or deleted, or its writer has been out of touch. */
     UNTRUSTED
   }
 
@@ -40,6 +40,9 @@ public final class BookieGuard {
     // The most that its writer is known to have announced.
     int rollOvers;
     volatile boolean damaged;
+    // That of its writer's last append.
+    @Nullable LinkSpell spell;
+    boolean lostTouch;
   }
 
   private final Map<Long, Witness> witnessed = new ConcurrentHashMap<>();
@@ -94,6 +97,9 @@ public final class BookieGuard {
           || ledger < closedBelow.getOrDefault(LedgerIds.logNumberOf(ledger), 0L)) {
         return Verdict.FENCED;
       }
+      if (witness.lostTouch) {
+        return Verdict.UNTRUSTED;
+      }
       restore(ledger, entryId, write);
       return Verdict.TAKEN;
     }
@@ -116,6 +122,17 @@ public final class BookieGuard {
     if (witness != null) {
       synchronized (witness) {
         witness.fenced = true;
+      }
+    }
+  }
+
+  /** Ends the ledger's appends for good if the spell of the one before is over. */
+  void hearFromWriter(long ledger, LinkSpell spell) {
+    Witness witness = witnessOf(ledger);
+    if (witness != null) {
+      synchronized (witness) {
+        witness.lostTouch |= witness.spell != null && witness.spell.isOver();
+        witness.spell = spell;
       }
     }
   }

@@ -54,9 +54,13 @@ final class BookieServer implements AutoCloseable {
   }
 
   private final class Session extends SimpleChannelInboundHandler<ByteBuf> {
+    private LinkSpell spell = new LinkSpell();
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
       Received received = Received.readFrom(frame);
+      spell = spell.prolong();
+      service.noteSender(received.request(), spell);
       service.handle(
           received.request(),
           frame,

@@ -3,6 +3,7 @@ package dev.magpie.server.engine.storage.bookie;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.engine.storage.bookie.GuardedBookie.Found;
+import dev.magpie.server.engine.storage.fleet.BookieFrames.Operation;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Reply;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Request;
 import dev.magpie.server.engine.storage.fleet.BookieIncarnation;
@@ -12,6 +13,7 @@ import dev.magpie.server.engine.storage.fleet.LedgerEntry;
 import dev.magpie.server.engine.storage.fleet.LocalBookie;
 import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import dev.magpie.server.engine.storage.fleet.Responder;
+import dev.magpie.server.engine.storage.manifest.ManifestTail;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -57,6 +59,15 @@ final class BookieService implements LocalBookie, AutoCloseable {
   BookieService(GuardedBookie bookie, BookieIncarnation self) {
     this.bookie = bookie;
     this.self = self;
+  }
+
+  /** Called before a request that has come over the network is handled. */
+  void noteSender(Request request, LinkSpell spell) {
+    if (request.operation() == Operation.APPEND
+        && request.to().equals(self)
+        && !ManifestTail.isStoredAs(request.ledger())) {
+      bookie.guard().hearFromWriter(request.ledger(), spell);
+    }
   }
 
   @Override

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 public interface Bookies extends AutoCloseable {
   long LAST_ENTRY = -1;
 
+  /**
+   * A member that has not heard from a ledger's writer for so long is given no more of it. It may
+   * have missed entries that the writer has forgotten since, and could not tell the new from those.
+   */
+  long OUT_OF_TOUCH_MS = 5000;
+
   /** What became of an append. */
   enum Added {
     SYNCED,

@@ -5,7 +5,6 @@ import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.engine.storage.fleet.Fleet.Report;
 import dev.magpie.server.engine.storage.fleet.Fleet.Site;
-import dev.magpie.server.engine.storage.manifest.Segment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -331,13 +330,13 @@ public final class Health {
   }
 
   /** Why a ledger with these members could not be written now, or null if it could. */
-  public @Nullable String obstacle(List<String> members, int copies) {
+  public @Nullable String obstacle(List<String> members, int copies, int quorum) {
     if (members.size() < copies) {
       return "waiting for storage nodes on %d different machines; so far they are on %d"
           .formatted(copies, members.size());
     }
     List<String> down = members.stream().filter(node -> !of(node).isUp()).toList();
-    return copies - down.size() < Segment.quorumOf(copies)
+    return copies - down.size() < quorum
         ? "waiting for storage node " + String.join(" or ", down)
         : null;
   }

@@ -118,7 +118,9 @@ public record Segment(
     return new Segment(ledger, first, members, lostBefore, ledgers, digestBefore);
   }
 
-  /** How many of a ledger's members must have an entry before it is acknowledged. */
+  /**
+   * How many of a ledger's members have each acknowledged entry at least. A writer may await more.
+   */
   public static int quorumOf(int members) {
     return hasSpare(members) ? 3 : Math.min(2, members);
   }

@@ -201,7 +201,8 @@ class SharedFilesTest {
     NavigableMap<Long, Integer> entries = new TreeMap<>();
     long nextLedger = KEPT;
     for (int run = 0; run < Integer.getInteger("runs", 8); run++) {
-      StorageEngine engine = StorageEngine.values()[random.nextInt(StorageEngine.values().length)];
+      List<StorageEngine> engines = List.of(StorageEngine.values());
+      StorageEngine engine = engines.get(random.nextInt(engines.size()));
       try (TestBookie bookie = new TestBookie(folder, engine)) {
         for (int step = random.nextInt(300); step >= 0; step--) {
           while (entries.size() < 5) {

@@ -1,0 +1,90 @@
+# Which deployments outvote a machine that goes back
+
+## The problem
+
+[Four copies](four-copies.md) ended the losses to [a resumed writer](bug-resumed-writer.md), [a resumed bookie](bug-reverted-bookie.md) and [two bad disks](bug-two-bad-disks.md), and [the stale `latest`](bug-resumed-publisher-stale.md).
+The proofs that three copies cannot do so assume three machines, one of them frozen with its clocks. But four machines kept three copies too, and so did any number in exactly three zones, which the guide favours.
+A review of the known bugs pointed that out.
+
+The rule behind all those proofs: if two sets of machines must each go on alone, and share only one machine, then putting that one back makes the second set forget the first.
+
+| Deployment | Sets that must go on | They share |
+|---|---|---|
+| Three machines | any two | one |
+| Four or more, no zone to bear | all but one | two or more |
+| Four in three zones: a1, a2, b, c | {b, c} and {a1, a2, b} | one |
+| Five in three zones | all but one machine | three |
+| | {a1, a2, c} and {b1, b2, c} | one |
+
+So four machines had no excuse. Five in three zones have one only if a whole zone is frozen, a second is then lost, and the third is resumed. Five voters lie 2, 2 and 1 however many machines there are, so larger clusters have that case too.
+
+## Four machines
+
+They now keep four copies. They had kept three so that one machine was spare, which was a choice of availability over safety.
+
+It costs a third more disk. While one machine is down, each receipt waits for all three others, and nothing is rebuilt, though three copies remain. A second failure then stops every log, where it used to stop none once the writers had moved.
+Draining the lost machine brings the cluster back to three copies. A drain still needs only three of four machines up, or two lost machines of five could not be drained.
+Nodes of 0.4.0 want three copies, and `/-/safe-to-stop` would never say yes beside them. So the fourth copy begins with format 10.
+
+## Three zones
+
+`models/three-zones.pml` was written first. It has one segment, closed by a takeover or a roll-over, with any number of members.
+
+| Way | The model | Otherwise |
+|---|---|---|
+| Two of three, as before | loses an entry | |
+| Two copies in each zone, receipts at four of six | holds for takeovers (1.8 million states) and roll-overs (4.6 million). Both together were stopped at over 68 million | It needs six machines, twice the disk and network, a new format, and votes among five. |
+| The same on five machines: three of five | loses an entry | |
+| Three of four, with two in one zone | holds | The loss of that zone stops the log. |
+| **All three, and a new segment when one is silent** | holds in 185,035 states, and with two bad disks | Chosen. |
+
+We had expected the last to need a quorum in the manifest, and the votes and digests of four members. It needs neither. A takeover's rule for two of three is only more careful than all three require, so 0.4.0 can read these segments too.
+But the model showed that a resumed writer could leave two versions of an entry *without* a receipt, and readers of three members believe any (`NO_HEAD`).
+So one member on another machine gets each entry first. The writer's own member came second already, so that adds no step.
+
+| Cost | |
+|---|---|
+| Each receipt | Two syncs in a row, and always a round trip to the farthest zone. |
+| A member dies, pauses or is slow | Its logs give no receipts until they have rolled over. |
+| The voters have no quorum meanwhile | Those logs wait for it. |
+| One of five machines' zones is lost | The other three must all answer, as for the voters. |
+
+`copies = 3` keeps the old rule. So do three zones of which one has all but two machines, since its loss would leave no three members.
+
+A takeover still writes an entry that it has found back to two members only, and a retry can then get its receipt. Two bad disks can lose that entry before repair has made the third copy. The manifest then has its place, so the loss is reported.
+
+## Two of three
+
+The proof leaves out a second member whose clock runs. That is [a bug of its own](bug-resumed-writer-beside-cut-link.md), and is fixed. [So is a roll-over](bug-resumed-writer-rolls-over.md) that cut entries off, with any number of copies.
+
+## What remains
+
+| Where | What | Could it be fixed? |
+|---|---|---|
+| Two of three | The second member was frozen with its clocks. | Not on three machines, if the third is silent. |
+| | The snapshot is resumed within five seconds, or was taken in the first five seconds of a segment that the second member never heard of. | The time is a choice, and the voters have the same. A shorter one makes each short pause need the voters. |
+| | The third machine is silent, and no mark that the voters still have shows the entries. | Not on three machines: the two that answer look as after a plain crash. |
+| Three zones, two of which have only two machines together | All of the above, without any zone being lost. | Yes, untried: all three while three machines are up, and two only in segments that begin without them. |
+| Four machines | They have three voters, so a resume can still [lose metadata](bug-reverted-machine-stays-proven.md). | Storage cannot. |
+| Four copies | Two bad disks, and a fourth member that is silent for five seconds. | See [that entry](bug-two-bad-disks.md#the-silence). |
+
+Nobody but their author has yet tried to break these arguments.
+
+## On real processes
+
+CRIU 4.2.1 saved the memory of the node that owned most groups, and its folder was copied, while the others were paused. One other node's storage port was shut for 7 s under load.
+Then memory and folder were put back, and for 8 s only that port was open, with the voters' client ports shut too. Each receipt was then held against the replay. One run each:
+
+| Deployment | 0.4.0 | Now |
+|---|---|---|
+| Three machines | 224 of 2,236 events lost | 0 of 1,868 |
+| Four machines | 192 of 3,400 | 0 of 2,064 |
+| Five in three zones | 64 of 3,088 | 0 of 1,552 |
+
+0.4.0 lost nothing in our first run on four machines, with three senders for eight groups, nor in the first two in three zones. We went to 16 senders, and in three zones also paused the node, since its repair had probably fetched what it missed.
+
+Debian's CRIU 3.17 does not start on this kernel. Several runs were void because CRIU could not restore the node, mostly since the launcher was still making its class archive. No hypervisor was used.
+
+## Tests
+
+`AllThreeTest` has real bookies, and all nine of its cases fail with the old writer. `CopiesTest` has the defaults. The simulation's seeds from 9,000 to 9,999 need all three copies, and 300 of them passed; it has no resume.
