@@ -157,7 +157,7 @@ final class BridgeCommand {
           };
       Runtime.getRuntime().addShutdownHook(new Thread(stop));
       try {
-        bridge.run(nodes(), this::print);
+        bridge.run(this::nodes, this::print);
       } finally {
         ended.complete(true);
       }

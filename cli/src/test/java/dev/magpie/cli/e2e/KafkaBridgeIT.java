@@ -330,6 +330,26 @@ class KafkaBridgeIT {
   }
 
   @Test
+  void aNewGroupSkipsTheHistoryBehindAnOpenTransaction() throws Exception {
+    broker.createTopic(TOPIC, 1, Map.of());
+    try (Producer<String, String> job =
+        broker.producer(Map.of("transactional.id", "job", "transaction.timeout.ms", 600_000))) {
+      job.initTransactions();
+      job.beginTransaction();
+      job.send(new ProducerRecord<>(TOPIC, jsonOf(nextEvent()))).get();
+      produce("before", 30);
+      expected.clear();
+      bridge("--since", "now");
+      eventually(() -> assertThat(marks()).hasSize(1));
+      produce("a", 20);
+      job.commitTransaction();
+    }
+
+    awaitCounts(new Counts(20, 0, 0));
+    assertSavedOnce();
+  }
+
+  @Test
   void aTopicThatIsMadeAnewWhileTheBridgeIsPausedIsReadFromItsStart() throws Exception {
     replaceTwentyRecordsWhilePaused(30);
   }

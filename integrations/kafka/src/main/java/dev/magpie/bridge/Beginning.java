@@ -11,18 +11,21 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *     times of its records are their producers', and may be older than the partition itself
  * @param historyEnd in the mark of a partition that began by that time, its end offset back then.
  *     One record that is dated ahead makes a partition begin early, before many older ones
+ * @param aheadMs a record below that end with this time or a later one is history too, and was
+ *     dated ahead. With 0, none is
  */
-record Beginning(long timeMs, int partitions, long historyEnd) {
+record Beginning(long timeMs, int partitions, long historyEnd, long aheadMs) {
   /** Of a group that has offsets but no note of it. Any other partition may have been added. */
-  static final Beginning UNKNOWN = new Beginning(0, 0, 0);
+  static final Beginning UNKNOWN = new Beginning(0, 0, 0, 0);
 
   /** Passes over only what both pass over. */
   Beginning earliest(Beginning other) {
-    return new Beginning(Math.min(timeMs, other.timeMs), Math.min(partitions, other.partitions), 0);
+    return new Beginning(
+        Math.min(timeMs, other.timeMs), Math.min(partitions, other.partitions), 0, 0);
   }
 
-  Beginning withHistoryEnd(long offset) {
-    return new Beginning(timeMs, partitions, offset);
+  Beginning withHistory(long end, long aheadFromMs) {
+    return new Beginning(timeMs, partitions, end, aheadFromMs);
   }
 
   boolean precedes(int partition) {
@@ -30,6 +33,7 @@ record Beginning(long timeMs, int partitions, long historyEnd) {
   }
 
   boolean passesOver(ConsumerRecord<?, ?> record) {
-    return record.offset() < historyEnd && record.timestamp() < timeMs;
+    return record.offset() < historyEnd
+        && (record.timestamp() < timeMs || (aheadMs != 0 && record.timestamp() >= aheadMs));
   }
 }

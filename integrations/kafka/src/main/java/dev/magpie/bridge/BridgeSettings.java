@@ -30,6 +30,9 @@ public record BridgeSettings(
     RESEND
   }
 
+  /** For the records of all partitions. Their events and requests take as much again, or twice. */
+  static final long RECORD_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
   /** The promise rests on these. The assignor revokes all partitions at every rebalance. */
   private static final Map<String, String> FIXED =
       Map.of(
@@ -88,6 +91,8 @@ public record BridgeSettings(
 
   Map<String, Object> forConsumer() {
     Map<String, Object> all = new HashMap<>(DEFAULTS);
+    // The client holds one answer of each broker, and by itself would ask for 50 MiB.
+    all.put("fetch.max.bytes", (int) Math.min(50 << 20, RECORD_BUDGET_BYTES / 8));
     all.putAll(properties);
     all.putAll(FIXED);
     all.put("group.id", group);

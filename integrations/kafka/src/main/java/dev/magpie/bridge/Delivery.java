@@ -1,5 +1,7 @@
 package dev.magpie.bridge;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.bridge.DeadLetters.Letter;
 import dev.magpie.client.http.ClusterApi;
@@ -27,8 +29,7 @@ import org.slf4j.LoggerFactory;
  * other at most once. A record is set aside, or gets another name, only after the cluster has
  * confirmed a withdrawal without it.
  */
-record Delivery(
-    ClusterApi cluster, ClusterTime clock, EventFormat format, DeadLetters deadLetters) {
+record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters) {
   private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
 
   private static final long PAUSE_MS = 200;
@@ -47,6 +48,7 @@ record Delivery(
   PlanOutcome deliver(
       TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
       throws InterruptedException {
+    EventFormat format = new EventFormat(requireNonNull(plan.fields()));
     List<Event> events = new ArrayList<>();
     List<Long> offsets = new ArrayList<>();
     BitSet refused = plan.refusedBits();

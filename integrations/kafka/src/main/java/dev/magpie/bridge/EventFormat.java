@@ -32,6 +32,10 @@ public final class EventFormat {
   private static final ObjectReader READER_OF_UNIQUE_KEYS =
       READER.with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
 
+  /** They lie in each {@link Mark}, whose size the brokers limit. */
+  static final int MAX_POINTER_BYTES = 600;
+
+  private final Map<String, String> pointers;
   private final JsonPointer time;
   private final JsonPointer merchant;
   private final JsonPointer region;
@@ -47,11 +51,22 @@ public final class EventFormat {
                 "--field takes one of " + FIELDS + " and a path, as in merchant=/payment/account");
           }
         });
+    if (Json.toBytes(pointers).length > MAX_POINTER_BYTES) {
+      throw new IllegalArgumentException(
+          "the --field options may take "
+              + MAX_POINTER_BYTES
+              + " bytes together, as a JSON object");
+    }
+    this.pointers = Map.copyOf(pointers);
     time = pointerTo("time_ms", pointers);
     merchant = pointerTo("merchant", pointers);
     region = pointerTo("region", pointers);
     latency = pointerTo("latency_us", pointers);
     failed = pointerTo("failed", pointers);
+  }
+
+  Map<String, String> pointers() {
+    return pointers;
   }
 
   private static JsonPointer pointerTo(String field, Map<String, String> pointers) {

@@ -4,11 +4,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.client.http.ClusterApi;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -26,7 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class KafkaBridge {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaBridge.class);
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(30);
-  private static final Duration ENDS_PATIENCE = Duration.ofSeconds(2);
   private static final long REPORT_NANOS = SECONDS.toNanos(10);
   private static final long DRAIN_NANOS = SECONDS.toNanos(10);
   private static final long REJOIN_PAUSE_MS = 500;
@@ -56,8 +59,13 @@ public final class KafkaBridge {
 
   /** What the whole group has committed so far. It does not join the group. */
   public Counts counts() {
+    return askAtStart(consumer -> Membership.countsOf(consumer, settings.topic(), FIRST_PATIENCE));
+  }
+
+  /** Takes a failure for a mistake in the options. */
+  private <T> T askAtStart(Function<Consumer<?, ?>, T> question) {
     try (Consumer<byte[], byte[]> consumer = newConsumer()) {
-      return Membership.countsOf(consumer, settings.topic(), FIRST_PATIENCE);
+      return question.apply(consumer);
     } catch (UnknownTopicOrPartitionException | UnresolvedBrokers missing) {
       throw new IllegalArgumentException(missing.getMessage(), missing);
     } catch (TimeoutException silent) {
@@ -66,24 +74,31 @@ public final class KafkaBridge {
     }
   }
 
-  /** Returns after {@link #stop}, and throws if the bridge needs an operator. */
-  public void run(ClusterApi cluster, Reporter reporter) throws InterruptedException {
-    Counts counts = counts();
+  /**
+   * Returns after {@link #stop}, and throws if the bridge needs an operator.
+   *
+   * @param cluster may wait for nodes, so it is asked only after Kafka has told where "now" is
+   */
+  public void run(Supplier<ClusterApi> cluster, Reporter reporter) throws InterruptedException {
+    Set<TopicPartition> all =
+        askAtStart(consumer -> Membership.partitionsOf(consumer, settings.topic(), FIRST_PATIENCE));
     TopicMemory memory;
     try (TopicLookup topics = startClient(() -> new TopicLookup(settings))) {
-      memory = settings.sinceNow() ? withEndOffsets(topics) : new TopicMemory();
+      memory = settings.sinceNow() ? withEndOffsets(topics, all) : new TopicMemory();
       requireDeadLetterTopic(topics);
     }
-    reporter.report(counts);
-    keepJoining(cluster, memory, reporter);
+    reporter.report(counts());
+    keepJoining(cluster.get(), memory, reporter);
   }
 
-  private TopicMemory withEndOffsets(TopicLookup topics) throws InterruptedException {
-    try (Consumer<byte[], byte[]> consumer = newConsumer()) {
+  private TopicMemory withEndOffsets(TopicLookup topics, Set<TopicPartition> all)
+      throws InterruptedException {
+    try {
       // First, so that no offset of a deleted topic gets the id of its successor.
       String id = topics.idOf(settings.topic());
-      Set<TopicPartition> all = Membership.partitionsOf(consumer, settings.topic(), ENDS_PATIENCE);
-      return new TopicMemory(id, consumer.endOffsets(all, ENDS_PATIENCE));
+      Map<TopicPartition, ListOffsetsResultInfo> ends = topics.find(all, OffsetSpec.latest());
+      long delayMs = System.currentTimeMillis() - Objects.requireNonNull(settings.sinceMs());
+      return new TopicMemory(id, ends, delayMs);
     } catch (RetriableException passing) {
       LOG.warn("A new group begins by the records' times: {}", passing.getMessage());
       return new TopicMemory();
@@ -112,7 +127,7 @@ public final class KafkaBridge {
     ExecutorService senders = Executors.newCachedThreadPool();
     try (DeadLetters deadLetters = new DeadLetters(settings)) {
       ClusterTime clock = new ClusterTime(cluster);
-      Delivery delivery = new Delivery(cluster, clock, settings.format(), deadLetters);
+      Delivery delivery = new Delivery(cluster, clock, deadLetters);
       while (!stopping) {
         try (TopicLookup topic = startClient(() -> new TopicLookup(settings));
             Membership member = join(topic, memory, delivery, senders)) {
@@ -138,7 +153,7 @@ public final class KafkaBridge {
       TopicLookup topic, TopicMemory memory, Delivery delivery, ExecutorService senders) {
     KafkaConsumer<byte[], byte[]> consumer = newConsumer();
     return new Membership(
-        consumer, () -> topic.idReadBy(consumer), memory, settings, delivery, senders);
+        consumer, () -> topic.idReadBy(consumer), topic, memory, settings, delivery, senders);
   }
 
   /** Makes {@link #run} settle what is under way, and return. Thread-safe. */

@@ -6,8 +6,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,9 @@ final class Lane {
   private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
   private static final long BUFFER_BYTES = 8 << 20;
 
+  /** Roughly what the objects around a record's bytes, or a header's, take. */
+  private static final int OVERHEAD_BYTES = 200;
+
   private enum State {
     READY,
     COMMITTING,
@@ -36,20 +42,23 @@ final class Lane {
 
   private final TopicPartition partition;
   private final InDoubt inDoubt;
+  private final Map<String, String> fields;
   // Invariant: the batch and then the buffer hold every wanted record in [mark.offset, position).
   private final List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
   private final Deque<ConsumerRecord<byte[], byte[]>> buffer = new ArrayDeque<>();
   private long bufferBytes;
+  private long heldBytes;
   private long position;
   private Mark mark;
   private boolean markCommitted;
   private boolean stuck;
   private State state = State.READY;
 
-  Lane(TopicPartition partition, Mark mark, InDoubt inDoubt) {
+  Lane(TopicPartition partition, Mark mark, InDoubt inDoubt, Map<String, String> fields) {
     this.partition = partition;
     this.inDoubt = inDoubt;
-    this.mark = mark;
+    this.fields = fields;
+    this.mark = mark.fields() == null ? mark.withFields(fields) : mark;
     this.position = mark.offset();
   }
 
@@ -62,19 +71,53 @@ final class Lane {
   }
 
   /** Takes all records up to the next offset that the consumer will read. */
-  void read(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
+  void read(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next) {
     Beginning beginning = mark.beginning();
+    Integer epoch = mark.leaderEpoch();
+    long reach = mark.reach();
     for (ConsumerRecord<byte[], byte[]> record : records) {
+      // Kafka's client has checked the log only up to the plan's start.
+      if (record.offset() < reach && epoch != null && record.leaderEpoch().orElse(epoch) > epoch) {
+        requireNothingSentFrom(record.offset());
+      }
       if (beginning == null || !beginning.passesOver(record)) {
+        long bytes = bytesOf(record);
         buffer.add(record);
-        bufferBytes += bytesOf(record);
+        bufferBytes += bytes;
+        heldBytes += bytes;
       }
     }
-    position = nextOffset;
+    position = next.offset();
+    if (position >= reach) {
+      mark = next.leaderEpoch().map(mark::withLeaderEpoch).orElse(mark);
+    }
   }
 
-  boolean isFull() {
-    return position >= mark.end() && (buffer.size() >= BATCH_RECORDS || bufferBytes > BUFFER_BYTES);
+  /** Kafka has lost the records from this offset on. Stops the bridge if the mark rests on any. */
+  void requireNothingSentFrom(long lost) {
+    if (lost >= mark.reach()) {
+      return;
+    }
+    String advice =
+        ("Kafka has lost the records of %s from offset %s on, and gives their offsets to new ones."
+                + " To read those, stop all bridges and reset the group's offset there to %s")
+            .formatted(partition, lost, lost);
+    throw new IllegalStateException(
+        lost <= mark.offset()
+            ? advice
+            : "%s, or to %s if `magpie replay` shows that the records between, read at %s, are not saved"
+                .formatted(advice, mark.offset(), Instant.ofEpochMilli(mark.sequence())));
+  }
+
+  /** The memory that its records take. */
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** An inherited plan is read whole in any case, since only sending it frees its memory. */
+  boolean isFull(boolean memoryIsSpent) {
+    return position >= mark.end()
+        && (memoryIsSpent || buffer.size() >= BATCH_RECORDS || bufferBytes > BUFFER_BYTES);
   }
 
   /** Whether Kafka knows that nothing is under way, so that a stop leaves no doubt. */
@@ -93,9 +136,14 @@ final class Lane {
       }
     } else if (mayPlan && !buffer.isEmpty()) {
       mark = mark.movedTo(buffer.getFirst().offset());
+      if (mark.spentBits().isEmpty()) {
+        mark = mark.withFields(fields);
+      }
+      // Only the fields by which a record was spent tell whether it was saved or is bad.
+      long limit = fields.equals(mark.fields()) ? mark.offset() + Mark.MAX_OFFSETS : mark.reach();
       while (!buffer.isEmpty()
           && batch.size() < BATCH_RECORDS
-          && buffer.getFirst().offset() - mark.offset() < Mark.MAX_OFFSETS) {
+          && buffer.getFirst().offset() < limit) {
         takeRecord();
       }
       mark = mark.planning(batch.get(batch.size() - 1).offset() + 1, nowMs);
@@ -149,6 +197,7 @@ final class Lane {
   private void settle(Counts outcome) {
     mark = mark.settled(outcome);
     batch.clear();
+    heldBytes = bufferBytes;
   }
 
   private String doubt() {
@@ -162,6 +211,14 @@ final class Lane {
   }
 
   private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
-    return (long) record.serializedKeySize() + record.serializedValueSize();
+    long bytes = OVERHEAD_BYTES + lengthOf(record.key()) + lengthOf(record.value());
+    for (Header header : record.headers()) {
+      bytes += OVERHEAD_BYTES + lengthOf(header.value()) + header.key().length();
+    }
+    return bytes;
+  }
+
+  private static long lengthOf(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
   }
 }

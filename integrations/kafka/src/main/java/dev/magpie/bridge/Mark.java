@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * @param spent likewise for each that an earlier, withdrawn sequence has settled, saved or refused
  * @param beginning that of the whole group, for partitions without a mark. Null until it is noted
  * @param topicId Kafka's id of the topic whose offsets these are. Empty if it is not known
+ * @param fields the {@link EventFormat} by which the plan and the spent records are read. Null if
+ *     it is not known
+ * @param leaderEpoch no record below {@link #reach} has a later one, unless Kafka has lost it and
+ *     given its offset to another. Null if it is not known
  */
 record Mark(
     long offset,
@@ -40,7 +45,9 @@ record Mark(
     String spent,
     Counts counts,
     @Nullable Beginning beginning,
-    String topicId) {
+    String topicId,
+    @Nullable Map<String, String> fields,
+    @Nullable Integer leaderEpoch) {
   private static final String PREFIX = "magpie1 ";
 
   /** A plan spans no more, so that its bits fit the 4,096 characters that a broker takes. */
@@ -59,7 +66,7 @@ record Mark(
   }
 
   static Mark startingAt(long offset) {
-    return new Mark(offset, offset, newSession(), 0, "", "", Counts.NONE, null, "");
+    return new Mark(offset, offset, newSession(), 0, "", "", Counts.NONE, null, "", null, null);
   }
 
   /** An offset that was set from outside begins a new session. */
@@ -120,7 +127,9 @@ record Mark(
         spent,
         counts,
         requireNonNullElse(beginning, ofGroup),
-        topicId);
+        topicId,
+        fields,
+        leaderEpoch);
   }
 
   /** Whether its offsets are known to be those of another topic. */
@@ -129,7 +138,39 @@ record Mark(
   }
 
   Mark withTopicId(String id) {
-    return new Mark(offset, end, session, sequence, refused, spent, counts, beginning, id);
+    return new Mark(
+        offset, end, session, sequence, refused, spent, counts, beginning, id, fields, leaderEpoch);
+  }
+
+  Mark withFields(Map<String, String> pointers) {
+    return new Mark(
+        offset,
+        end,
+        session,
+        sequence,
+        refused,
+        spent,
+        counts,
+        beginning,
+        topicId,
+        pointers,
+        leaderEpoch);
+  }
+
+  Mark withLeaderEpoch(int epoch) {
+    int latest = Math.max(epoch, requireNonNullElse(leaderEpoch, epoch));
+    return new Mark(
+        offset, end, session, sequence, refused, spent, counts, beginning, topicId, fields, latest);
+  }
+
+  /** Where to read on. By the epoch, Kafka's client checks that the log still leads there. */
+  OffsetAndMetadata position() {
+    return new OffsetAndMetadata(offset, Optional.ofNullable(leaderEpoch), "");
+  }
+
+  /** No record from this offset on is planned or spent. */
+  long reach() {
+    return Math.max(end, offset + spentBits().length());
   }
 
   boolean hasPlan() {
@@ -146,7 +187,9 @@ record Mark(
         spent,
         counts,
         beginning,
-        topicId);
+        topicId,
+        fields,
+        leaderEpoch);
   }
 
   /** The rest of the plan under the next name, or its first half if it was too large. */
@@ -169,7 +212,9 @@ record Mark(
             encode(nowSpent),
             counts,
             beginning,
-            topicId);
+            topicId,
+            fields,
+            leaderEpoch);
     return next - nowMs > MAX_AHEAD_MS ? after.renamed(nowMs) : after;
   }
 
@@ -193,7 +238,9 @@ record Mark(
         from(end, spent),
         counts.plus(outcome),
         beginning,
-        topicId);
+        topicId,
+        fields,
+        leaderEpoch);
   }
 
   /** Passes over offsets that hold no record, such as those of aborted transactions. */
@@ -207,7 +254,9 @@ record Mark(
         from(later, spent),
         counts,
         beginning,
-        topicId);
+        topicId,
+        fields,
+        leaderEpoch);
   }
 
   /** The same bits, counted from a later offset. */
@@ -217,7 +266,18 @@ record Mark(
 
   /** The same plan under a name that the cluster has never seen. */
   Mark renamed(long nowMs) {
-    return new Mark(offset, end, newSession(), nowMs, refused, spent, counts, beginning, topicId);
+    return new Mark(
+        offset,
+        end,
+        newSession(),
+        nowMs,
+        refused,
+        spent,
+        counts,
+        beginning,
+        topicId,
+        fields,
+        leaderEpoch);
   }
 
   private static String encode(BitSet bits) {

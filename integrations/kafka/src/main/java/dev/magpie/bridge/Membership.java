@@ -18,17 +18,19 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -53,6 +55,9 @@ final class Membership implements AutoCloseable {
   private static final Duration IDLE_POLL = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** End offsets that come so soon are part of starting. */
+  private static final long PROMPT_MS = 2_000;
+
   /** See {@link TopicLookup#idReadBy}. */
   interface TopicId {
     String lookUp() throws InterruptedException;
@@ -62,6 +67,7 @@ final class Membership implements AutoCloseable {
 
   private final Consumer<byte[], byte[]> consumer;
   private final TopicId topicId;
+  private final LogOffsets log;
   private final TopicMemory memory;
   private final BridgeSettings settings;
   private final Delivery delivery;
@@ -74,12 +80,14 @@ final class Membership implements AutoCloseable {
   Membership(
       Consumer<byte[], byte[]> consumer,
       TopicId topicId,
+      LogOffsets log,
       TopicMemory memory,
       BridgeSettings settings,
       Delivery delivery,
       ExecutorService senders) {
     this.consumer = consumer;
     this.topicId = topicId;
+    this.log = log;
     this.memory = memory;
     this.settings = settings;
     this.delivery = delivery;
@@ -95,8 +103,7 @@ final class Membership implements AutoCloseable {
         .nextOffsets()
         .forEach(
             (partition, next) ->
-                requireNonNull(lanes.get(partition))
-                    .read(records.records(partition), next.offset()));
+                requireNonNull(lanes.get(partition)).read(records.records(partition), next));
     openLanes();
     sendCommitted();
     // Both may number a plan.
@@ -107,8 +114,9 @@ final class Membership implements AutoCloseable {
       // Where a lane begins must be noted at once, or the next bridge would begin later.
       commit(lanes.values().stream().filter(lane -> !lane.mark().hasPlan()).toList(), false);
     }
+    long heldBytes = lanes.values().stream().mapToLong(Lane::heldBytes).sum();
     for (Lane lane : lanes.values()) {
-      if (lane.isFull()) {
+      if (lane.isFull(heldBytes > BridgeSettings.RECORD_BUDGET_BYTES)) {
         consumer.pause(List.of(lane.partition()));
       } else {
         consumer.resume(List.of(lane.partition()));
@@ -121,6 +129,17 @@ final class Membership implements AutoCloseable {
       return consumer.poll(isAtRest() ? IDLE_POLL : BUSY_POLL);
     } catch (OffsetOutOfRangeException gone) {
       requireSameTopic();
+      if (gone instanceof LogTruncationException cut && !cut.divergentOffsets().isEmpty()) {
+        for (Lane lane : lanes.values()) {
+          OffsetAndMetadata lost = cut.divergentOffsets().get(lane.partition());
+          if (lost != null) {
+            lane.requireNothingSentFrom(lost.offset());
+          }
+        }
+        // It is retriable, so the bridge joins afresh and reads on from its marks.
+        throw new OffsetNotAvailableException(
+            "Kafka has lost unsent records of " + cut.partitions());
+      }
       throw gone;
     }
   }
@@ -203,8 +222,14 @@ final class Membership implements AutoCloseable {
         memory.noteCommitted(partition, id);
       }
       mark = mark.withBeginning(beginning).withTopicId(id);
-      consumer.seek(partition, mark.offset());
-      lanes.put(partition, new Lane(partition, mark, settings.inDoubtFor(partition.partition())));
+      consumer.seek(partition, mark.position());
+      lanes.put(
+          partition,
+          new Lane(
+              partition,
+              mark,
+              settings.inDoubtFor(partition.partition()),
+              settings.format().pointers()));
     }
     LOG.info("Feeding {}", unopened.stream().map(TopicPartition::toString).sorted().toList());
     unopened.clear();
@@ -240,7 +265,7 @@ final class Membership implements AutoCloseable {
     if (noted.isEmpty() && !unset.isEmpty() && unset.size() < partitions.size()) {
       return beginningAfterReset(unset);
     }
-    Beginning told = new Beginning(toldMs == null ? 0 : toldMs, partitions.size(), 0);
+    Beginning told = new Beginning(toldMs == null ? 0 : toldMs, partitions.size(), 0, 0);
     return noted.stream().reduce(told, Beginning::earliest);
   }
 
@@ -259,7 +284,8 @@ final class Membership implements AutoCloseable {
     return Beginning.UNKNOWN;
   }
 
-  private Mark firstMarkOf(TopicPartition partition, Beginning beginning, String id) {
+  private Mark firstMarkOf(TopicPartition partition, Beginning beginning, String id)
+      throws InterruptedException {
     if (beginning.precedes(partition.partition())) {
       // If Kafka has deleted its first records, the fetch fails and the bridge says so.
       return Mark.startingAt(0);
@@ -268,16 +294,31 @@ final class Membership implements AutoCloseable {
       return Mark.startingAt(
           requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition)));
     }
-    Long endAtStart = memory.endAtStart(partition, id);
-    if (endAtStart != null && Objects.equals(settings.sinceMs(), beginning.timeMs())) {
-      return Mark.startingAt(endAtStart);
-    }
+    boolean ours = Objects.equals(settings.sinceMs(), beginning.timeMs());
+    return firstMarkByTime(partition, beginning, ours ? memory.endAtStart(partition, id) : null);
+  }
+
+  /** Kafka tells a partition's end after the group has begun, so new records can lie below it. */
+  private Mark firstMarkByTime(
+      TopicPartition partition, Beginning beginning, @Nullable ListOffsetsResultInfo endAtStart)
+      throws InterruptedException {
     // In this order, so that a record that comes in between is not passed over.
-    long end = requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
-    OffsetAndTimestamp first =
-        consumer.offsetsForTimes(Map.of(partition, beginning.timeMs())).get(partition);
-    return Mark.startingAt(first == null ? end : first.offset())
-        .withBeginning(beginning.withHistoryEnd(end));
+    ListOffsetsResultInfo end = endAtStart == null ? log.endOf(partition) : endAtStart;
+    ListOffsetsResultInfo first = log.firstSince(partition, beginning.timeMs());
+    boolean readsBelowEnd = first.offset() >= 0 && first.offset() < end.offset();
+    long aheadMs = 0;
+    if (endAtStart != null) {
+      // The second delay is slack for the producers' clocks.
+      aheadMs = beginning.timeMs() + 2 * memory.endsDelayMs();
+      // Only reading all the history behind a record that is dated ahead would find new ones.
+      readsBelowEnd &= first.timestamp() < aheadMs || memory.endsDelayMs() > PROMPT_MS;
+    }
+    Mark mark =
+        readsBelowEnd
+            ? Mark.startingAt(first.offset())
+                .withBeginning(beginning.withHistory(end.offset(), aheadMs))
+            : Mark.startingAt(end.offset());
+    return end.leaderEpoch().map(mark::withLeaderEpoch).orElse(mark);
   }
 
   private void sendCommitted() {

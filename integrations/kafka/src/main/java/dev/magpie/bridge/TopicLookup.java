@@ -1,25 +1,34 @@
 package dev.magpie.bridge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks Kafka for the topic's id. A topic that is deleted and made anew has another, and a consumer
- * does not tell: it goes on in the new topic at the old one's offsets.
+ * Asks Kafka for the topic's offsets and id. A topic that is deleted and made anew has another id,
+ * and a consumer does not tell: it goes on in the new topic at the old one's offsets.
  */
-final class TopicLookup implements AutoCloseable {
+final class TopicLookup implements LogOffsets, AutoCloseable {
   private static final int PATIENCE_MS = 15_000;
 
   private final Admin admin;
@@ -46,11 +55,36 @@ final class TopicLookup implements AutoCloseable {
   /** Never from a cache. Empty if the brokers are older than Kafka 2.8, which brought the ids. */
   String idOf(String name) throws InterruptedException {
     DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(PATIENCE_MS);
+    return textOf(
+        requireNonNull(
+                await(admin.describeTopics(List.of(name), options).allTopicNames()).get(name))
+            .topicId());
+  }
+
+  @Override
+  public ListOffsetsResultInfo endOf(TopicPartition partition) throws InterruptedException {
+    return requireNonNull(find(Set.of(partition), OffsetSpec.latest()).get(partition));
+  }
+
+  @Override
+  public ListOffsetsResultInfo firstSince(TopicPartition partition, long timeMs)
+      throws InterruptedException {
+    return requireNonNull(find(Set.of(partition), OffsetSpec.forTimestamp(timeMs)).get(partition));
+  }
+
+  Map<TopicPartition, ListOffsetsResultInfo> find(Set<TopicPartition> partitions, OffsetSpec spec)
+      throws InterruptedException {
+    return await(
+        admin
+            .listOffsets(
+                partitions.stream().collect(toMap(each -> each, each -> spec)),
+                new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs(PATIENCE_MS))
+            .all());
+  }
+
+  private static <T> T await(Future<T> answer) throws InterruptedException {
     try {
-      return textOf(
-          requireNonNull(
-                  admin.describeTopics(List.of(name), options).allTopicNames().get().get(name))
-              .topicId());
+      return answer.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof KafkaException known ? known : new KafkaException(e);
     }

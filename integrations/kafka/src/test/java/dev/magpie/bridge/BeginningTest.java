@@ -15,19 +15,23 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +46,7 @@ class BeginningTest {
   private final Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
   private int partitions = 2;
   private long oldestKept;
+  private TimedLog log = new TimedLog(0);
   private TopicMemory memory = new TopicMemory();
   private Membership.TopicId topicId = () -> "first";
 
@@ -49,12 +54,12 @@ class BeginningTest {
     void run(Kafka kafka, Membership member) throws InterruptedException;
   }
 
-  /** In each partition, a record's offset is its time. */
   private final class Kafka extends MockConsumer<byte[], byte[]> {
+    private Optional<Integer> epochToCheck = Optional.empty();
+
     Kafka() {
       super("earliest");
       updateBeginningOffsets(Map.of(FIRST, oldestKept, SECOND, oldestKept));
-      updateEndOffsets(Map.of(FIRST, 1000L, SECOND, 1000L));
     }
 
     @Override
@@ -65,11 +70,9 @@ class BeginningTest {
     }
 
     @Override
-    public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
-        Map<TopicPartition, Long> times) {
-      Map<TopicPartition, OffsetAndTimestamp> found = new HashMap<>();
-      times.forEach((partition, ms) -> found.put(partition, new OffsetAndTimestamp(ms, ms)));
-      return found;
+    public synchronized void seek(TopicPartition partition, OffsetAndMetadata position) {
+      epochToCheck = position.leaderEpoch();
+      super.seek(partition, position);
     }
 
     @Override
@@ -93,17 +96,113 @@ class BeginningTest {
 
   @Test
   void nowIsWhereAPartitionEndedWhateverItsRecordsTimesAre() throws Exception {
-    memory = new TopicMemory("first", Map.of(FIRST, 900L, SECOND, 900L));
+    memory =
+        new TopicMemory(
+            "first", Map.of(FIRST, TimedLog.endAt(900), SECOND, TimedLog.endAt(900)), 0);
     assertThat(beginningOf(FIRST, 100L)).isEqualTo(900);
     // A later bridge's ends would skip what has come since the group began.
     assertThat(beginningOf(SECOND, 500L)).isEqualTo(100);
     assertThat(Mark.of(requireNonNull(offsets.get(SECOND))).beginning())
-        .isEqualTo(new Beginning(100, 2, 1000));
+        .isEqualTo(new Beginning(100, 2, 1000, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {800, 10_000})
+  void whatCameWhileKafkaWasAskedForTheEndsIsRead(long delayMs) throws Exception {
+    memory = new TopicMemory("first", Map.of(FIRST, TimedLog.endAt(900)), delayMs);
+    assertThat(beginningOf(FIRST, 100L)).isEqualTo(100);
+  }
+
+  @Test
+  void aRecordThatIsDatedAheadHidesNothingThatCameBeforeLateEnds() throws Exception {
+    log = new TimedLog(3_600_000);
+    memory = new TopicMemory("first", Map.of(FIRST, TimedLog.endAt(900)), 10_000);
+    assertThat(beginningOf(FIRST, 100L)).isZero();
+
+    Beginning noted = requireNonNull(Mark.of(requireNonNull(offsets.get(FIRST))).beginning());
+    assertThat(List.of(dated(0, 3_600_000), dated(1, 99))).allMatch(noted::passesOver);
+    assertThat(List.of(dated(898, 100), dated(899, 10_100), dated(900, 99), dated(901, 3_600_000)))
+        .noneMatch(noted::passesOver);
+  }
+
+  private static ConsumerRecord<String, String> dated(long offset, long timeMs) {
+    return new ConsumerRecord<>(
+        "t",
+        0,
+        offset,
+        timeMs,
+        TimestampType.CREATE_TIME,
+        0,
+        0,
+        "",
+        "",
+        new RecordHeaders(),
+        Optional.empty());
+  }
+
+  @Test
+  void theNextBridgeHasKafkaCheckThatTheLogStillLeadsToItsOffset() throws Exception {
+    beginningOf(FIRST, 100L);
+    beginningOf(
+        FIRST, 100L, (kafka, member) -> assertThat(kafka.epochToCheck).contains(TimedLog.EPOCH));
+  }
+
+  @Test
+  void aLostTailStopsTheBridgeOnlyIfItsMarkLiesThere() {
+    assertThatIllegalStateException()
+        .isThrownBy(() -> loseTailFrom(99))
+        .withMessageContaining("t-0 from offset 99");
+    assertThatThrownBy(() -> loseTailFrom(100)).isInstanceOf(RetriableException.class);
+  }
+
+  private void loseTailFrom(long offset) throws Exception {
+    beginningOf(
+        FIRST,
+        100L,
+        (kafka, member) -> {
+          kafka.setPollException(
+              new LogTruncationException(
+                  "cut", Map.of(FIRST, 200L), Map.of(FIRST, new OffsetAndMetadata(offset))));
+          member.step(true);
+        });
+  }
+
+  @Test
+  void allPartitionsTogetherHoldOnlyAPartOfTheHeap() throws Exception {
+    // All records share it, so the test itself needs little memory.
+    byte[] value = new byte[1 << 20];
+    long heap = Runtime.getRuntime().maxMemory();
+    partitions = 1;
+    beginningOf(
+        FIRST,
+        null,
+        (kafka, member) -> {
+          partitions = (int) (heap / value.length / 16);
+          List<TopicPartition> all =
+              IntStream.range(0, partitions)
+                  .mapToObj(number -> new TopicPartition("t", number))
+                  .toList();
+          kafka.rebalance(List.of());
+          kafka.rebalance(all);
+          member.step(true);
+          long taken = 0;
+          for (TopicPartition partition : all) {
+            if (!kafka.paused().contains(partition)) {
+              for (int offset = 0; offset < 8; offset++) {
+                kafka.addRecord(
+                    new ConsumerRecord<>("t", partition.partition(), offset, new byte[0], value));
+              }
+              member.step(true);
+              taken += kafka.position(partition) * value.length;
+            }
+          }
+          assertThat(taken).isBetween(heap / 16, heap / 4);
+        });
   }
 
   @Test
   void theEndsOfADeletedTopicSkipNothingInItsSuccessor() throws Exception {
-    memory = new TopicMemory("deleted", Map.of(FIRST, 900L));
+    memory = new TopicMemory("deleted", Map.of(FIRST, TimedLog.endAt(900)), 0);
     assertThat(beginningOf(FIRST, 100L)).isEqualTo(100);
   }
 
@@ -319,12 +418,11 @@ class BeginningTest {
             new EventFormat(Map.of()),
             Map.of("bootstrap.servers", "unused:1"));
     ClusterApi cluster = new ClusterApi(List.of(URI.create("http://127.0.0.1:1")));
-    Delivery delivery =
-        new Delivery(
-            cluster, new ClusterTime(cluster), settings.format(), new DeadLetters(settings));
+    Delivery delivery = new Delivery(cluster, new ClusterTime(cluster), new DeadLetters(settings));
     ExecutorService senders = Executors.newCachedThreadPool();
     Kafka kafka = new Kafka();
-    try (Membership member = new Membership(kafka, topicId, memory, settings, delivery, senders)) {
+    try (Membership member =
+        new Membership(kafka, topicId, log, memory, settings, delivery, senders)) {
       kafka.rebalance(List.of(partition));
       member.step(true);
       sequel.run(kafka, member);

@@ -83,6 +83,32 @@ class DeliveryTest {
   }
 
   @Test
+  void anInheritedPlanIsReadByTheFieldsOfTheBridgeThatMadeIt() throws Exception {
+    deliver(planOf("eu", "us"), Map.of("region", "/merchant"), recordsOf("eu", "us", "later"));
+    assertThat(savedRegions).containsExactly("eu", "us", "m");
+  }
+
+  @Test
+  void aBadRecordBehindAHalvedPlanIsSetAsideThoughOtherFieldsCouldReadIt() throws Exception {
+    List<ConsumerRecord<byte[], byte[]>> records = recordsOf("eu", "us", "bad", "later");
+    String bad = new String(records.get(2).value(), UTF_8).replace("region", "zone");
+    records.set(2, new ConsumerRecord<>("t", 0, 2, new byte[0], bad.getBytes(UTF_8)));
+    Mark halved =
+        planOf("eu", "us", "bad")
+            .after(new PlanOutcome.Withdrawn(List.of(), List.of(0L, 1L), true), 0);
+
+    assertThat(deliver(halved, Map.of("region", "/merchant"), records))
+        .isEqualTo(new Counts(3, 1, 0));
+    assertThat(savedRegions).containsExactly("eu", "us", "m");
+  }
+
+  private static Mark planOf(String... regions) {
+    Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.SKIP, Map.of());
+    lane.read(recordsOf(regions), new OffsetAndMetadata(regions.length));
+    return requireNonNull(lane.nextCommit(0, true));
+  }
+
+  @Test
   void theAnswerBehindARedirectIsNoReceipt() throws Exception {
     intercepts.add(302);
     assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
@@ -145,7 +171,8 @@ class DeliveryTest {
     ExecutorService senders = Executors.newCachedThreadPool();
     Delivery delivery = newDelivery();
     try (Membership member =
-        new Membership(kafka, () -> "id", new TopicMemory(), settings, delivery, senders)) {
+        new Membership(
+            kafka, () -> "id", new TimedLog(0), new TopicMemory(), settings, delivery, senders)) {
       kafka.rebalance(List.of(PARTITION));
       kafka.commitSync(stored);
       member.step(true);
@@ -165,8 +192,7 @@ class DeliveryTest {
   private Delivery newDelivery() {
     URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
     ClusterApi cluster = new ClusterApi(List.of(url));
-    return new Delivery(
-        cluster, new ClusterTime(cluster), settings.format(), new DeadLetters(settings));
+    return new Delivery(cluster, new ClusterTime(cluster), new DeadLetters(settings));
   }
 
   private static List<ConsumerRecord<byte[], byte[]>> recordsOf(String... regions) {
@@ -180,11 +206,16 @@ class DeliveryTest {
 
   /** The first plan is made before any node has told the time. */
   private Counts deliver(String... regions) throws InterruptedException {
+    return deliver(Mark.startingAt(0), Map.of(), recordsOf(regions));
+  }
+
+  private Counts deliver(
+      Mark stored, Map<String, String> fields, List<ConsumerRecord<byte[], byte[]>> records)
+      throws InterruptedException {
     Delivery delivery = newDelivery();
     ClusterTime clock = delivery.clock();
-    List<ConsumerRecord<byte[], byte[]>> records = recordsOf(regions);
-    Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.SKIP);
-    lane.read(records, records.size());
+    Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit(null)), InDoubt.SKIP, fields);
+    lane.read(records, new OffsetAndMetadata(records.size()));
     for (int plans = 0; plans < 50 && lane.mark().offset() < records.size(); plans++) {
       Mark plan = requireNonNull(lane.nextCommit(clock.nowMs(), true));
       PlanOutcome outcome = delivery.deliver(PARTITION, plan, requireNonNull(lane.committed()));

@@ -3,6 +3,7 @@ package dev.magpie.bridge;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.magpie.bridge.BridgeSettings.InDoubt;
 import dev.magpie.client.http.ClusterApi;
@@ -39,8 +40,15 @@ class KafkaBridgeTest {
   void atTheStartSuchANameIsAMistakeInTheOptions() {
     KafkaBridge bridge = bridgeWith(Map.of("bootstrap.servers", UNRESOLVABLE));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> bridge.run(cluster, counts -> {}))
+        .isThrownBy(() -> bridge.run(() -> cluster, counts -> {}))
         .withMessageContaining("No resolvable bootstrap urls");
+  }
+
+  @Test
+  void kafkaIsAskedBeforeAnyNodeIsWaitedFor() {
+    KafkaBridge bridge = bridgeWith(Map.of("bootstrap.servers", UNRESOLVABLE));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> bridge.run(() -> fail("the nodes were asked first"), counts -> {}));
   }
 
   @Test

@@ -6,18 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.bridge.BridgeSettings.InDoubt;
+import dev.magpie.client.http.ClusterPin;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,12 +39,12 @@ class LaneTest {
     Map<Long, List<Long>> saved = new HashMap<>();
     Mark stored = Mark.startingAt(0);
     while (stored.offset() < END) {
-      Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit(null)), InDoubt.STOP);
+      Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit(null)), InDoubt.STOP, Map.of());
       long position = stored.offset();
       while (random.nextInt(8) > 0) {
         long next = Math.min(END, position + random.nextInt(1 << random.nextInt(15)));
-        if (!lane.isFull()) {
-          lane.read(records(position, next), next);
+        if (!lane.isFull(false)) {
+          lane.read(records(position, next), new OffsetAndMetadata(next));
           position = next;
         }
         Mark mark = lane.nextCommit(0, true);
@@ -76,8 +81,8 @@ class LaneTest {
     Map<Long, PlanOutcome> answers = new HashMap<>();
     Mark stored = Mark.startingAt(0);
     while (stored.offset() < 40_000) {
-      Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit(null)), InDoubt.STOP);
-      lane.read(records(stored.offset(), 40_000), 40_000);
+      Lane lane = new Lane(PARTITION, Mark.of(stored.toCommit(null)), InDoubt.STOP, Map.of());
+      lane.read(records(stored.offset(), 40_000), new OffsetAndMetadata(40_000));
       for (Mark next; random.nextInt(6) > 0 && (next = lane.nextCommit(0, true)) != null; ) {
         Mark mark = next;
         stored = mark;
@@ -110,8 +115,8 @@ class LaneTest {
 
   @Test
   void doubtStopsOnlyABridgeThatStillOwnsThePartition() {
-    Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.STOP);
-    lane.read(records(0, 10), 10);
+    Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.STOP, Map.of());
+    lane.read(records(0, 10), new OffsetAndMetadata(10));
     Mark plan = requireNonNull(lane.nextCommit(0, true));
     lane.committed();
     lane.delivered(new PlanOutcome.Doubt(), 0);
@@ -122,13 +127,13 @@ class LaneTest {
 
   @Test
   void refusalsFitACommitAndOnlyAWithdrawalGivesARecordAnotherName() {
-    Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.STOP);
+    Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.STOP, Map.of());
     List<ConsumerRecord<byte[], byte[]>> all =
         LongStream.range(0, 400)
             .mapToObj(
                 i -> new ConsumerRecord<>("t", 0, 1_000_000 + 199 * i, new byte[0], new byte[0]))
             .toList();
-    lane.read(all, 2_000_000);
+    lane.read(all, new OffsetAndMetadata(2_000_000));
     List<ConsumerRecord<byte[], byte[]>> settled = new ArrayList<>();
     Map<Long, String> names = new HashMap<>();
     Set<String> withdrawn = new HashSet<>();
@@ -160,6 +165,75 @@ class LaneTest {
       }
     }
     assertThat(settled).isEqualTo(all);
+  }
+
+  @Test
+  void newRecordsAtThePlansOffsetsAreNotSentUnderItsName() {
+    Lane lane = laneAfterEpochs(Mark.startingAt(0), 0, 1, 1);
+    Mark plan = Mark.of(requireNonNull(lane.nextCommit(0, true)).toCommit(null));
+
+    assertThat(requireNonNull(laneAfterEpochs(plan, 0, 1, 1, 2).nextCommit(0, true)).end())
+        .isEqualTo(3);
+    assertThatThrownBy(() -> laneAfterEpochs(plan, 0, 1, 2, 2))
+        .hasMessageContainingAll("t-0 from offset 2", "or to 0 if");
+  }
+
+  @Test
+  void thePlanOfAnEarlierReleaseMaySpanLeaders() {
+    Lane lane = laneAfterEpochs(Mark.startingAt(0).planning(3, 0), 0, 1, 2);
+    assertThat(requireNonNull(lane.nextCommit(0, true)).leaderEpoch()).isEqualTo(2);
+  }
+
+  /** It has read one record of each of these leader epochs, in a fetch of its own. */
+  private static Lane laneAfterEpochs(Mark mark, int... epochs) {
+    Lane lane = new Lane(PARTITION, mark, InDoubt.STOP, Map.of());
+    for (int offset = 0; offset < epochs.length; offset++) {
+      Optional<Integer> epoch = Optional.of(epochs[offset]);
+      byte[] none = {};
+      lane.read(
+          List.of(
+              new ConsumerRecord<>(
+                  "t",
+                  0,
+                  offset,
+                  0,
+                  TimestampType.CREATE_TIME,
+                  0,
+                  0,
+                  none,
+                  none,
+                  new RecordHeaders(),
+                  epoch)),
+          new OffsetAndMetadata(offset + 1L, epoch, ""));
+    }
+    return lane;
+  }
+
+  @Test
+  void theLargestMarkFitsACommit() {
+    String path = "/".repeat(EventFormat.MAX_POINTER_BYTES - "{'region':''}".length());
+    assertThatThrownBy(() -> new EventFormat(Map.of("region", path + "x")))
+        .hasMessageContaining("--field");
+    long most = Long.MAX_VALUE;
+    String id = UUID.randomUUID().toString();
+    Mark full =
+        Mark.startingAt(0)
+            .planning(Mark.MAX_OFFSETS, 0)
+            .after(new PlanOutcome.Withdrawn(List.of(), List.of(), false), 0);
+    Mark largest =
+        new Mark(
+            most,
+            most,
+            full.session(),
+            most,
+            full.spent(),
+            full.spent(),
+            new Counts(most, most, most),
+            new Beginning(most, Integer.MAX_VALUE, most, most),
+            id,
+            new EventFormat(Map.of("region", path)).pointers(),
+            Integer.MAX_VALUE);
+    assertThat(largest.toCommit(new ClusterPin.Seen(id, most)).metadata()).hasSizeLessThan(4096);
   }
 
   @Test
