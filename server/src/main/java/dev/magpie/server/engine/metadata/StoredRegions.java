@@ -199,7 +199,7 @@ final class StoredRegions implements RegionRegistry {
                   regions,
                   limit == null ? old.limit() : limit,
                   fixed == null ? old.fixed() : fixed,
-                  Map.of(),
+                  old.registrants(),
                   old.retired());
           int least = Math.max(1, next.names().size());
           if (limitOf(next) < least || limitOf(next) > NodeConfig.MAX_REGION_LIMIT) {
