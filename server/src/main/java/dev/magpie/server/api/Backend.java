@@ -6,11 +6,13 @@ import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Receipt;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.api.metrics.Page;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
+import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.pipeline.credit.Credits;
 import dev.magpie.server.pipeline.restore.Restores;
@@ -58,8 +60,23 @@ public interface Backend {
 
   Restores restores();
 
-  /** The time of day that the cluster agrees on. */
-  long timeMs();
+  TimeOfDay clock();
+
+  /** The time of day that the cluster agrees on. Empty while this node may be behind it. */
+  default OptionalLong confirmedTimeMs() {
+    TimeOfDay clock = clock();
+    // A doubt may end just after the time is read, or begin just before.
+    boolean doubted = clock.mayBeBehind();
+    long timeMs = clock.timeMs();
+    return doubted || clock.mayBeBehind() ? OptionalLong.empty() : OptionalLong.of(timeMs);
+  }
+
+  /** The same, or a refusal. */
+  default long timeMs() {
+    return confirmedTimeMs()
+        .orElseThrow(
+            () -> Refusal.unavailable("this node was paused, and has yet to learn the time"));
+  }
 
   /** For how long a window waits for late senders. */
   long graceMs();

@@ -18,6 +18,7 @@ import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.metadata.voter.SeatKeeper;
@@ -126,8 +127,8 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public long timeMs() {
-    return parts().core().context().timeMs();
+  public TimeOfDay clock() {
+    return parts().core().context().clock();
   }
 
   @Override

@@ -113,6 +113,25 @@ class BinaryTest extends ServedApi {
   }
 
   @Test
+  void aNodeThatMayBeBehindGreetsNobodyButStillGivesReceipts() throws Exception {
+    Socket connected = open();
+    backend.mayBeBehind = true;
+    backend.generation = 3;
+
+    Socket fresh = connect();
+    say(fresh, Frames.opening());
+    assertThat(read(fresh))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, reply -> assertThat(reply.refusal().status()).isEqualTo(503));
+    say(connected, frame(batch(0, 1)));
+    assertThat(read(connected)).isInstanceOf(Reply.Saved.class);
+
+    backend.mayBeBehind = false;
+    say(connected, frame(batch(1, 1)));
+    assertThat(((Reply.Greeting) read(connected)).generation()).isEqualTo(3);
+  }
+
+  @Test
   void aSlowOrBadBatchHoldsUpNoOther() throws Exception {
     CompletableFuture<Receipt> slow = new CompletableFuture<>();
     backend.saver = b -> b.id().sequence() == 0 ? slow : failedFuture(Refusal.overloaded("busy"));

@@ -96,6 +96,25 @@ class HttpTest extends ServedApi {
     assertThat(get("/metrics?only=answer").body()).contains("magpie_window_events ");
     backend.timeMs = 20_000 + 60_000 + 30_001;
     assertThat(get("/metrics?only=answer").body()).doesNotContain("magpie_window_events ");
+    backend.timeMs = 20_000;
+    backend.mayBeBehind = true;
+    assertThat(get("/metrics?only=answer").body()).doesNotContain("magpie_window_events ");
+  }
+
+  @Test
+  void aNodeThatMayBeBehindStatesItsTimeToNobody() throws Exception {
+    backend.publish(0, 0);
+    backend.timeMs = 15_000;
+    assertThat(get("/v1/windows/-10s").statusCode()).isEqualTo(200);
+
+    backend.mayBeBehind = true;
+
+    problem(503, get("/v1/windows/-10s"));
+    problem(503, get("/v1/windows?from=0&to=now"));
+    problem(503, call("POST", "/v1/withdrawals?time_only=true", ""));
+    assertThat(readUntil(connectAndSay(rawGet("/v1/stream")), "retry: 1000"))
+        .doesNotContain(Headers.TIME + ": ");
+    assertThat(get("/v1/windows/0").statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.magpie.server.api.metrics.Page;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
+import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.pipeline.credit.Credits;
 import dev.magpie.server.pipeline.credit.TestCredits;
@@ -71,6 +72,7 @@ final class MemoryBackend implements Backend, RegionRegistry {
   volatile Credits credits = TestCredits.of(LAYOUT, TestCredits.SMALL);
   volatile boolean ready = true;
   volatile long timeMs;
+  volatile boolean mayBeBehind;
   volatile long graceMs;
   private volatile long firstWindow = Long.MAX_VALUE;
   private volatile Published known = new Published(0, -1);
@@ -123,8 +125,18 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
-  public long timeMs() {
-    return timeMs;
+  public TimeOfDay clock() {
+    return new TimeOfDay() {
+      @Override
+      public long timeMs() {
+        return timeMs;
+      }
+
+      @Override
+      public boolean mayBeBehind() {
+        return mayBeBehind;
+      }
+    };
   }
 
   @Override

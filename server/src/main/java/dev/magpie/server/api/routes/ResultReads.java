@@ -158,9 +158,14 @@ final class ResultReads {
                 Response.streamed(
                         "text/event-stream", new EventStream(backend, this, window, keepAliveMs))
                     .with("X-Accel-Buffering", "no")
-                    // Lets a reader tell that results are overdue without trusting any one clock.
-                    .with(Headers.TIME, Long.toString(backend.timeMs()))
-                    .with("Date", HTTP_DATE.format(Instant.now())));
+                    .with("Date", HTTP_DATE.format(Instant.now())))
+        .thenApply(this::withTime);
+  }
+
+  /** Lets a reader tell that results are overdue without trusting any one clock. */
+  private Response withTime(Response stream) {
+    OptionalLong timeMs = backend.confirmedTimeMs();
+    return timeMs.isEmpty() ? stream : stream.with(Headers.TIME, Long.toString(timeMs.getAsLong()));
   }
 
   /** Some results from {@code from} on, which must be published. */

@@ -64,7 +64,7 @@ final class Scrapes {
                     latest,
                     backend.regions().names(),
                     merchants,
-                    backend.timeMs() - nextDueMs);
+                    backend.confirmedTimeMs().orElse(Long.MAX_VALUE) - nextDueMs);
                 histograms.writeTo(page, backend.regions().names());
               }
               return Response.of(200, Page.CONTENT_TYPE, page.toBytes());

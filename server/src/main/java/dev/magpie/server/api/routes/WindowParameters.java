@@ -5,6 +5,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowName;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.http.Request;
+import java.util.OptionalLong;
 
 /** Finds the windows that a request names, by one reading of the cluster's time. */
 final class WindowParameters {
@@ -17,17 +18,27 @@ final class WindowParameters {
     }
   }
 
+  private final Backend backend;
   private final Layout layout;
-  private final long nowMs;
+  private OptionalLong confirmedMs = OptionalLong.empty();
 
   WindowParameters(Backend backend) {
+    this.backend = backend;
     layout = backend.layout();
-    // A node whose time lags must still give every result that it has.
-    nowMs = Math.max(backend.timeMs(), layout.endOf(backend.known().latest()));
   }
 
   long window(WindowName name) {
-    return name.resolve(layout, nowMs);
+    return name.resolve(layout, timeFor(name));
+  }
+
+  /** Other names than a time ago need it only to see that they are not years ahead. */
+  private long timeFor(WindowName name) {
+    if (name.form() == WindowName.Form.AGO && confirmedMs.isEmpty()) {
+      confirmedMs = OptionalLong.of(backend.timeMs());
+    }
+    // A node whose time lags must still give every result that it has.
+    return Math.max(
+        confirmedMs.orElseGet(backend.clock()::timeMs), layout.endOf(backend.known().latest()));
   }
 
   Range range(Request request) {
@@ -36,8 +47,9 @@ final class WindowParameters {
 
   /** For a list that is cut to what is published, so that it need have no end. */
   Range openRange(Request request) {
-    return new Range(
-        window(required(request, "from")), required(request, "to").resolveAsLimit(layout, nowMs));
+    long from = window(required(request, "from"));
+    WindowName to = required(request, "to");
+    return new Range(from, to.resolveAsLimit(layout, timeFor(to)));
   }
 
   /** The plus of a time zone's offset arrives as a space, unless its caller has escaped it. */
