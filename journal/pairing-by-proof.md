@@ -103,4 +103,5 @@ The 5,001 was unexpected, and its spans were not kept. Fourteen such services on
 
 - Links were read only if the log had a server span of the trace. Six seeds had both server spans in one batch, and their link before it.
 - Spans without a source now need runs too, and the guide's rate no longer fitted. Their fingerprints now move to the index by trace at a tenth of the budget, and not at a third.
+- Each request of a quiet connection read that connection's last entries, only to learn that it was doubtful. Where a batch has many such traces, the index's word is now enough for a doubt.
 - An arbiter forgot its winners at once, so each pair became a doubt. The simulation's check of flags caught it.
