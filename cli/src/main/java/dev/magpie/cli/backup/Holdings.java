@@ -140,6 +140,11 @@ final class Holdings {
     return Objects.requireNonNull((kind == Kind.RESULTS ? resultFiles : summaryFiles).get(window));
   }
 
+  /** The lines that make up the history, hour by hour. */
+  List<HourLine> history() {
+    return history;
+  }
+
   /** All lines of the history for this window's hour. */
   List<HourLine> hourLinesAt(long window) {
     return hourLines.getOrDefault(hourStartOf(window), List.of());

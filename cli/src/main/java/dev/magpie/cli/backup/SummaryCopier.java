@@ -5,9 +5,11 @@ import static dev.magpie.cli.backup.WindowSets.minus;
 import static dev.magpie.cli.backup.WindowSets.spanOf;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import dev.magpie.cli.backup.BackupFolder.Part;
+import dev.magpie.cli.backup.Holdings.HourLine;
 import dev.magpie.cli.terminal.Activity;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.client.http.NodeApi;
@@ -26,7 +28,7 @@ import java.util.List;
 
 /**
  * Backs up each summary of an hour or a window that the cluster has and the folder lacks. Those of
- * windows are dropped after 25 hours, once the folder's history covers them.
+ * windows are dropped once the folder's history covers them, and has events from 25 hours later.
  */
 final class SummaryCopier {
   private final ClusterApi cluster;
@@ -79,7 +81,8 @@ final class SummaryCopier {
     long oldestWindow = copyWindows(oldestHour);
     copyHours(oldestHour);
     foldHours(settings);
-    dropWindowsBefore(Math.min(oldestWindow, end - 1 - SummaryWriter.RETENTION_MS / windowMs));
+    dropWindowsBefore(
+        Math.min(oldestWindow, endOfTraffic() - SummaryWriter.RETENTION_MS / windowMs));
   }
 
   /** Those of a file's lines that the cluster still has. */
@@ -182,6 +185,19 @@ final class SummaryCopier {
         }
       }
     }
+  }
+
+  /**
+   * The end of the last hour with events. A cluster whose senders have moved may be backed up for
+   * weeks, and its heir still needs the single windows of the hour in which it began.
+   */
+  private long endOfTraffic() throws IOException {
+    for (HourLine line : Lists.reverse(backup.holdings().history())) {
+      if (backup.summaryAt(line.file(), line.span().lowerEndpoint()).events() > 0) {
+        return line.span().upperEndpoint();
+      }
+    }
+    return end;
   }
 
   private void dropWindowsBefore(long recent) throws IOException {

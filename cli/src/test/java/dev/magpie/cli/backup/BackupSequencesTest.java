@@ -211,16 +211,14 @@ class BackupSequencesTest {
       old.live(dice.nextInt(4, 12));
       old.backUp();
       Site heir = new Site(old.cluster.next() + (long) dice.nextInt(3) * dice.nextInt(5), MONTH_MS);
-      // The old cluster runs on: briefly with its senders, or for long without.
-      boolean briefly = dice.nextBoolean();
-      long overlap = briefly ? dice.nextLong(windowsIn(2)) : windowsIn(27);
-      for (int run = 0; run < 2; run++) {
-        old.publish(overlap, briefly);
-        old.backUp();
-      }
-      old.publish(2, briefly);
+      // The old cluster runs on, and for an hour or two some of its senders do.
+      old.publish(dice.nextLong(windowsIn(2)), true);
+      old.backUp();
+      old.publish(dice.nextBoolean() ? 1 : windowsIn(27), false);
+      old.backUp();
+      old.publish(2, false);
       old.killBackup();
-      heir.publish(2 * overlap + 2, true);
+      heir.publish(old.cluster.next() - heir.cluster.next(), true);
 
       heir.live(dice.nextInt(4));
       heir.restore(old);

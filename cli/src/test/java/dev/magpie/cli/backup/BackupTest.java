@@ -70,10 +70,10 @@ class BackupTest extends MemoryClusters {
       cluster.publish(100);
       cluster.backUpTo(folder);
     }
-    publish(cluster, 27 * HOUR, 0);
+    publish(cluster, 27 * HOUR, 1);
     cluster.backUpTo(folder);
 
-    assertRestores(folder, 7, 500);
+    assertRestores(folder, 7, 502);
     assertThat(Folders.filesIn(folder.resolve("summaries"))).hasSize(1);
   }
 
@@ -92,7 +92,7 @@ class BackupTest extends MemoryClusters {
     MemoryCluster cluster = withAPastThatGrew(each -> {});
     publish(cluster, HOUR, 0);
     cluster.backUpTo(folder);
-    publish(cluster, 27 * HOUR, 0);
+    publish(cluster, 27 * HOUR, 1);
     for (Path file : Folders.filesIn(folder.resolve("history"))) {
       Files.writeString(file, "damaged");
     }
@@ -101,7 +101,7 @@ class BackupTest extends MemoryClusters {
 
     cluster.backUpTo(folder);
 
-    assertRestores(folder, 22 + 28 * HOUR, 1012);
+    assertRestores(folder, 22 + 28 * HOUR, 1012 + 27 * HOUR);
   }
 
   @Test

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.StoredSummary;
+import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,14 +24,45 @@ import org.junit.jupiter.api.Test;
 
 /** What a restore gives back, and what it says where it cannot. */
 class RestoreCommandTest extends MemoryClusters {
-  /** Three windows with 100 events, one with these, and over a day without any. */
   private void backUpADayAfter(int eventsInFourthWindow) throws Exception {
+    backUpADayAfter(eventsInFourthWindow, 1);
+  }
+
+  /** Three windows with 100 events, the hour's last, and then over a day. */
+  private void backUpADayAfter(int eventsInFourthWindow, int eventsInLaterOnes) throws Exception {
     MemoryCluster old = found(START, MONTH_MS);
     publish(old, 3, 100);
     old.publish(eventsInFourthWindow);
     old.backUpTo(folder);
-    publish(old, 27 * HOUR, 0);
+    publish(old, 27 * HOUR, eventsInLaterOnes);
     old.backUpTo(folder);
+  }
+
+  @Test
+  void theSharedHourIsRestoredHoweverLongAgoTheSendersMoved() throws Exception {
+    backUpADayAfter(7, 0);
+    MemoryCluster heir = found(START + 3, MONTH_MS);
+    publish(heir, 28 * HOUR, 1);
+
+    heir.restoreFrom(folder);
+
+    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(301);
+  }
+
+  @Test
+  void aCoarsePieceThatIsLostIsFoldedFromTheFinerOnes() throws Exception {
+    backUpADayAfter(0);
+    MemoryCluster heir = heirAt(START + 30 * HOUR);
+    heir.restoreFrom(folder);
+    long entries = Json.MAPPER.readTree(heir.api.get("/v1/restore")).path("stored").asLong();
+
+    heir.stores.lose(Context.RESTORED_LOG, entries - 3, entries);
+    assertThat(eventsOfFirstHours(heir, 28)).isEqualTo(300 + 27 * HOUR);
+
+    heir.stores.lose(Context.RESTORED_LOG, 0, entries);
+    heir.restart();
+    assertThat(heir.api.rollup(START, START + 28 * HOUR - 1).missing())
+        .containsExactly(new Missing(START, START + 28 * HOUR - 1, Missing.LOST, List.of()));
   }
 
   @Test

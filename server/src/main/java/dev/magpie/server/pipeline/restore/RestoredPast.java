@@ -158,28 +158,58 @@ public final class RestoredPast {
         || (run.kind() == Kind.SUMMARIES && feed.oldestSummaryKept() == context.firstWindow());
   }
 
-  /** The summary of one such part. Where none is stored, it names its windows as missing. */
-  public CompletableFuture<RangeSummary> summaryOf(long from, long end) {
-    StoredRestore restore = restored.orElseThrow();
-    Optional<Place> place =
-        restore.find(
-            from,
-            run ->
-                isKeptSummary(run)
-                    && run.windows() == end - from
-                    && (from - run.from()) % run.windows() == 0);
-    return place.isEmpty()
-        ? completedFuture(gap(from, end, restore.find(from, any -> true).isEmpty()))
-        : Retry.within(PATIENCE_MS, loop, () -> readSummary(place.get(), end));
+  /**
+   * The summary of one such part. Where none is stored, it names its windows as missing. It is
+   * empty if the stored one is lost, and must be folded from shorter ones.
+   */
+  public CompletableFuture<Optional<RangeSummary>> summaryOf(long from, long end) {
+    Optional<Place> place = placeOf(from, end - from);
+    if (place.isEmpty()) {
+      boolean lost = restored.orElseThrow().find(from, any -> true).isEmpty();
+      return completedFuture(Optional.of(gap(from, end, lost)));
+    }
+    return Retry.within(PATIENCE_MS, loop, () -> readSummary(place.get(), end));
   }
 
-  private CompletableFuture<RangeSummary> readSummary(Place place, long end) {
+  private Optional<Place> placeOf(long from, long windows) {
+    return restored
+        .orElseThrow()
+        .find(from, run -> run.windows() == windows && hasSummaryFrom(from, run));
+  }
+
+  private boolean hasSummaryFrom(long from, Run run) {
+    return isKeptSummary(run)
+        && run.from() <= from
+        && from < run.end()
+        && (from - run.from()) % run.windows() == 0;
+  }
+
+  private CompletableFuture<Optional<RangeSummary>> readSummary(Place place, long end) {
     return read(place)
-        .thenApplyAsync(
+        .thenComposeAsync(
             entry ->
-                entry.map(RangeSummary::fromBytes).orElseGet(() -> gap(place.from(), end, true)),
+                entry.isPresent()
+                    ? completedFuture(entry.map(RangeSummary::fromBytes))
+                    : ifLost(place.from(), end),
             loop)
-        .exceptionallyCompose(failure -> ifTrimmed(place, end, failure));
+        .exceptionallyCompose(failure -> ifTrimmed(place, end, failure).thenApply(Optional::of));
+  }
+
+  /**
+   * Entries are lost in long rows. So if its first and shortest part is lost as well, a piece
+   * counts as lost whole, and its thousands of parts are not tried one by one.
+   */
+  private CompletableFuture<Optional<RangeSummary>> ifLost(long from, long end) {
+    int shortest =
+        runs().stream()
+            .filter(run -> hasSummaryFrom(from, run))
+            .mapToInt(Run::windows)
+            .min()
+            .orElse(0);
+    return placeOf(from, shortest)
+        .map(this::read)
+        .orElse(completedFuture(Optional.empty()))
+        .thenApply(part -> part.isPresent() ? Optional.empty() : Optional.of(gap(from, end, true)));
   }
 
   /** A longer retention brings back no history that a shorter one has deleted. */

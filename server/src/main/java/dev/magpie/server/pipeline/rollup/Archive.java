@@ -129,10 +129,12 @@ final class Archive {
   List<? extends FixedRange> childrenOf(FixedRange range) {
     if (range instanceof RestoredRange) {
       long first = context.firstWindow();
+      long end = first + range.end();
+      // A range is never its own child, even where a piece of its length was stored.
       return RestoredRange.cut(
           range.start(),
           range.end(),
-          start -> past.endOfPart(first + start, first + range.end()) - first);
+          start -> past.endOfPart(first + start, start == range.start() ? end - 1 : end) - first);
     }
     return ((LoggedRange) range).children();
   }
@@ -143,7 +145,7 @@ final class Archive {
       long end = context.firstWindow() + range.end();
       return past.endOfPart(from, end) < end
           ? completedFuture(Optional.empty())
-          : past.summaryOf(from, end).thenApply(Optional::of);
+          : past.summaryOf(from, end);
     }
     return range instanceof Block block ? find(block) : find((Period) range);
   }
