@@ -30,3 +30,18 @@ A restore ends only while every member answers, and names the one that does not.
 
 `restore` refused a folder whose *first* run had been killed, but not one whose later run had. That one may hold results without their summaries, and a cluster takes only one restore.
 Any change to the folder now clears the mark, until the run ends. `--skip-damaged` still restores what is there. `InterruptedBackupTest` has both cases.
+
+## The second fix: ask the voters
+
+A review of 0.4 kept this open. Two nodes that have both missed or forgotten the notice still vouch for each other, and one silent member keeps a restore from ending. Neither was run on real nodes.
+
+No rule can have all three: a restore that ends without a member, a member that answers without the voters, and no false denial. A member that is cut off sees the same whether or not a restore has ended.
+True answers come first, so the option that was first turned down now stands. A node that knows of no finished restore asks the voters, by a read that cannot be stale, before it denies a window. The witnesses are deleted.
+Notices are sent only until the upgrade is finalized, since nodes of 0.4.0 rely on them.
+
+**Cost.** A request that begins before the cluster's first window takes a vote, which the node's readers share, at most 50 a second. Without a quorum it gets 503.
+That is less than it looked, since `latest`, and so every live chart, already takes a vote. It was not timed.
+
+**Tests.** In `RestoreScenariosTest`: `onlyTheVotersCanRuleARestoreOut` and `aRestoreEndsWithoutASilentMemberWhichThenDeniesNothing`. The first replaces a test that demanded the denial without voters. The earlier scenario stays, for format 9.
+
+The rule for killed backups above is [overturned too](bug-killed-backup-blocks-restore.md).

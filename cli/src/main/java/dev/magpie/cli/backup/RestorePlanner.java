@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
+import dev.magpie.server.pipeline.publish.SummaryWriter;
 import dev.magpie.server.pipeline.rollup.Hours;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,7 @@ final class RestorePlanner {
 
   /** The holdings must end by the new cluster's first window. */
   static List<Run> plan(Holdings held, int longestResult, long firstWindow) {
-    List<Run> windows = cut(held.summarySpans(), Kind.SUMMARIES, 1);
+    List<Run> windows = cut(singleWindowsOf(held), Kind.SUMMARIES, 1);
     List<Run> pieces = new ArrayList<>(windows);
     for (int length : BLOCK_WINDOWS) {
       pieces.addAll(join(windows, window -> Math.floorDiv(window - firstWindow, length)));
@@ -41,6 +42,25 @@ final class RestorePlanner {
       pieces.addAll(join(hours, window -> clock.hourOf(window) / length));
     }
     return inRuns(pieces);
+  }
+
+  /**
+   * Readers take all from the first single window on for single windows. So old ones that are
+   * followed by whole hours go into their own hours only.
+   */
+  private static RangeSet<Long> singleWindowsOf(Holdings held) {
+    RangeSet<Long> all = held.summarySpans();
+    if (all.isEmpty()) {
+      return all;
+    }
+    RangeSet<Long> summarized = held.summarized();
+    summarized.addAll(all);
+    long recent = summarized.span().upperEndpoint() - SummaryWriter.RETENTION_MS / held.windowMs();
+    RangeSet<Long> inHoursOnly =
+        WindowSets.minus(summarized, all).subRangeSet(Range.lessThan(recent));
+    return inHoursOnly.isEmpty()
+        ? all
+        : all.subRangeSet(Range.atLeast(inHoursOnly.span().upperEndpoint()));
   }
 
   private static Run pieceOf(Kind kind, Range<Long> span) {

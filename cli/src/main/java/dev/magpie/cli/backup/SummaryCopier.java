@@ -28,7 +28,7 @@ import java.util.List;
 
 /**
  * Backs up each summary of an hour or a window that the cluster has and the folder lacks. Those of
- * windows are dropped once the folder's history covers them, and has events from 25 hours later.
+ * windows are dropped after 25 hours, once the folder's history covers them.
  */
 final class SummaryCopier {
   private final ClusterApi cluster;
@@ -81,8 +81,7 @@ final class SummaryCopier {
     long oldestWindow = copyWindows(oldestHour);
     copyHours(oldestHour);
     foldHours(settings);
-    dropWindowsBefore(
-        Math.min(oldestWindow, endOfTraffic() - SummaryWriter.RETENTION_MS / windowMs));
+    dropWindowsBefore(oldestWindow);
   }
 
   /** Those of a file's lines that the cluster still has. */
@@ -187,25 +186,30 @@ final class SummaryCopier {
     }
   }
 
-  /**
-   * The end of the last hour with events. A cluster whose senders have moved may be backed up for
-   * weeks, and its heir still needs the single windows of the hour in which it began.
-   */
+  /** The end of the last hour with events, or 0. */
   private long endOfTraffic() throws IOException {
     for (HourLine line : Lists.reverse(backup.holdings().history())) {
       if (backup.summaryAt(line.file(), line.span().lowerEndpoint()).events() > 0) {
         return line.span().upperEndpoint();
       }
     }
-    return end;
+    return 0;
   }
 
-  private void dropWindowsBefore(long recent) throws IOException {
+  /**
+   * The last 25 hours with events stay. A cluster whose senders have moved may be backed up for
+   * weeks, and its heir still needs the single windows of the hour in which it began.
+   */
+  private void dropWindowsBefore(long oldestInCluster) throws IOException {
+    long kept = SummaryWriter.RETENTION_MS / windowMs;
+    long recent = Math.min(oldestInCluster, end - 1 - kept);
+    long idleFrom = endOfTraffic();
     RangeSet<Long> history = backup.holdings().covered(Kind.HISTORY);
     backup.removeIf(
         (file, covered) ->
             file.run().kind() == Kind.SUMMARIES
                 && file.run().end() <= recent
+                && (file.run().end() <= idleFrom - kept || file.run().from() >= idleFrom)
                 && history.enclosesAll(covered));
   }
 }

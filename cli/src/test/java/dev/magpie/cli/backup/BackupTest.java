@@ -164,6 +164,22 @@ class BackupTest extends MemoryClusters {
   }
 
   @Test
+  @Tag("slow")
+  void historyThatIsOlderThanTheLongestRangeIsBackedUp() throws Exception {
+    MemoryCluster first = found(START, MONTH_MS);
+    publish(first, HOUR, 1);
+    first.backUpTo(elsewhere);
+    MemoryCluster second = heirAt(START + 402 * 24 * HOUR);
+    second.restoreFrom(elsewhere);
+
+    second.backUpTo(folder);
+
+    MemoryCluster third = heirAt(second.next());
+    third.restoreFrom(folder);
+    assertThat(eventsOfFirstHours(third, 1)).isEqualTo(HOUR);
+  }
+
+  @Test
   void aManifestThatHoldsNullIsCalledDamaged() throws Exception {
     Files.writeString(folder.resolve("backup.json"), "null");
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Series;
 import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
@@ -21,6 +22,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore gives back, and what it says where it cannot. */
 class RestoreCommandTest extends MemoryClusters {
@@ -41,12 +43,42 @@ class RestoreCommandTest extends MemoryClusters {
   @Test
   void theSharedHourIsRestoredHoweverLongAgoTheSendersMoved() throws Exception {
     backUpADayAfter(7, 0);
+
+    assertSharedHourIsRestored();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An hour's summary cannot be split, and its windows' own were dropped",
+      withExceptions = IllegalArgumentException.class)
+  void theSharedHourIsRestoredIfBothClustersHadEventsForOverADay() throws Exception {
+    backUpADayAfter(7);
+
+    assertSharedHourIsRestored();
+  }
+
+  private void assertSharedHourIsRestored() throws Exception {
     MemoryCluster heir = found(START + 3, MONTH_MS);
     publish(heir, 28 * HOUR, 1);
+    heir.restoreFrom(folder);
+    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(301);
+  }
+
+  @Test
+  void aChartOfAClusterThatWasIdleForDaysIsWhole() throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    publish(old, HOUR, 1);
+    for (int day = 0; day < 4; day++) {
+      old.backUpTo(folder);
+      publish(old, 24 * HOUR, 0);
+    }
+    MemoryCluster heir = heirAt(old.next() + 1);
 
     heir.restoreFrom(folder);
 
-    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(301);
+    byte[] chart = heir.api.get("/v1/series?from=%d&to=%d".formatted(START, START + 72 * HOUR - 1));
+    assertThat(Json.read(chart, Series.class).missing()).isEmpty();
+    assertThat(Folders.filesIn(folder.resolve("summaries"))).hasSize(3);
   }
 
   @Test
@@ -68,12 +100,8 @@ class RestoreCommandTest extends MemoryClusters {
   @Test
   void theSharedHourIsRestoredIfTheOldClusterWasIdleForTheRestOfIt() throws Exception {
     backUpADayAfter(0);
-    MemoryCluster heir = found(START + 3, MONTH_MS);
-    publish(heir, 28 * HOUR, 1);
 
-    heir.restoreFrom(folder);
-
-    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(301);
+    assertSharedHourIsRestored();
   }
 
   @Test
