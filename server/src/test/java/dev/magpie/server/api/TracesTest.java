@@ -54,6 +54,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Binary requests are written, and answers read, by OpenTelemetry's own generated classes. */
 class TracesTest extends ServedApi {
@@ -438,6 +439,32 @@ class TracesTest extends ServedApi {
                 export(resource(source, "eu", one, outer)),
                 export(resource(source, "eu", other, outer))))
         .containsExactly("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An event cannot be taken out of its window",
+      withExceptions = AssertionError.class)
+  void theOuterSpanStandsForItsRequestThoughTheInnerOneCameFirst() {
+    Span.Builder outer = span(1, "outer");
+    Span.Builder inner = span(2, "inner").setParentSpanId(outer.getSpanId()).setFlags(0x101);
+
+    assertThat(
+            merchantsSavedOf(
+                export(resource("api-1", "eu", inner)), export(resource("api-1", "eu", outer))))
+        .containsExactly("outer");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It cannot be told from a forgotten retry",
+      withExceptions = AssertionError.class)
+  void aNewSpanCountsThoughItComesNineMinutesLate() {
+    SpanGroups groups = new SpanGroups(START_NANOS / 1_000_000, 20 << 20);
+    groups.save(read(ONE_SPAN));
+    groups.passMinutes(9);
+
+    assertThat(groups.save(read(export(resource("api-1", "eu", span(2, "late")))))).hasSize(1);
   }
 
   @Test

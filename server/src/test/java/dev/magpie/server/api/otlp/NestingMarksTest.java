@@ -334,6 +334,22 @@ class NestingMarksTest {
         .hasSize(1);
   }
 
+  /** Each connection's last request lies in another entry. */
+  @Test
+  void requestsOfManyQuietConnectionsAreInDoubtWithoutAnyRead() {
+    groups = new SpanGroups(NOW_MS, 20 << 20, OWN_RUNS);
+    List<String> later = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      String trace = HexFormat.of().toHexDigits(i);
+      send(server(2, 1, 10L * i, 10L * i + 5).replaceFirst("01", trace));
+      later.add(server(3, 1, 30_000, 30_005).replaceFirst("01", trace));
+    }
+
+    assertThat(sureOf(String.join(",", later))).isEmpty();
+    assertThat(groups.saved).hasSize(200);
+    assertThat(groups.scannedEntries()).isZero();
+  }
+
   /** Any further span that counts is in doubt. Each export is then sent again. */
   private void assertOneIsSureInAnyOrder(String... exports) {
     for (List<String> order : Collections2.permutations(List.of(exports))) {

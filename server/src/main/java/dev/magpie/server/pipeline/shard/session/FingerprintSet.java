@@ -51,16 +51,6 @@ final class FingerprintSet {
     return page != null && isAt(page, placeIn(page, fingerprint), fingerprint);
   }
 
-  /** Whether it has any from the one up to and including the other. */
-  boolean containsAny(byte[] from, byte[] to) {
-    byte[] page = pages.floor(to);
-    if (page == null) {
-      return false;
-    }
-    int at = placeIn(page, from);
-    return at < page.length && compare(page, at, to) <= 0;
-  }
-
   /** The keys from the one up to and including the other. */
   List<byte[]> between(byte[] from, byte[] to) {
     List<byte[]> keys = new ArrayList<>();

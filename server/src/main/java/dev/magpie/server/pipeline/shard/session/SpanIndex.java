@@ -228,6 +228,8 @@ final class SpanIndex {
       }
       earliest.merge(span.trace(), span, earlier);
     }
+    boolean many =
+        earliest.values().stream().filter(span -> span.is(Lineage.LOCAL)).count() > FEW_ENTRIES;
     for (List<Lineage> some : Iterables.partition(earliest.values(), 32)) {
       long[] keys = new long[2 * some.size()];
       Arrays.setAll(keys, i -> keyOf(some.get(i / 2).trace(), i % 2 * Lineage.FIRST));
@@ -235,20 +237,31 @@ final class SpanIndex {
       traces.find(keys, hits::add);
       for (Lineage span : some) {
         if (!hits.isEmpty() || repeated.contains(span.trace())) {
-          directByTrace(search, runs, span, repeated.contains(span.trace()));
+          directByTrace(
+              search, runs, span, repeated.contains(span.trace()), many && span.is(Lineage.LOCAL));
         }
       }
     }
   }
 
-  private void directByTrace(SpanSearch search, List<Run> runs, Lineage span, boolean repeated) {
+  /**
+   * @param oneOfMany connections, each of which would need a read just to confirm its doubt
+   */
+  private void directByTrace(
+      SpanSearch search, List<Run> runs, Lineage span, boolean repeated, boolean oneOfMany) {
     NavigableMap<Long, Run> servers = entriesOf(keyOf(span.trace(), Lineage.FIRST), runs);
-    servers.keySet().stream().limit(FEW_ENTRIES).forEach(entry -> search.require(entry, 0));
+    int traits = servers.isEmpty() ? 0 : Lineage.FIRST;
+    servers.keySet().stream()
+        .limit(oneOfMany ? 0 : FEW_ENTRIES)
+        .forEach(entry -> search.require(entry, 0));
     servers.putAll(entriesOf(keyOf(span.trace(), 0), runs));
     servers.values().removeIf(run -> !run.hasInner && !search.seeksOuter());
+    if (oneOfMany && !servers.isEmpty()) {
+      search.pairing().note(span.trace(), traits);
+    }
     int limit = servers.size() > LONG_TRACE ? FEW_ENTRIES : MAX_ENTRIES;
     // The index may name an entry in vain, so two are read to show that the trace is known.
-    if (requireLatest(search, servers, 2, limit, span) || repeated) {
+    if (requireLatest(search, servers, oneOfMany ? 0 : 2, limit, span) || repeated) {
       NavigableMap<Long, Run> links = entriesOf(keyOf(span.trace(), Lineage.LINK), runs);
       requireLatest(search, links, limit / 4, limit, span);
     }
