@@ -16,7 +16,7 @@ Outside tests showed both directions of error, with default settings and no faul
 | Under a connection's span | 0 | 349 | 34 |
 | After an ended parent | 311 | 214 | 94 |
 
-Now none is lost, no retry counts, and each second count is flagged.
+Now none is lost, no retry counts, and each second count is flagged, also with 6,000 seeds for each shape.
 
 ## The rule
 
@@ -78,6 +78,8 @@ Three nodes went from 0.4.0 to this build, back, and forth again, with 16 kinds 
 | Ids connect, without a source | twice, flagged, since 0.4.0 kept no times | once |
 | A span between is missing, with a source and `flags` | twice, flagged | **twice** |
 | The same without either | **twice** | **twice** |
+
+With one node of 0.4.0 beside two of this build, the same pairs were sent through each kind of node. All 48 whose ids connect counted once. Of the 16 others, 8 counted twice unflagged, each with a span that went through 0.4.0.
 
 ## Measured
 
