@@ -241,6 +241,8 @@ final class MemoryCluster implements AutoCloseable {
     return switch (method) {
       case "clusterId" -> id;
       case "generation", "timeMs" -> 0L;
+      case "clock" -> context.clock();
+      case "confirmedTimeMs" -> OptionalLong.of(0);
       case "layout" -> context.layout();
       case "lookForRestored" -> past.lookFor((long) given[0]);
       case "arrivalMs" -> OptionalLong.empty();
