@@ -25,6 +25,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -241,10 +242,13 @@ public record NodeApi(URI url, int silenceMs, ClusterPin pin) {
       JsonNode problem = Json.MAPPER.readTree(body);
       String advice =
           status == Refusal.UNAUTHORIZED ? "; give one with --token-file or MAGPIE_TOKEN" : "";
+      List<String> barred =
+          problem.path("barred_regions").valueStream().map(JsonNode::asText).toList();
       return new Refusal(
-          status,
-          problem.path("field").textValue(),
-          problem.path("detail").asText("HTTP " + status) + advice);
+              status,
+              problem.path("field").textValue(),
+              problem.path("detail").asText("HTTP " + status) + advice)
+          .barring(barred);
     }
   }
 }

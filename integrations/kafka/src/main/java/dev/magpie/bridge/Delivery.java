@@ -14,10 +14,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,23 +87,23 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters) 
     if (refusal.status() == Refusal.TOO_OLD) {
       // Another bridge has withdrawn the batch, or its number is far from the cluster's time.
       clock.synchronize();
-      return withdraw(body, offsets, null, false);
+      return withdraw(body, offsets, Set.of(), false);
     }
     if (canHalve(refusal, body)) {
       LOG.warn("{} sends {} events in halves: {}", body.source, offsets.size(), refusal.detail());
-      return withdraw(body, offsets, null, true);
+      return withdraw(body, offsets, Set.of(), true);
     }
     if (refusal.status() != Refusal.INVALID || !"region".equals(refusal.field())) {
       throw refusal;
     }
     // Halving finds a region that the refusal does not name.
-    String region = regionBlamedBy(refusal, body.events);
-    return withdraw(body, offsets, region, region == null);
+    Set<String> regions = regionsBlamedBy(refusal, body.events);
+    return withdraw(body, offsets, regions, regions.isEmpty());
   }
 
   /** A refusal speaks for one try. A paused bridge may still make another, which could succeed. */
   private PlanOutcome withdraw(
-      Body body, List<Long> offsets, @Nullable String refusedRegion, boolean tooLarge)
+      Body body, List<Long> offsets, Set<String> refusedRegions, boolean tooLarge)
       throws InterruptedException {
     BitSet saved = new BitSet();
     try {
@@ -118,7 +118,7 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters) 
     List<Long> rest = new ArrayList<>();
     for (int i = 0; i < offsets.size(); i++) {
       if (!saved.get(i)) {
-        (body.events.get(i).region().equals(refusedRegion) ? refused : rest).add(offsets.get(i));
+        (refusedRegions.contains(body.events.get(i).region()) ? refused : rest).add(offsets.get(i));
       }
     }
     return new PlanOutcome.Withdrawn(refused, rest, tooLarge);
@@ -170,14 +170,18 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters) 
     }
   }
 
-  /** The only one, or the one that the refusal names, if it names any. */
-  private static @Nullable String regionBlamedBy(Refusal refusal, List<Event> events) {
+  /** The only one, or those that the refusal names, if it names any. */
+  private static Set<String> regionsBlamedBy(Refusal refusal, List<Event> events) {
+    if (!refusal.barredRegions().isEmpty()) {
+      return refusal.barredRegions();
+    }
     List<String> regions = events.stream().map(Event::region).distinct().toList();
     return regions.stream()
         .filter(
             name -> regions.size() == 1 || refusal.detail().startsWith("region '" + name + "' is "))
         .max(Comparator.comparingInt(String::length))
-        .orElse(null);
+        .map(Set::of)
+        .orElse(Set.of());
   }
 
   /** It need not be unique, since the session is. */

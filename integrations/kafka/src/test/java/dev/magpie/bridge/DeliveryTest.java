@@ -29,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -80,6 +81,17 @@ class DeliveryTest {
   void aRegionThatIsRefusedWithoutBeingNamedCostsOnlyItsOwnRecords() throws Exception {
     assertThat(deliver("eu", "odd1", "us", "odd2", "odd1", "eu")).isEqualTo(new Counts(3, 3, 0));
     assertThat(savedRegions).containsExactly("eu", "us", "eu");
+  }
+
+  /** {@link #deliver} gives up after 50 plans. */
+  @Test
+  void manyRefusedRegionsDoNotCostAPlanEach() throws Exception {
+    String[] regions =
+        IntStream.range(0, 5000)
+            .mapToObj(i -> i % 5 == 0 ? "typo" + i : "eu")
+            .toArray(String[]::new);
+    assertThat(deliver(regions)).isEqualTo(new Counts(4000, 1000, 0));
+    assertThat(savedRegions).hasSize(4000).containsOnly("eu");
   }
 
   @Test
@@ -253,11 +265,26 @@ class DeliveryTest {
     }
     JsonNode batch = Json.MAPPER.readTree(request.getRequestBody());
     List<String> regions = batch.findValuesAsText("region");
+    List<String> barred = regions.stream().filter(region -> region.startsWith("typo")).toList();
     boolean untimely = Math.abs(batch.path("sequence").asLong() - nowMs) > 24 * HOUR_MS;
     if (path.equals("/v1/withdrawals") && !(untimely && forgets)) {
       send(request, 200, "{\"saved\": []}");
     } else if (untimely) {
       send(request, 409, "{\"field\": \"sequence\"}");
+    } else if (!barred.isEmpty()) {
+      send(
+          request,
+          400,
+          new String(
+              Json.toBytes(
+                  Map.of(
+                      "field",
+                      "region",
+                      "barred_regions",
+                      barred,
+                      "detail",
+                      "region '" + barred.get(0) + "' is not on the cluster's fixed list")),
+              UTF_8));
     } else if (regions.stream().anyMatch(region -> region.startsWith("odd"))) {
       send(
           request,

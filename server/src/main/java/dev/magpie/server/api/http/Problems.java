@@ -1,5 +1,6 @@
 package dev.magpie.server.api.http;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
@@ -22,6 +23,9 @@ public final class Problems {
   private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
   private static final long LOG_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final AtomicLong NEXT_LOG_NANOS = new AtomicLong(System.nanoTime());
+
+  /** Magpie's own programs read only 64 KiB of a problem. */
+  private static final int MAX_BARRED_BYTES = 56_000;
 
   private Problems() {}
 
@@ -51,8 +55,22 @@ public final class Problems {
     if (refusal.field() != null) {
       problem.put("field", refusal.field());
     }
+    if (!refusal.barredRegions().isEmpty()) {
+      listBarredRegions(refusal, problem.putArray("barred_regions"));
+    }
     Response response = Response.of(refusal.status(), TYPE, Json.toBytes(problem));
     return refusal.retryable() ? response.with("Retry-After", "1") : response;
+  }
+
+  private static void listBarredRegions(Refusal refusal, ArrayNode list) {
+    int bytes = 0;
+    for (String region : refusal.barredRegions()) {
+      bytes += Json.toBytes(region).length + 1;
+      if (bytes > MAX_BARRED_BYTES) {
+        return;
+      }
+      list.add(region);
+    }
   }
 
   public static void hangUp(Channel channel, Throwable cause) {
