@@ -9,4 +9,4 @@ They now hold the batch and connect again, as after 401, and so read the file ag
 
 The cost: a client whose token never may use its source now fills its buffer and warns, where it counted `refused` at once.
 
-`ClientRulesIT.aBatchThatItsTokenMayNotSendIsHeldForANewConnection` shows it.
+`ClientRulesIT.aBatchThatItsTokenMayNotSendIsHeldForANewConnection` shows it. `TokenLimitsIT` waited for such a batch to be given up, and timed out after the fix. It now asserts that the node refuses the batch again, and that it stays pending and unsaved.

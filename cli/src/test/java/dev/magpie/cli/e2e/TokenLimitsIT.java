@@ -2,7 +2,6 @@ package dev.magpie.cli.e2e;
 
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.client.MagpieClient;
@@ -83,9 +82,17 @@ class TokenLimitsIT {
       try (MagpieClient client =
           MagpieClient.builder("api-1", rig.node(1).url().toString())
               .credentials(credentials)
+              .discoverNodes(false)
               .build()) {
         client.record("m", "eu", 1);
-        assertThat(client.flush().get(Eventually.LIMIT_MS, MILLISECONDS).saved()).isZero();
+        // Three refusals were of the requests above. Two more show that the client tried again.
+        String refusedTwice = "reason=\"foreign_source\",token=\"shop\"} ([5-9]|\\d\\d)";
+        eventually(
+            () ->
+                assertThat(new String(rig.node(1).api().get("/metrics"), UTF_8))
+                    .containsPattern(refusedTwice));
+        assertThat(client.stats().saved()).isZero();
+        assertThat(client.stats().pending()).isOne();
       }
 
       assertThat(new String(rig.node(2).api().get("/metrics"), UTF_8))
