@@ -115,6 +115,10 @@ final class MerchantBaseline {
         () ->
             unlisted.isSettled()
                 && now >= SURGE_BEGINS * expected
+                // Had it always had this share, the baseline would hardly have seen so little of
+                // it.
+                && Chance.isTooFew(
+                    (double) share.value() * share.weight(), now / events * share.weight())
                 && Chance.isTooMany(
                     now,
                     1 + mostExpected(Chance.highestLikely(share.value(), share.weight()), others)));

@@ -90,6 +90,17 @@ class BaselineTest {
         .doesNotContain("merchant_surged");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aMerchantThatAQuietStartMissedByLuckHasNotSurged(long seed) {
+    Windows windows = new Windows(new Mix(1, 1, 100, 0, 0), seed);
+    windows.run(8, 50, USUAL);
+
+    assertThat(windows.next(100_000, USUAL).changes())
+        .extracting(change -> change.kind())
+        .doesNotContain("merchant_surged");
+  }
+
   @Test
   void smallSourcesWithHigherRatesDoNotCrowdOutOneThatProvablyFails() {
     int[] next = {0};
