@@ -19,3 +19,10 @@ An hour that 0.4.0 stored empty is stored again if its windows are still there.
 ## Test
 
 `EveryHourIsKeptTest`: `anHourWhosePartsDoNotFitThePublishersMemoryAtOnce`, `anHourThatTheLastReleaseLeftOutIsStoredOnceTheUpgradeIsFinalized`, and the two cases with full disks and a log that is away. All four failed without the fix.
+
+## Review
+
+The first case no longer shows. But a tester who did not write the fix gave the publisher `small = true`. With 4,000 regions that each had a failure, even two parts exceeded its 6 MB, so it warned for ever and stored no hour.
+The history's fold may now take 20 MiB on any heap, which is enough for two summaries of a whole entry each. On a heap under 400 MB that exceeds its share, so a node whose other shares are all full at that moment could run out of memory. That was not tried.
+
+An hour that is still too large for the publisher also keeps later hours from being stored, until a node with a larger heap publishes.

@@ -36,7 +36,7 @@ The first design also revised the four longer periods above the hour. That prove
 **How does a summary over 4 MiB get stored?** A larger entry would have grown every buffer of the storage protocol. So the summary goes into a second log in chunks of 1 MiB, and its entry points at them.
 Results already did that, and both now share `Chunks`. The three logs of chunks are created only when first needed.
 
-**What if the publisher cannot fold the hour at all?** It folds as few as two parts at a time, so this takes a heap under about 100 times an hour's summary.
+**What if the publisher cannot fold the hour at all?** It folds as few as two parts at a time, so this takes an hour's summary of over 4 MiB, and a heap under about 100 times that.
 It then waits, warns each minute, and keeps the windows' summaries for as long as their results. To give the hour up would keep the disks small, but data comes first.
 
 ## Cost

@@ -25,6 +25,9 @@ import java.util.function.Consumer;
 public final class LargeSummaries {
   private static final int SINCE_FORMAT = 10;
 
+  /** A fold holds each of two summaries twice, and a table of their regions. */
+  private static final long FOLD_FACTOR = 5;
+
   /** A summary itself begins with {@code R}. */
   private static final byte POINTER = 'P';
 
@@ -44,9 +47,14 @@ public final class LargeSummaries {
     this.log = SideLog.onDemand(context, term, name, SideLog.PAST_ANY_SEGMENT);
   }
 
-  /** The largest summary that a node with this heap handles. It can fold two of them. */
+  /** The largest summary that a node with this heap handles. */
   public static long maxBytes(HeapShares heap) {
-    return Math.max(LogStore.MAX_ENTRY_BYTES, heap.rangeFold() / 5);
+    return foldBytes(heap) / FOLD_FACTOR;
+  }
+
+  /** What it takes to fold two of those. On a heap under 400 MB that is more than a reader gets. */
+  public static long foldBytes(HeapShares heap) {
+    return Math.max(FOLD_FACTOR * LogStore.MAX_ENTRY_BYTES, heap.rangeFold());
   }
 
   /** Not until the upgrade from 0.4 is finalized, since that release cannot read them. */

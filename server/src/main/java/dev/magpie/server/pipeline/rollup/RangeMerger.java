@@ -2,6 +2,7 @@ package dev.magpie.server.pipeline.rollup;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.pipeline.publish.LargeSummaries;
 import dev.magpie.summary.RangeSummary;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,15 +26,17 @@ final class RangeMerger {
 
   private final Context context;
   private final long maxFoldWeight;
+  private final long memory;
   private final int maxRegions;
   private final List<RangeSummary> parts = new ArrayList<>();
 
   /** For an answer, which is the same from every node that can give it. */
   RangeMerger(Context context) {
-    this(context, 2 * MAX_WEIGHT, MAX_REGIONS);
+    this(context, 2 * MAX_WEIGHT, context.heap().rangeFold(), MAX_REGIONS);
   }
 
-  private RangeMerger(Context context, long maxFoldWeight, int maxRegions) {
+  private RangeMerger(Context context, long maxFoldWeight, long memory, int maxRegions) {
+    this.memory = memory;
     this.context = context;
     this.maxFoldWeight = maxFoldWeight;
     this.maxRegions = maxRegions;
@@ -41,7 +44,8 @@ final class RangeMerger {
 
   /** Folds in smaller steps where this node's memory demands it, and takes any regions. */
   static RangeMerger forHistory(Context context) {
-    return new RangeMerger(context, context.heap().rangeFold(), Integer.MAX_VALUE);
+    long memory = LargeSummaries.foldBytes(context.heap());
+    return new RangeMerger(context, memory, memory, Integer.MAX_VALUE);
   }
 
   /** Throws a {@link Refusal} if the fold, or what comes of it, would take too much memory. */
@@ -54,7 +58,7 @@ final class RangeMerger {
     if (weight > maxFoldWeight) {
       throw tooManyRegions();
     }
-    if (weight > context.heap().rangeFold()) {
+    if (weight > memory) {
       throw Refusal.unavailable("this node has too little memory to fold this range");
     }
     if (weight > MAX_WEIGHT) {

@@ -107,11 +107,13 @@ class EveryHourIsKeptTest {
     assertHasAll(48);
   }
 
-  @Test
-  void anHourWhosePartsDoNotFitThePublishersMemoryAtOnce() {
+  /** With the finer latencies, not even two of them fit a reader's share of that heap. */
+  @ParameterizedTest
+  @ValueSource(doubles = {1000, 1.2})
+  void anHourWhosePartsDoNotFitThePublishersMemoryAtOnce(double factor) {
     rig = rigWithHeap(110 << 20);
     rig.archive();
-    long events = publishAnHourOf(4096, 1000);
+    long events = publishAnHourOf(4096, factor);
     publishHours(30);
     restart();
 
