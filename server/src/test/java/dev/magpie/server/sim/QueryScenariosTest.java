@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Event;
@@ -13,6 +14,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.SavedBatch;
+import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.node.Core;
@@ -93,6 +95,39 @@ class QueryScenariosTest {
 
     assertThat(answer.missing()).extracting(Missing::reason).containsExactly(Missing.SHARDS);
     assertThat(answer.events()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void theSealsOfAGroupThatAPartialResultLackedSayWhetherItWasCutShort(boolean backsOff) {
+    world = new Simulation(new Scheduler(1, line -> {}), world.plan);
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    Layout layout = world.plan.layout();
+    Fleet fleet = new Fleet(world);
+    Source sender = fleet.add(20, true).source;
+    IntStream.range(0, 6).forEach(i -> fleet.add(20, true));
+    String log = Context.groupLog(layout.groupOf(layout.rowStartOf("fleet-0")));
+    world.scheduler.runFor(5000);
+    Host owner = world.ownerOf(log);
+    List<String> row =
+        IntStream.range(0, layout.columns())
+            .mapToObj(i -> Context.groupLog(layout.groupOf(layout.rowStartOf("fleet-0") + i)))
+            .toList();
+    world.hosts.forEach(host -> host.cannotOpen = row::contains);
+    row.stream().map(world::ownerOf).forEach(Host::crash);
+    world.hosts.forEach(world::start);
+    sender.strandAt(owner, backsOff ? 90_000 : 0);
+    world.scheduler.runFor(30_000);
+    WindowResult partial = Iterables.getLast(world.model.published()).result();
+    assertThat(partial.complete() || partial.cutShort()).isFalse();
+    world.hosts.forEach(host -> host.cannotOpen = any -> false);
+    world.scheduler.runFor(40_000);
+
+    QueryAnswer answer = askAndCheck(partial.window(), partial.window(), EventFilter.ALL);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.cutShort()).hasSize(backsOff ? 1 : 0);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.magpie.server.pipeline.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.pipeline.shard.WindowEntries;
 import dev.magpie.server.pipeline.shard.entry.GroupEntry;
@@ -26,6 +27,8 @@ final class LogScan {
   private final QueryMemory.Charge charge;
   private final BooleanSupplier isWanted;
   private final CompletableFuture<Scans.Part> outcome = new CompletableFuture<>();
+  private final ByteSink seals = new ByteSink(16);
+  private long sealedBelow;
   private long next;
   private long readBytes;
 
@@ -44,6 +47,7 @@ final class LogScan {
     this.charge = charge;
     this.isWanted = isWanted;
     this.next = entries.start();
+    this.sealedBelow = entries.from();
   }
 
   CompletableFuture<Scans.Part> run() {
@@ -73,7 +77,9 @@ final class LogScan {
     if (!read.isEmpty() && addAll(read)) {
       await(ahead);
     } else {
-      outcome.complete(new Scans.Part(tally.selection().lastWindow(), tally.summarize().toBytes()));
+      outcome.complete(
+          new Scans.Part(
+              tally.selection().lastWindow(), tally.summarize().toBytes(), seals.toBytes()));
     }
   }
 
@@ -82,6 +88,10 @@ final class LogScan {
     long reached = entries.from();
     for (byte[] stored : read) {
       GroupEntry entry = GroupEntry.parse(stored);
+      long below = Math.min(entry.open().oldest(), tally.selection().lastWindow() + 1);
+      for (; sealedBelow < below; sealedBelow++) {
+        ScannedSeals.write(seals, sealedBelow, entry.behind().at(sealedBelow));
+      }
       if (entry.open().oldest() > tally.selection().lastWindow()) {
         return false;
       }

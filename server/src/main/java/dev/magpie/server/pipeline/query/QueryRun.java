@@ -46,6 +46,7 @@ final class QueryRun {
   private final PartFold fold;
   private final BooleanSupplier hasEnded;
   private final MissingGroups missing;
+  private final ScannedSeals seals = new ScannedSeals();
 
   QueryRun(
       Context context,
@@ -81,11 +82,11 @@ final class QueryRun {
               CompletableFuture<Void> scanned =
                   Futures.allOrFirstFailure(
                       groups.stream().map(group -> group.scanFrom(span.keptFrom())).toList());
-              CompletableFuture<List<Run>> cutShort =
+              CompletableFuture<CutShortWindows> cutShort =
                   CutShortWindows.in(span, feed, loop, context.compute(), hasEnded);
               return scanned
                   .thenCompose(done -> cutShort)
-                  .thenApply(runs -> new Covered(span, missing.gaps(), runs));
+                  .thenApply(read -> new Covered(span, missing.gaps(), read.runs(seals)));
             });
   }
 
@@ -199,6 +200,7 @@ final class QueryRun {
     }
 
     private void took(Scans.Part part) {
+      seals.add(part);
       if (part.to() == lastOfStride()) {
         stride *= 2;
       }

@@ -45,9 +45,13 @@ final class Scans {
   /** Without a part, the scan has not ended, and must be asked for again at once. */
   record Progress(@Nullable Part part) {}
 
-  /** The {@link QuerySummary} of a scan's windows up to this one, which may not be its last. */
+  /**
+   * The {@link QuerySummary} of a scan's windows up to this one, which may not be its last.
+   *
+   * @param seals see {@link ScannedSeals}. A node of 0.4 sends none
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record Part(long to, byte[] summary) {}
+  record Part(long to, byte[] summary, byte @Nullable [] seals) {}
 
   static final long WAIT_MS = 250;
 

@@ -70,6 +70,10 @@ public record Shortfall(Totals totals, List<Source> largest, boolean interrupted
         interrupted || other.interrupted);
   }
 
+  public boolean isNothing() {
+    return !interrupted && totals.usualEvents == 0;
+  }
+
   /** The share is that of the whole window, which has these events, and not of any one group. */
   public boolean cutsShort(long events) {
     return interrupted || 100 * totals.usualEvents > events + totals.unsentEvents;
