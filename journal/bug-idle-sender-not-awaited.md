@@ -1,6 +1,6 @@
 # A sender that stayed live by empty batches was not awaited
 
-Status: stated behaviour, not fixed. See the last section; the others tell of the time when it was open.
+Status: fixed by [awaiting every sender](bug-large-sender-not-awaited.md). This page tells of the time before.
 
 Found by a tester of the promises, on real nodes.
 

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.sim.Model.Published;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,14 +24,7 @@ class BacklogScenariosTest {
   @ParameterizedTest
   @ValueSource(longs = {20_000, 300_000})
   void theBacklogOfAnOutageCountsInItsOwnWindowsOneAfterAnother(long outageMs) {
-    Seeds.silenceNodes();
-    ClusterSettings settings =
-        new ClusterSettings(
-            new Layout(10_000, 1, 1, 1), "auto", "auto", 500, 8000, Scenario.HOUR_MS);
-    Simulation world =
-        new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
-    world.hosts.forEach(world::start);
-    world.demandRecovery();
+    Simulation world = clusterOfOneGroup();
     Source sender = new Source(world, "shop", "shop", 0);
     nextEventMs = sender.clockMs() / 1000 * 1000 + 1000;
     world.scheduler.every(333, () -> sendNext(sender));
@@ -49,6 +43,46 @@ class BacklogScenariosTest {
     assertThat(results).allMatch(one -> one.result().complete() && !one.result().cutShort());
     assertThat(results.get(0).lateMs()).isLessThan(outageMs + 15_000);
     assertThat(results.get(results.size() - 1).lateMs()).isLessThan(Scenario.PROMPT_MS);
+  }
+
+  /** One event in each window is 12 s old, like a long request that is dated by its start. */
+  @Test
+  void aStragglerInEachWindowDoesNotCostItsSenderTheBacklog() {
+    Simulation world = clusterOfOneGroup();
+    Source sender = new Source(world, "shop", "shop", 0);
+    nextEventMs = sender.clockMs() / 100 * 100;
+    world.scheduler.every(
+        25,
+        () -> {
+          if (sending && nextEventMs <= sender.clockMs()) {
+            long ageMs = nextEventMs % 10_000 == 5000 ? 12_000 : 0;
+            sender.sendWatermarks(sender.clockMs() - nextEventMs);
+            sender.send(List.of(new Event(nextEventMs - ageMs, "m", "eu", 1)));
+            nextEventMs += 100;
+          }
+        });
+    world.scheduler.runFor(40_000);
+
+    sending = false;
+    world.hosts.forEach(host -> host.paused.lastFor(40_000));
+    world.scheduler.after(41_000, () -> sending = true);
+
+    assertThat(resultsWithin(world, 80_000))
+        .hasSizeGreaterThan(6)
+        .extracting(one -> one.result().events() - one.result().redatedEvents())
+        .allMatch(own -> own >= 99);
+  }
+
+  private static Simulation clusterOfOneGroup() {
+    Seeds.silenceNodes();
+    ClusterSettings settings =
+        new ClusterSettings(
+            new Layout(10_000, 1, 1, 1), "auto", "auto", 500, 8000, Scenario.HOUR_MS);
+    Simulation world =
+        new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    return world;
   }
 
   private void sendIfCaughtUp(Source sender) {

@@ -15,24 +15,23 @@ class LiveSendersTest {
   @Test
   void itGrowsNoLaxerWithTheWindowsThatHavePassed() {
     for (int window = 0; window < 100; window++) {
-      send("busy", window, 10_000, window, LAYOUT.endOf(window));
-      senders.noteSeal(true);
+      send("busy", window, window, LAYOUT.endOf(window));
     }
-    send("busy", 100, 10_000, 100, LAYOUT.endOf(100));
-    send("late", 0, 100, 100, LAYOUT.startOf(100));
+    send("busy", 100, 100, LAYOUT.endOf(100));
+    send("late", 0, 100, LAYOUT.startOf(100));
     assertThat(senders.awaited(100, LAYOUT)).containsExactly("late/s");
   }
 
   @Test
-  void whatLateSendersOweIsAddedUp() {
-    send("busy", 0, 10_000, 0, LAYOUT.endOf(0));
-    send("one", 0, 8, 0, LAYOUT.startOf(0));
+  void everyLateSenderIsAwaited() {
+    send("busy", 0, 0, LAYOUT.endOf(0));
     assertThat(senders.awaited(0, LAYOUT)).isEmpty();
-    send("two", 0, 8, 0, LAYOUT.startOf(0));
+    send("one", 0, 0, LAYOUT.endOf(0) - 1);
+    send("two", 0, 0, LAYOUT.startOf(0));
     assertThat(senders.awaited(0, LAYOUT)).containsExactly("one/s", "two/s");
   }
 
-  private void send(String source, long sequence, int events, long window, long markMs) {
-    senders.note(new BatchId(source, "s", sequence), 0, events, markMs, window);
+  private void send(String source, long sequence, long window, long markMs) {
+    senders.note(new BatchId(source, "s", sequence), 0, markMs, window);
   }
 }

@@ -395,7 +395,6 @@ final class Model {
               "group %d seals %d after %d ms, without %s"
                   .formatted(group, window, sinceEndMs, awaited));
     }
-    senders.noteSeal(sinceEndMs >= 0 && sinceEndMs < layout.windowMs() + settings.graceMs());
   }
 
   private byte[] unpack(byte[] packed, boolean batches) {
@@ -522,12 +521,7 @@ final class Model {
       groups
           .get(group)
           .senders
-          .note(
-              piece.id(),
-              piece.settledBelow(),
-              piece.events().size(),
-              batch.watermarkMs(),
-              newest - 1);
+          .note(piece.id(), piece.settledBelow(), batch.watermarkMs(), newest - 1);
     }
     List<Event> expected = new ArrayList<>();
     long lastWindow = UNSAVED;

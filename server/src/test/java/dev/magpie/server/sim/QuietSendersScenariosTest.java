@@ -44,8 +44,8 @@ class QuietSendersScenariosTest {
   }
 
   @Test
-  void oneThatUsuallyHasUnderAThousandthOfItsGroupIsNotAwaited() {
-    assertThat(resultOfABurstAfterEmptyBatchesBeside(5000).events()).isEqualTo(5000);
+  void soItIsInABusyGroup() {
+    assertThat(resultOfABurstAfterEmptyBatchesBeside(5000).events()).isEqualTo(5000 + 200);
   }
 
   /** The burst has 200 events, and comes within the grace. Another sender has these, on time. */

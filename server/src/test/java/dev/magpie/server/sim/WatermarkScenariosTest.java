@@ -129,20 +129,13 @@ class WatermarkScenariosTest {
   }
 
   @RepeatedTest(SEEDS)
-  void aLateSenderThatOwesNextToNothingIsNotAwaited() {
+  void aLateSenderThatOwesNextToNothingIsAwaitedToo() {
     fleet.add(500, true).stallMs = 300;
     for (int i = 0; i < 24; i++) {
       fleet.add(2, true);
     }
     world.scheduler.runFor(3 * WINDOW_MS);
-    assertThat(resultsWithin(world, 6000))
-        .isNotEmpty()
-        .allSatisfy(
-            published -> {
-              assertThat(published.lateMs()).isLessThan(EARLY_MS);
-              assertThat(published.result().redatedEvents())
-                  .isLessThan(published.result().events() / 1000);
-            });
+    assertWhole(resultsWithin(world, 6000), 250, 300 + EARLY_MS);
   }
 
   @RepeatedTest(3 * SEEDS)

@@ -15,8 +15,8 @@ import java.util.TreeMap;
  * TroubleWatch} tells it what happens. All times are the cluster's. Not thread-safe.
  *
  * <ol>
- *   <li>A window closes once it has ended and its live senders are done, but for those that owe
- *       under 0.1%, and otherwise at the grace.
+ *   <li>A window closes once it has ended and its live senders are done, and otherwise at the
+ *       grace.
  *   <li>It is held beyond the grace only after trouble, or behind a backlog that is shrinking.
  *   <li>It then closes when its senders are done, or once neither trouble nor a punctual sender's
  *       events have come for as long as senders pause between tries.
@@ -41,15 +41,6 @@ final class ClosingRule {
 
   /** What a window is now, and when it closes unless more is heard. */
   record Verdict(State state, long closesMs) {}
-
-  /** Late senders are not awaited if they owe less than this share of the group's events. */
-  static final double NEGLIGIBLE_SHARE = 0.001;
-
-  /** But they are for this long, by when the punctual ones have arrived, whatever their clocks. */
-  private static final long PUNCTUAL_MS = 50;
-
-  /** Or in proportion to their share, up to this long. Else busy groups would always use it up. */
-  private static final long NEGLIGIBLE_WAIT_MS = 200;
 
   /** Above a client's longest pause between two tries. Any trouble may hold a window this long. */
   private static final long RETRY_MS = 3000;
@@ -249,13 +240,7 @@ final class ClosingRule {
     if (!awaited.late()) {
       return earliestMs;
     }
-    // The share is an estimate, and the tail of a backlog always comes close to it.
-    double share = awaited.owedShare() / NEGLIGIBLE_SHARE * (mayBeHeld ? 2 : 1);
-    if (share >= 1) {
-      return latestMs;
-    }
-    long waitMs = Math.max(PUNCTUAL_MS, (long) (NEGLIGIBLE_WAIT_MS * share));
-    return Math.min(latestMs, Math.max(earliestMs + waitMs, faultMs + NEGLIGIBLE_WAIT_MS));
+    return latestMs;
   }
 
   private boolean followsTrouble(long window) {

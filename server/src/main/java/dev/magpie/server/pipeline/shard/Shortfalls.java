@@ -141,14 +141,12 @@ final class Shortfalls {
   SourcesBehind below(long window) {
     long oldestOpen = state.oldestOpen();
     List<Laggard> laggards = state.sessions().laggardsAt(window - 1);
-    boolean negligible =
-        state.sessions().awaited(window - 1).owedShare() < ClosingRule.NEGLIGIBLE_SHARE;
     NavigableMap<Long, Totals> added = new TreeMap<>();
     Map<String, Named> sources = new HashMap<>();
     for (Laggard laggard : laggards) {
       long from = Math.max(oldestOpen, laggard.from());
       long usual = laggard.usualEvents();
-      if (laggard.marked() && !negligible) {
+      if (laggard.marked()) {
         added.merge(from, new Totals(0, usual, usual - laggard.recentEvents()), Totals::plus);
       }
       if (state.speaksFor(laggard.source())) {
@@ -156,7 +154,7 @@ final class Shortfalls {
         sources.merge(laggard.source(), new Named(source, from), Shortfalls::join);
       }
     }
-    List<Laggard> overdue = laggards.stream().filter(one -> one.marked() && !negligible).toList();
+    List<Laggard> overdue = laggards.stream().filter(Laggard::marked).toList();
     List<Absentees.Lack> lacks = absentees.lacks();
     lacks.addAll(lacksOfStranded(overdue));
     lacks.addAll(lacksOfAnnounced(window));

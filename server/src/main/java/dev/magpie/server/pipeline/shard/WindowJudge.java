@@ -90,7 +90,7 @@ final class WindowJudge {
         && !announced.missingFrom(state.sessions(), window, window).isEmpty()) {
       return new Verdict(State.IN_GRACE, rule.dueMs(window));
     }
-    if (awaited.heldUp() && awaited.owedShare() >= ClosingRule.NEGLIGIBLE_SHARE) {
+    if (awaited.heldUp()) {
       if (awaitsNodes) {
         return new Verdict(State.HELD, nowMs + STEP_MS);
       }

@@ -16,10 +16,10 @@ class ClosingRuleTest {
   private static final long WINDOW = 100;
   private static final Layout LAYOUT = new Layout(10_000, 4, 4, 4);
   private static final long END_MS = LAYOUT.endOf(WINDOW);
-  private static final Awaited DONE = new Awaited(true, false, false, false, false, false, 0);
-  private static final Awaited HELD_UP = new Awaited(true, false, true, true, false, false, 1);
-  private static final Awaited ALWAYS_LATE = new Awaited(true, false, true, false, false, false, 1);
-  private static final Awaited UNMARKED = new Awaited(true, true, false, false, false, false, 1);
+  private static final Awaited DONE = new Awaited(true, false, false, false, false, false);
+  private static final Awaited HELD_UP = new Awaited(true, false, true, true, false, false);
+  private static final Awaited ALWAYS_LATE = new Awaited(true, false, true, false, false, false);
+  private static final Awaited UNMARKED = new Awaited(true, true, false, false, false, false);
 
   private final ClosingRule rule =
       new ClosingRule(new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000));

@@ -10,8 +10,6 @@ package dev.magpie.server.pipeline.shard.session;
  * @param quiet whether one that had been punctual sends no watermarks, and has sent nothing since
  *     the end. It may be waiting for a receipt, or have nothing to send
  * @param overtaken whether a batch of a late one is missing, though a later one has come
- * @param owedShare an estimate of what the late ones still owe, as a share of the group's usual
- *     events
  */
 public record Awaited(
     boolean established,
@@ -19,5 +17,4 @@ public record Awaited(
     boolean late,
     boolean heldUp,
     boolean quiet,
-    boolean overtaken,
-    double owedShare) {}
+    boolean overtaken) {}

@@ -2,6 +2,7 @@ package dev.magpie.server.pipeline.shard.session;
 
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -31,8 +32,9 @@ final class LiveSessions {
     this.datings = datings;
   }
 
-  /** Notes a batch that the session has just added, in this window of the cluster's time. */
-  void add(Session session, BatchHead batch, long window, boolean redated, long budgetBytes) {
+  /** Notes a batch that the session has just added. */
+  void add(Session session, BatchHead batch, OpenWindows open, long budgetBytes) {
+    long window = open.newest() - 1;
     if (session.progress == null) {
       if (bytes() + Progress.BYTES > SHARE_OF_BUDGET * budgetBytes) {
         untrackedWindow = window;
@@ -43,7 +45,14 @@ final class LiveSessions {
       session.progress = new Progress();
       session.untrackedWindow = NOT_LIVE;
     }
-    session.progress.add(batch, redated, window, session, datings, layout);
+    session.progress.add(batch, redatedOf(batch, open), window, session, datings, layout);
+  }
+
+  /** As far as the head shows. If one end of the batch is in time, the other may be a straggler. */
+  private int redatedOf(BatchHead batch, OpenWindows open) {
+    boolean first = open.contains(layout.windowOf(batch.earliestMs()));
+    boolean last = open.contains(layout.windowOf(batch.latestMs()));
+    return first && last ? 0 : first || last ? 1 : batch.size();
   }
 
   void noteUntracked(long window) {
@@ -66,8 +75,6 @@ final class LiveSessions {
     boolean heldUp = false;
     boolean quiet = false;
     boolean overtaken = false;
-    double usual = 0;
-    double owed = 0;
     for (Session session : sessions) {
       Progress progress = session.progress;
       if (progress != null) {
@@ -77,17 +84,14 @@ final class LiveSessions {
             !progress.sendsWatermarks()
                 && progress.wasPunctual()
                 && progress.heardWindow() <= window;
-        usual += progress.usualEvents();
         if (progress.sendsWatermarks() && !progress.isDoneWith(window)) {
           late = true;
           overtaken |= progress.lacksBatchOf(session);
           heldUp |= progress.wasPunctual() && !progress.hasMarked(layout.endOf(window));
-          owed += progress.owedEvents(window, session, layout);
         }
       }
     }
-    return new Awaited(
-        established, unmarked, late, heldUp, quiet, overtaken, usual == 0 ? 1 : owed / usual);
+    return new Awaited(established, unmarked, late, heldUp, quiet, overtaken);
   }
 
   List<Laggard> laggardsAt(long window) {

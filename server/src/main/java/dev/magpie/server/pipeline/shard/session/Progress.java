@@ -18,6 +18,9 @@ final class Progress {
   private static final long NO_MARK = -1;
   private static final int UNKNOWN = -1;
 
+  /** Up to one event in so many may be a straggler, such as a long request dated by its start. */
+  private static final int STRAGGLERS_ONE_IN = 10;
+
   // The cluster's window when the last batch came.
   private long heardWindow;
   // The latest watermark, and the first batch that had one in the same window.
@@ -30,7 +33,8 @@ final class Progress {
   private int events;
   private int eventsLastWindow = UNKNOWN;
   private int eventsWindowBefore;
-  private boolean redated;
+  private int redatedEvents;
+  private boolean doubted;
   private boolean punctual;
 
   long heardWindow() {
@@ -74,7 +78,7 @@ final class Progress {
   }
 
   /**
-   * Whether it has had events before the last seal, none of the latest was redated, and its
+   * Whether it has had events before the last seal, few of the latest were redated, and its
    * watermarks kept up.
    */
   boolean wasPunctual() {
@@ -86,31 +90,16 @@ final class Progress {
     return Math.max(events, eventsLastWindow);
   }
 
-  /**
-   * Its usual events for the time after its watermark. One that has been idle stays live because it
-   * may have some, and a missing batch may be of any size.
-   */
-  double owedEvents(long window, Session session, Layout layout) {
-    double unheard = ((double) layout.endOf(window) - markMs) / layout.windowMs();
-    double owed = Math.max(1, eventsBeforeSilence()) * Math.min(1, unheard);
-    return lacksBatchOf(session) ? Double.MAX_VALUE : owed;
-  }
-
   boolean lacksBatchOf(Session session) {
     return expected <= session.highest();
   }
 
   /** Notes a batch that the session has just added, in this window of the cluster's time. */
   void add(
-      BatchHead batch,
-      boolean hasRedated,
-      long window,
-      Session session,
-      Datings datings,
-      Layout layout) {
+      BatchHead batch, int redated, long window, Session session, Datings datings, Layout layout) {
     long sequence = batch.id().sequence();
     heardWindow = window;
-    redated |= hasRedated;
+    redatedEvents = (int) Math.min(Integer.MAX_VALUE, (long) redatedEvents + redated);
     events = (int) Math.min(Integer.MAX_VALUE, (long) events + batch.size());
     // The Java client sends a withdrawn batch's events again, but its watermarks allow for that
     // only
@@ -146,22 +135,28 @@ final class Progress {
 
   /** A sender with watermarks keeps up if it is done with the window before the one that closes. */
   void noteSeal(long window) {
-    punctual = (events > 0 ? !redated : punctual) && (!sendsWatermarks() || isDoneWith(window - 1));
+    punctual =
+        (events > 0 ? !isLate() : punctual) && (!sendsWatermarks() || isDoneWith(window - 1));
     eventsWindowBefore = eventsLastWindow;
     eventsLastWindow = events;
     events = 0;
-    redated = false;
+    redatedEvents = 0;
+    doubted = false;
+  }
+
+  private boolean isLate() {
+    return doubted || redatedEvents > events / STRAGGLERS_ONE_IN;
   }
 
   /** Unless it is punctual already, it does not become so at the next seal. */
   void doubt() {
-    redated |= !punctual;
+    doubted |= !punctual;
   }
 
   void writeTo(ByteSink out, Session session) {
     out.signed(heardWindow).unsigned(events).signed(eventsLastWindow);
     boolean sentMoreBefore = eventsWindowBefore > usualEvents();
-    out.unsigned((redated ? 1 : 0) | (punctual ? 2 : 0) | (sentMoreBefore ? 4 : 0));
+    out.unsigned((isLate() ? 1 : 0) | (punctual ? 2 : 0) | (sentMoreBefore ? 4 : 0));
     if (sentMoreBefore) {
       out.unsigned(eventsWindowBefore);
     }
@@ -177,7 +172,7 @@ final class Progress {
     progress.events = (int) in.unsigned();
     progress.eventsLastWindow = (int) in.signed();
     long flags = in.unsigned();
-    progress.redated = (flags & 1) != 0;
+    progress.doubted = (flags & 1) != 0;
     progress.punctual = (flags & 2) != 0;
     progress.eventsWindowBefore = (flags & 4) != 0 ? (int) in.unsigned() : 0;
     progress.expected = session.highest() - in.signed();

@@ -319,7 +319,7 @@ public final class Sessions {
     long madeMs = batch.label().madeMs();
     lasting.noteTime(session, madeMs, farAheadMs(open));
     session.noteTime(madeMs);
-    live.add(session, batch, open.newest() - 1, dating.equals(open), budgetBytes);
+    live.add(session, batch, open, budgetBytes);
     if (!stranded.isEmpty() && batch.label().watermarkMs() >= layout.startOf(open.oldest())) {
       stranded.noteCaughtUp(batch.id().source());
     }
