@@ -22,4 +22,9 @@ public interface TimeOfDay {
   default long pausedMs() {
     return 0;
   }
+
+  /** For how long it has not stood still like that. */
+  default long runningForMs() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -227,6 +227,11 @@ public final class ClusterClock implements TimeOfDay {
     return time.gapsMs();
   }
 
+  @Override
+  public long runningForMs() {
+    return time.sinceGapMs();
+  }
+
   /** How far this machine's own clock is ahead of the cluster's time. */
   public long ownClockAheadMs() {
     return wall.millis() - timeMs();

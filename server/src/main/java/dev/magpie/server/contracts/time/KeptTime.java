@@ -84,6 +84,10 @@ final class KeptTime {
     return kept().timeline();
   }
 
+  long sinceGapMs() {
+    return stopwatch.sinceGapMs();
+  }
+
   /** The sum of all gaps in the elapsed time so far. */
   long gapsMs() {
     return stopwatch.read().gapsMs();

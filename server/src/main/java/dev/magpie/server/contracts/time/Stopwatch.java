@@ -29,10 +29,17 @@ final class Stopwatch {
 
   private final LongSupplier elapsed;
   private final AtomicReference<Reading> kept;
+  private volatile long gapEndedMs;
 
   Stopwatch(LongSupplier elapsed) {
     this.elapsed = elapsed;
     this.kept = new AtomicReference<>(new Reading(elapsed.getAsLong(), 0, 0));
+    this.gapEndedMs = elapsed.getAsLong();
+  }
+
+  /** Or since it was started, if it has had none. */
+  long sinceGapMs() {
+    return Math.max(0, read().elapsedMs() - gapEndedMs);
   }
 
   Reading read() {
@@ -41,6 +48,9 @@ final class Stopwatch {
       long nowMs = elapsed.getAsLong();
       long sinceMs = nowMs - last.elapsedMs();
       long gapMs = Math.max(0, sinceMs - SMOOTH_MS);
+      if (gapMs > 0) {
+        gapEndedMs = nowMs;
+      }
       Reading now = new Reading(nowMs, last.gapsMs() + gapMs, last.gaps() + Long.signum(gapMs));
       if (sinceMs < KEEP_EVERY_MS || kept.compareAndSet(last, now)) {
         return now;
