@@ -33,6 +33,8 @@ final class Admission {
   private final LongSupplier sealedBytes;
   private final WindowShares shares = new WindowShares();
   private boolean crowded;
+  // What the last batch that was refused would have added.
+  private long refusedBytes;
 
   Admission(
       GroupMemory memory, GroupMemory.Lease lease, GroupState state, LongSupplier sealedBytes) {
@@ -68,6 +70,7 @@ final class Admission {
       throw BatchSize.tooLarge(memory.batchLimit());
     }
     shares.noteRefusal(batch);
+    refusedBytes = bytesOf(claims);
     throw Refusal.overloaded(whyNot(batch, claims)).because(Reason.MEMORY_FULL);
   }
 
@@ -76,9 +79,9 @@ final class Admission {
     lease.resize(heldBytes());
   }
 
-  /** Whether the open windows and the sessions take over half of the allowance. */
+  /** Whether the open windows, the sessions and the last refused batch need over half the room. */
   boolean windowsFillHalf() {
-    return state.heapBytes() > memory.allowance() / 2;
+    return state.heapBytes() + refusedBytes > memory.allowance() / 2;
   }
 
   void noteSeal() {

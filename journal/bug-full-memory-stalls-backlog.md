@@ -1,0 +1,26 @@
+# With nearly half of its memory full, a group refused a backlog and made no room
+
+Status: fixed.
+
+Found by a review of the checks that had been eased, and traced when the eased test failed too.
+
+## How it showed
+
+After a pause of 20 s, a backlog filled a small group's memory. It is usually saved in 1.4 s. In 5 simulated runs of 40 it took 3.8 to 6.4 s.
+
+## Cause
+
+A batch can be refused once it would take the group beyond half of its allowance. But overdue windows gave way only if the group was beyond half without that batch.
+In the traced run it held 2.3 MB of 5.6, and the batch needed 1.2. So the batch was refused again and again, while two overdue windows waited for that very batch.
+
+## Fix
+
+The refused batch counts in both conditions.
+
+## Cost
+
+A large batch that is refused can close overdue windows at a lower fill than before. They are then marked as cut short.
+
+## Test
+
+`WatermarkScenariosTest.overdueWindowsThatFillTheMemoryAreSealedSoThatSendersGoOn`, which has its strict limit of 2.5 s back.
