@@ -1,6 +1,7 @@
 # An heir that has just had a long stall seals after the deadline
 
-Status: stated behaviour, not fixed. See the last section; the others tell of the time when it was open.
+Status: open again. For a while it was called stated behaviour, and its test asserted the bug. A review of the eased checks found that no settled conflict covers it.
+The strict test is back as `StutterScenariosTest.anHeirWhoseSendersDoNotComeKeepsTheDeadline`, and is expected to fail.
 
 Found by the author of the fix that left it open.
 

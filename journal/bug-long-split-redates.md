@@ -1,6 +1,7 @@
 # Healthy groups give up on senders that another group or a long split holds up
 
-Status: stated behaviour, not fixed. See the last section; the others tell of the time when it was open.
+Status: open again. For a while it was called stated behaviour, and its test asserted the bug. A review of the eased checks found that no settled conflict covers it.
+The strict test is back as `HeldUpSendersScenariosTest.aWindowWaitsForSendersThatWaitForAGroupWithoutAnOwner`, and is expected to fail.
 
 Found by a repeated check of the promises, by someone who wrote none of the code.
 

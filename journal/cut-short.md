@@ -1,5 +1,7 @@
 # Windows that were cut short
 
+[One rule](cut-short-by-one-rule.md) has replaced the accounts that this page describes. The seal's form and the root's judgement remain.
+
 ## The problem
 
 Magpie's own outage looked like an outage of the business. In a trial of 0.3.0, all nodes were stopped for two minutes under load. Six windows then said

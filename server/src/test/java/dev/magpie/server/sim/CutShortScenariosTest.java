@@ -118,10 +118,10 @@ class CutShortScenariosTest {
     assertThat(results.subList(1, 6))
         .allMatch(result -> result.complete() && result.events() == 0 && result.cutShort());
     assertThat(results.get(0).cutShort()).isTrue();
-    // Those within max_wait got their events, but only a watermark can show that.
+    // Those within max_wait got their events. Without senders, nothing shows that.
     assertThat(results.subList(7, 12))
         .extracting(WindowResult::cutShort)
-        .containsOnly(!watermarks || senders == 0);
+        .containsOnly(senders == 0);
     assertRangesList(results);
     assertNoneIsCutShort(2 * WINDOW_MS);
   }
@@ -140,8 +140,10 @@ class CutShortScenariosTest {
     assertThat(results.subList(9, 11)).noneMatch(WindowResult::cutShort);
   }
 
-  @Test
-  void theNextOwnersStillMarkWindowsForSendersThatBackOffAfterAnOutage() {
+  @ParameterizedTest
+  @ValueSource(ints = {9, 10})
+  void theNextOwnersStillMarkWindowsForSendersThatBackOffAfterAnOutage(int format) {
+    world.hosts.forEach(host -> host.format = format);
     addSenders(1, false);
     world.scheduler.runFor(2 * WINDOW_MS);
     runUntilWindowEnd(1000);
@@ -212,6 +214,70 @@ class CutShortScenariosTest {
     cutOff.noDirectory.lastFor(100_000);
 
     assertThat(results(95_000)).hasSize(9).allMatch(WindowResult::cutShort);
+  }
+
+  /** As after a 413, when the parts get new numbers. */
+  @Test
+  void aNumberThatIsNeverUsedMarksOnlyTheWindowOfTheNextBatch() {
+    addSenders(1, true);
+    Source source = fleet.senders.get(0).source;
+    source.neverSaysWhatIsSettled();
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(3000);
+    source.skip(1);
+    assertThat(results(WINDOW_MS)).singleElement().matches(WindowResult::cutShort);
+
+    assertNoneIsCutShort(2 * WINDOW_MS);
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(world::start);
+    assertNoneIsCutShort(2 * WINDOW_MS);
+  }
+
+  @Test
+  void jobsThatEndedJustBeforeATakeoverOfTheirQuietLogsMarkNothing() {
+    fleet.add(2, true);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(1000);
+    IntStream.range(0, 12).forEach(i -> new Source(world, "job-" + i, "once", 0).send(1, 20));
+    world.scheduler.runFor(4000);
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(world::start);
+
+    assertNoneIsCutShort(3 * WINDOW_MS);
+  }
+
+  /**
+   * An HTTP sender repeats its batch. A client connects again, and waits in vain for a greeting.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sendersThatGetNoAnswersMarkWindowsForAsLongAsTheyTry(boolean repeats) {
+    addSenders(3, true);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(1000);
+    Fleet.Sender deaf = fleet.senders.get(0);
+    deaf.dead = true;
+    world.scheduler.every(
+        2000, repeats ? deaf.source::repeatTheLastBatch : () -> credits().noteAbandoned(""));
+
+    assertThat(results(5 * WINDOW_MS)).hasSize(5).allMatch(WindowResult::cutShort);
+  }
+
+  @Test
+  void aRequestThatWaitedAtANodeWhichHasDiedMarksNothing() {
+    addSenders(6, true);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(-400);
+    for (int i = 0; i < 6; i++) {
+      for (long bytes : List.of(1L << 30, 100_000L)) {
+        Claim claim = new Claim("", "fleet-" + i + "-http", null, bytes, Claim.UNKNOWN_TIME);
+        credits().ask(claim, 0, Credits.NO_DEADLINE);
+      }
+    }
+    world.scheduler.runFor(350);
+    world.hosts.get(1).crash();
+
+    assertNoneIsCutShort(2 * WINDOW_MS);
   }
 
   @Test

@@ -26,6 +26,7 @@ final class Fleet {
       this.gapMs = gapMs;
       source = new Source(world, name, "fleet", scheduler.between(0, 20) - 10);
       source.retryWithin(200);
+      source.endsWhen(() -> dead);
       nextEventMs = source.clockMs() + scheduler.between(0, gapMs);
       world.sources.add(source);
       scheduler.after(scheduler.between(0, INTERVAL_MS), this::cut);

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -44,12 +45,14 @@ final class Source {
   private boolean reusesNumbers;
   private boolean mayBeTooLarge;
   private int buffered = Integer.MAX_VALUE;
+  private long shortestRetryMs = 10;
   private long longestRetryMs = 2000;
   private boolean staysWithItsNode;
   private boolean waitsWhileHeld;
   private Host node;
   private long strandedUntilMs;
   private long nextDelayMs;
+  private BooleanSupplier hasEnded = () -> false;
   private Runnable lastAgain = () -> {};
   private LongSupplier watermark = () -> Batch.NO_WATERMARK;
 
@@ -107,6 +110,20 @@ final class Source {
     hosts = hosts.stream().filter(host -> !host.equals(failed)).toList();
     node = hosts.get(0);
     strandedUntilMs = scheduler.nowMs() + ms;
+  }
+
+  /** It then repeats no answered batch, which would show the cluster that it is still trying. */
+  void endsWhen(BooleanSupplier condition) {
+    hasEnded = condition;
+  }
+
+  void backOffFor(long ms) {
+    shortestRetryMs = ms * 4 / 5;
+    longestRetryMs = ms * 6 / 5;
+  }
+
+  void knowOnly(Host host) {
+    hosts = List.of(host);
   }
 
   /** Its next batch takes this much longer, as when it waits for its regions to be registered. */
@@ -202,7 +219,7 @@ final class Source {
   }
 
   private void persistLater(Sent batch) {
-    scheduler.after(scheduler.between(10, longestRetryMs), () -> persist(batch));
+    scheduler.after(scheduler.between(shortestRetryMs, longestRetryMs), () -> persist(batch));
   }
 
   private void attempt(Sent batch) {
@@ -251,10 +268,16 @@ final class Source {
     highestSaved = Math.max(highestSaved, sequence);
     unanswered.remove(sequence);
     if (!waitsWhileHeld && scheduler.chance(0.15)) {
-      scheduler.after(scheduler.upTo(15_000), () -> attempt(batch));
+      scheduler.after(scheduler.upTo(15_000), () -> repeat(batch));
     }
     if (reusesNumbers && scheduler.chance(0.15)) {
       scheduler.after(scheduler.upTo(15_000), () -> sendOtherEventsAs(batch));
+    }
+  }
+
+  private void repeat(Sent batch) {
+    if (!hasEnded.getAsBoolean()) {
+      attempt(batch);
     }
   }
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One owner stalls again and again, while the processors of all nodes are full, so that its
@@ -63,6 +64,14 @@ class StutterScenariosTest {
   @Test
   void aNewOwnerGivesTheGraceAgainAndNoMore() {
     assertALateHangHoldsNoWindowForLongWithAGraceOf(5000, 9000 + 5000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new owner gives the whole grace again",
+      withExceptions = AssertionError.class)
+  void aGraceOfFiveSecondsDoesNotPutTheDeadlineOff() {
+    assertALateHangHoldsNoWindowForLongWithAGraceOf(5000, PROMISED_MS);
   }
 
   @Test
@@ -187,7 +196,20 @@ class StutterScenariosTest {
     assertAnHeirSealsInTimeAfterItsOwnStall(4000);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "However late a takeover is, the heir waits 4.5 s for punctual senders",
+      withExceptions = AssertionError.class)
+  void anHeirWhoseSendersDoNotComeKeepsTheDeadline() {
+    assertAnHeirSealsAfterItsOwnStall(4000, PROMISED_MS);
+  }
+
+  /** The logs move within 7 s. The stranded senders are then awaited for 4.5 s, but do not come. */
   private static void assertAnHeirSealsInTimeAfterItsOwnStall(long stallMs) {
+    assertAnHeirSealsAfterItsOwnStall(stallMs, 7000 + 4500 + 1000);
+  }
+
+  private static void assertAnHeirSealsAfterItsOwnStall(long stallMs, long lateMs) {
     Simulation steady = withPunctualSenders(10_000);
     steady.hosts.forEach(host -> host.busyPerLog = 0.33);
     steady.scheduler.runFor(1000 + Math.floorMod(3000 - steady.scheduler.timeOfDayMs(), 10_000));
@@ -198,8 +220,7 @@ class StutterScenariosTest {
     steady.sources.forEach(sender -> sender.strandAt(owner, 15_000));
     steady.scheduler.after(1400, () -> owner.groupsHang.lastFor(4300));
     steady.scheduler.after(6700, owner::crash);
-    // The logs move within 7 s. The stranded senders are then awaited for 4.5 s, but do not come.
-    assertCompleteFor(steady, 16_000, 7000 + 4500 + 1000);
+    assertCompleteFor(steady, 16_000, lateMs);
   }
 
   @Test

@@ -47,7 +47,7 @@ public final class Credits {
     default void noteWaiting(
         Claim claim, long events, CompletableFuture<?> granted, CompletableFuture<?> answer) {}
 
-    /** This node has told a sender to try again later, with about so many events. */
+    /** A sender must try again later, with about so many events, or may think that it must. */
     void noteRefused(Claim claim, long events);
   }
 
@@ -73,6 +73,9 @@ public final class Credits {
 
   /** After so long a wait, for credit or for a silent group, a sender may be behind everywhere. */
   private static final long LONG_HELD_MS = 300;
+
+  /** A sender may have given up a request that takes so long, and be backing off. */
+  private static final long GIVEN_UP_MS = 3000;
 
   /** In each tick a group hears of so many of the batches that wait. */
   private static final int SAMPLE_SIZE = 8;
@@ -173,6 +176,11 @@ public final class Credits {
   /** For a request with events that has failed before it could ask for credit. */
   public void noteUnread(String token, long bytes, Throwable failure) {
     noteFailure(new Claim(token, "", null, bytes, Claim.UNKNOWN_TIME), -1, failure);
+  }
+
+  /** For a sender that has connected and left without a batch, as when no answer reaches it. */
+  public void noteAbandoned(String token) {
+    windows.noteRefused(new Claim(token, "", null, 0, Claim.UNKNOWN_TIME), 0);
   }
 
   /**
@@ -323,6 +331,8 @@ public final class Credits {
       if (failure != null) {
         long events = credit.sent ? credit.events : -1;
         outcomes.add(() -> noteFailure(credit.claim, events, failure));
+      } else if (loop.nowMs() - credit.askedMs > GIVEN_UP_MS) {
+        outcomes.add(() -> windows.noteRefused(credit.claim, 0));
       }
       endAnnouncement(credit, failure);
       long penaltyMs = credit.sent ? noteAnswer(credit, failure) : 0;
@@ -370,6 +380,7 @@ public final class Credits {
     synchronized (this) {
       if (credit.state == State.WAITING) {
         leaveLine(credit);
+        outcomes.add(() -> windows.noteRefused(credit.claim, 0));
         endAnnouncement(credit, null);
       } else if (credit.state == State.GRANTED && !credit.sent) {
         end(credit);

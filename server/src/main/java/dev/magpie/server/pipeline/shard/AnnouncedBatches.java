@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,19 @@ public final class AnnouncedBatches {
     }
   }
 
+  boolean isEmpty() {
+    return byNode.values().stream().allMatch(List::isEmpty);
+  }
+
+  /** A node that has failed cannot take back a batch without an id once it was saved elsewhere. */
+  void forgetUnnumbered(Predicate<String> hasFailed) {
+    byNode.replaceAll(
+        (node, batches) ->
+            hasFailed.test(node)
+                ? batches.stream().filter(one -> one.id() != null).toList()
+                : batches);
+  }
+
   /** Those with events of one of these windows, both included, that have not come. */
   List<Announcement> missingFrom(Sessions sessions, long firstWindow, long lastWindow) {
     Set<BatchId> seen = new HashSet<>();
@@ -70,12 +84,15 @@ public final class AnnouncedBatches {
             .map(letter -> Announcement.of(letter.batch(), layout, lastWindow));
     return Stream.concat(unread, byNode.values().stream().flatMap(List::stream))
         .filter(one -> one.firstWindow() <= lastWindow && firstWindow <= one.lastWindow())
-        .filter(one -> one.id() == null || (isMissing(sessions, one.id()) && seen.add(one.id())))
+        .filter(
+            one ->
+                one.id() == null
+                    || (isMissing(sessions, one.id(), lastWindow) && seen.add(one.id())))
         .toList();
   }
 
-  /** A punctual sender's watermarks say better what it owes. */
-  private static boolean isMissing(Sessions sessions, BatchId id) {
-    return !sessions.hasTaken(id) && !(sessions.wasPunctual(id) && sessions.sendsWatermarks(id));
+  /** A punctual sender's watermarks say better than a node's estimate that it is done. */
+  private static boolean isMissing(Sessions sessions, BatchId id, long window) {
+    return !sessions.hasTaken(id) && !(sessions.wasPunctual(id) && sessions.isDoneWith(id, window));
   }
 }

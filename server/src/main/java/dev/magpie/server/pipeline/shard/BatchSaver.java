@@ -170,6 +170,8 @@ final class BatchSaver {
           sealer.noteArrival(batch, open, nowMs);
           fresh.add(added);
           freshBytes += Columns.bytesOf(added);
+        } else {
+          sealer.noteRepeat(batch);
         }
       } catch (Refusal refusal) {
         memoryFull |= refusal.reason() == Reason.MEMORY_FULL;

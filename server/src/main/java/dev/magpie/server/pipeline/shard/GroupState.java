@@ -16,6 +16,7 @@ import dev.magpie.server.pipeline.shard.entry.Dictionary;
 import dev.magpie.server.pipeline.shard.entry.GroupEntry;
 import dev.magpie.server.pipeline.shard.entry.NewLimits;
 import dev.magpie.server.pipeline.shard.entry.SourcesBehind;
+import dev.magpie.server.pipeline.shard.session.Roster;
 import dev.magpie.server.pipeline.shard.session.Sessions;
 import dev.magpie.summary.FoldSettings;
 import java.util.ArrayDeque;
@@ -76,7 +77,6 @@ final class GroupState {
   private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
   // Invariant: the windows from this one on have all their durable events in the recorders.
   private long recordedFrom;
-  private final Absentees absentees;
   private SourcesBehind lastSeal = SourcesBehind.NONE;
   private long firstOfLastSeal;
   private Sessions sessions;
@@ -99,7 +99,6 @@ final class GroupState {
     this.foldSettings = context.foldSettings();
     this.group = group;
 
-    this.absentees = new Absentees(context.layout());
     this.sessions = newSessions();
     this.oldestOpen = context.firstWindow();
     this.reached = oldestOpen;
@@ -162,7 +161,13 @@ final class GroupState {
         // A sender's clock may be a little fast.
         noteLoss(entry.reached(), entry.timeMs() + context.layout().windowMs());
       }
-      noteSeal(entry.open().oldest(), entry.behind());
+      long below = entry.open().oldest();
+      if (below > oldestOpen && !entry.behind().at(below - 1).isNothing()) {
+        // Only a checkpoint tells whom the owner doubted.
+        sessions.roster().enter(sessions.laggardsAt(below - 1));
+        sessions.roster().doubt(source -> entry.timeMs());
+      }
+      noteSeal(below, entry.behind(), entry.timeMs());
       lastEntryMs = entry.timeMs();
       reached = entry.reached();
       checkpoint = entry.checkpoint();
@@ -193,8 +198,8 @@ final class GroupState {
       for (BatchHead batch : columns.heads()) {
         if (checkpointLoaded) {
           sessions.add(batch, entry.open(), next);
+          sessions.noteSaved(batch, entry.open(), entry.timeMs());
         }
-        absentees.noteSaved(batch, entry.open());
       }
       summarise(entry.kind() == GroupEntry.Kind.BATCHES ? withNames(columns) : columns, entry);
       next++;
@@ -213,7 +218,11 @@ final class GroupState {
     private void loadCheckpoint() {
       // Otherwise the replay began in the middle of it, and a later one is still to come.
       if (parts.containsKey(checkpoint)) {
+        Sessions earlier = sessions;
         sessions = newSessions();
+        if (context.format() < Roster.FORMAT) {
+          sessions.keepRosterOf(earlier);
+        }
         parts.tailMap(checkpoint).values().forEach(sessions::load);
         noteCheckpoint(parts.tailMap(checkpoint).values());
         checkpointLoaded = true;
@@ -229,10 +238,6 @@ final class GroupState {
   private long sessionBudget() {
     return GroupMemory.sessionBudget(
         context.heap(), context.layout(), () -> Groups.shardNodes(context));
-  }
-
-  Absentees absentees() {
-    return absentees;
   }
 
   SourcesBehind lastSeal() {
@@ -286,8 +291,9 @@ final class GroupState {
    * is summarised while the log writes it, and while its events are still in the cache.
    */
   void append(List<Batch> batches, OpenWindows open, SlowLimits planned, Consumer<GroupEntry> log) {
+    long nowMs = context.timeMs();
     for (Batch batch : batches) {
-      absentees.noteSaved(batch, open);
+      sessions.noteSaved(batch, open, nowMs);
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
     if (reached != runReached) {
@@ -351,7 +357,7 @@ final class GroupState {
     SourcesBehind behind = SourcesBehind.NONE;
     if (window > oldestOpen) {
       behind = lackBelow.apply(window);
-      noteSeal(window, behind);
+      noteSeal(window, behind, context.timeMs());
       reached = Math.max(reached, window);
       // Windows are sealed in a burst when they are overdue, or lost. That must not pass for time.
       long due = context.layout().windowOf(context.timeMs() - context.graceMs());
@@ -363,7 +369,8 @@ final class GroupState {
     OpenWindows open = openWindows();
     Deque<GroupEntry> entries = new ArrayDeque<>();
     bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
-    List<byte[]> parts = isCheckpointDue(hasRoom) ? sessions.checkpoint() : List.of();
+    List<byte[]> parts =
+        isCheckpointDue(hasRoom) ? sessions.checkpoint(context.format()) : List.of();
     // If the disks refused it, the log would never be served long enough for anything to expire.
     if (parts.isEmpty()
         || (!hasRoom && sessions.heapBytes() > 0 && bytesOf(parts) > fittingBytes)) {
@@ -399,12 +406,12 @@ final class GroupState {
     return context.layout().groupOf(context.layout().rowStartOf(source)) == group;
   }
 
-  private void noteSeal(long below, SourcesBehind behind) {
+  private void noteSeal(long below, SourcesBehind behind, long timeMs) {
     if (below > oldestOpen) {
       seals.put(below, behind);
       lastSeal = behind;
       firstOfLastSeal = oldestOpen;
-      absentees.noteSeal(below);
+      sessions.roster().noteSeal(oldestOpen, below, timeMs);
     }
     oldestOpen = below;
   }
@@ -426,7 +433,7 @@ final class GroupState {
   private boolean isCheckpointDue(boolean hasRoom) {
     long ageMs = stamp.servedMs() - checkpointServedMs;
     boolean retriesAreDue = retriedSinceCheckpoint && ageMs >= RETRIES_LOGGED_WITHIN_MS;
-    if (hasRoom && (retriesAreDue || sessions.stranded().needsCheckpoint())) {
+    if (hasRoom && retriesAreDue) {
       return true;
     }
     // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
@@ -487,7 +494,7 @@ final class GroupState {
 
   /** An upper bound on what this takes, until its windows' parts are made. */
   long heapBytes() {
-    long bytes = sessions.heapBytes() + names.heapBytes();
+    long bytes = sessions.heapBytes() + sessions.roster().heapBytes() + names.heapBytes();
     for (WindowRecorder recorder : recorders.values()) {
       bytes += recorder.heapBytes();
     }

@@ -5,6 +5,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.pipeline.shard.session.Roster;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,8 +15,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the groups whose events this node has answered with 429 or 503, so that their windows can
- * say what they lack. It tells a group again until the present owner has heard. Thread-safe.
+ * Tells the groups whose events this node has answered with 429 or 503, or too late, so that their
+ * windows can say what they lack. It tells a group again until the present owner has heard.
+ * Thread-safe.
  */
 public final class RefusalReports {
   /** The source of a request that was refused before it was read. */
@@ -118,7 +120,7 @@ public final class RefusalReports {
   }
 
   private synchronized void tick() {
-    long sinceMs = context.timeMs() - Absentees.BACK_OFF_MS;
+    long sinceMs = context.timeMs() - Roster.BACK_OFF_MS;
     counts.values().removeIf(count -> count.refusals.lastMs < sinceMs);
     if (counts.isEmpty()) {
       return;

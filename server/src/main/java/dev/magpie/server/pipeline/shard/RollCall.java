@@ -10,9 +10,13 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.NoAnswer;
 import dev.magpie.server.contracts.runtime.Padded;
 import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.pipeline.shard.session.Roster;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,12 +27,12 @@ import java.util.stream.Collectors;
 /**
  * Asks all nodes whether the cluster is holding senders up. A group cannot see that by itself: its
  * sender may be waiting at a node that is cut off, or for another group's disks. The roll is called
- * only when a punctual sender is about to miss the grace. In a large cluster the question is passed
- * on through a tree. Thread-safe.
+ * only when a window is about to close without word from all its senders. In a large cluster the
+ * question is passed on through a tree. Thread-safe.
  */
 public final class RollCall {
   /** A node that takes longer to answer counts as silent. */
-  private static final long TIMEOUT_MS = 1000;
+  static final long TIMEOUT_MS = 1000;
 
   /** A question may be lost with a connection that the node's last process left behind. */
   private static final long ASK_AGAIN_MS = 100;
@@ -54,18 +58,28 @@ public final class RollCall {
    *
    * @param heldAgoMs how long ago one last held a batch that it could not get saved
    * @param served the groups that they serve
+   * @param openForMs for how long all have been running without a pause. A node of 0.4 leaves it 0
+   * @param failed the addresses of those that did not answer
    */
-  record Answer(boolean silent, long heldAgoMs, List<Integer> served) implements Padded {
-    static final Answer SILENT = new Answer(true, NEVER_MS, List.of());
+  record Answer(
+      boolean silent, long heldAgoMs, List<Integer> served, long openForMs, List<String> failed)
+      implements Padded {
+    Answer {
+      failed = Objects.requireNonNullElse(failed, List.of());
+    }
 
-    /** It holds nobody up, since its senders have lost their connections. */
-    static final Answer DEAD = new Answer(false, NEVER_MS, List.of());
+    /** A dead node is not silent. It holds nobody up, though its senders may be backing off. */
+    static Answer none(String node, boolean silent) {
+      return new Answer(silent, NEVER_MS, List.of(), 0, List.of(node));
+    }
 
     static Answer of(List<Answer> all) {
       return new Answer(
           all.stream().anyMatch(Answer::silent),
           all.stream().mapToLong(Answer::heldAgoMs).min().orElseThrow(),
-          all.stream().flatMap(one -> one.served().stream()).distinct().toList());
+          all.stream().flatMap(one -> one.served().stream()).distinct().toList(),
+          all.stream().mapToLong(Answer::openForMs).min().orElseThrow(),
+          all.stream().flatMap(one -> one.failed().stream()).toList());
     }
   }
 
@@ -86,9 +100,15 @@ public final class RollCall {
   private final Context context;
   private final Loop loop;
   private final Supplier<List<Integer>> served;
+  private final long startedMs;
   private final AtomicBoolean calling = new AtomicBoolean();
   private volatile LongSupplier heldAgoMs = () -> NEVER_MS;
   private volatile Findings findings = Findings.NONE;
+  private volatile long doubtMs;
+  private volatile Set<String> failed = Set.of();
+  // Since when each call has found these ingest nodes away, by the loop's time. Belongs to the
+  // loop.
+  private final Map<String, Long> awaySinceMs = new HashMap<>();
   // Since then each call has found a group that nobody serves. Belongs to the loop.
   private long unservedSinceMs;
 
@@ -97,12 +117,29 @@ public final class RollCall {
     this.context = context;
     this.loop = loop;
     this.served = served;
+    this.startedMs = loop.nowMs();
   }
 
   /** Answers the other nodes from now on. See {@link Answer} for what the supplier tells. */
   public void serve(LongSupplier heldAgoMs) {
     this.heldAgoMs = heldAgoMs;
     context.peers().serve(Question.class, question -> answerWith(question.others()));
+  }
+
+  private long openForMs() {
+    return Math.min(loop.nowMs() - startedMs, context.clock().runningForMs());
+  }
+
+  /** The last time for which, by the calls so far, some node has not affirmed that it was open. */
+  long doubtMs() {
+    return doubtMs;
+  }
+
+  /** Whether the node with this id is gone, or did not answer the last call. */
+  boolean hasFailed(String id) {
+    ClusterView view = context.directory().view();
+    Member node = view.members().get(id);
+    return node == null || !view.present().contains(id) || failed.contains(node.peerAddress());
   }
 
   /** Returns what is known so far, and calls the roll again unless that is under way. */
@@ -134,18 +171,32 @@ public final class RollCall {
             .sorted(Comparator.comparing(node -> node.id().compareTo(context.self()) < 0))
             .map(Member::peerAddress)
             .toList();
+    boolean someAreAway = areSomeAway(view);
     answerWith(others)
         .thenAcceptAsync(
             answer -> {
-              sumUp(calledMs, answer);
+              sumUp(calledMs, answer, someAreAway);
               loop.schedule(PAUSE_MS, () -> calling.set(false));
             },
             loop);
   }
 
+  /** Senders that know only a node which has long been away have given up. */
+  private boolean areSomeAway(ClusterView view) {
+    Set<String> away =
+        view.members().values().stream()
+            .filter(node -> node.has(Role.INGEST))
+            .filter(node -> node.leaving() || !view.present().contains(node.id()))
+            .map(Member::id)
+            .collect(Collectors.toSet());
+    awaySinceMs.keySet().retainAll(away);
+    away.forEach(id -> awaySinceMs.putIfAbsent(id, loop.nowMs()));
+    return awaySinceMs.values().stream().anyMatch(ms -> loop.nowMs() - ms < Roster.CHRONIC_MS);
+  }
+
   /** For this node and those. It never fails. */
   private CompletableFuture<Answer> answerWith(List<String> others) {
-    Answer own = new Answer(false, heldAgoMs.getAsLong(), served.get());
+    Answer own = new Answer(false, heldAgoMs.getAsLong(), served.get(), openForMs(), List.of());
     List<CompletableFuture<Answer>> answers = new ArrayList<>();
     answers.add(CompletableFuture.completedFuture(own));
     long untilMs = loop.nowMs() + TIMEOUT_MS;
@@ -173,7 +224,7 @@ public final class RollCall {
         failure -> {
           CompletableFuture<Answer> own =
               isPortClosed(failure)
-                  ? CompletableFuture.completedFuture(Answer.DEAD)
+                  ? CompletableFuture.completedFuture(Answer.none(nodes.get(0), false))
                   : ask(nodes.subList(0, 1), untilMs);
           return own.thenCombine(
               ask(rest, untilMs), (first, more) -> Answer.of(List.of(first, more)));
@@ -213,7 +264,7 @@ public final class RollCall {
       String node, long againMs, long untilMs, CompletableFuture<Answer> answer) {
     long leftMs = untilMs - loop.nowMs();
     if (answer.isDone() || leftMs <= 0) {
-      answer.complete(Answer.SILENT);
+      answer.complete(Answer.none(node, true));
       return;
     }
     context
@@ -224,13 +275,13 @@ public final class RollCall {
               if (failure == null) {
                 answer.complete(given);
               } else if (isPortClosed(failure)) {
-                answer.complete(Answer.DEAD);
+                answer.complete(Answer.none(node, false));
               }
             });
     loop.schedule(againMs, () -> keepAsking(node, REPEAT_MS, untilMs, answer));
   }
 
-  private void sumUp(long calledMs, Answer answer) {
+  private void sumUp(long calledMs, Answer answer, boolean someAreAway) {
     long nowMs = context.timeMs();
     boolean followsLastCall = calledMs - findings.calledMs() < 2 * TIMEOUT_MS;
     boolean allServed = answer.served().size() == context.layout().groups();
@@ -240,6 +291,9 @@ public final class RollCall {
     long unservedForMs = Math.max(0, nowMs - unservedSinceMs);
     boolean unserved = !allServed && !answer.silent();
     long troubleMs = allServed && !answer.silent() ? nowMs - answer.heldAgoMs() : nowMs;
+    boolean closed = someAreAway || unservedForMs > Interruptions.UNNOTICED_MS;
+    doubtMs = Math.max(doubtMs, closed ? nowMs : nowMs - answer.openForMs());
+    failed = Set.copyOf(answer.failed());
     findings =
         new Findings(
             calledMs,

@@ -1,56 +1,66 @@
 package dev.magpie.server.pipeline.shard;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
-import dev.magpie.server.contracts.cluster.ClusterView;
-import dev.magpie.server.contracts.cluster.Member;
-import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.pipeline.shard.AnnouncedBatches.Announcement;
 import dev.magpie.server.pipeline.shard.RefusalReports.Refusals;
 import dev.magpie.server.pipeline.shard.entry.Shortfall.Source;
 import dev.magpie.server.pipeline.shard.entry.Shortfall.Totals;
 import dev.magpie.server.pipeline.shard.entry.SourcesBehind;
 import dev.magpie.server.pipeline.shard.entry.SourcesBehind.Named;
 import dev.magpie.server.pipeline.shard.session.Laggard;
+import dev.magpie.server.pipeline.shard.session.Roster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what a group's windows lack when they close, from which the root decides {@code
- * cut_short}. It has no say in when they close. Belongs to the term's loop.
+ * cut_short}. Belongs to the term's loop.
+ *
+ * <p>A sender owes its usual rate for the time that it has not covered, or the events that nodes
+ * hold or have refused if those are more. Its silence means that it has nothing to send only if it
+ * has no watermark that says otherwise, and every node affirms that nothing kept it away.
  */
 final class Shortfalls {
-  /** Enough to learn of a silent node before a window closes. Its session may last much longer. */
-  private static final long ROLL_CALL_LEAD_MS = 1300;
+  /** So long before a window is due the roll is called, so that the seal need not wait for it. */
+  private static final long ROLL_CALL_LEAD_MS = 300;
 
-  /** While senders are stranded, the roll is called this often, to learn when the outage ends. */
-  private static final long WATCH_MS = 1000;
+  /** A seal waits no longer for the answers, or a silent node would delay every result. */
+  private static final long ROLL_CALL_WAIT_MS = 200;
+
+  /** If more sources than these are in doubt between two seals, all are. */
+  private static final int MAX_DOUBTED = 4096;
+
+  /** No more open windows can have events. Any further ones are all taken to be like the last. */
+  private static final int DISTINCT_WINDOWS = ClusterSettings.MAX_OVERDUE_WINDOWS + 3;
+
+  /** What an exporter is taken to send in a window if nothing is known of it: one full export. */
+  private static final long EXPORT_EVENTS = 512;
+
+  private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private final Context context;
   private final Layout layout;
   private final GroupState state;
-  private final Absentees absentees;
+  private final Roster roster;
   private final ClosingRule rule;
   private final Interruptions interruptions;
   private final RollCall rollCall;
   private final AnnouncedBatches announced;
-  private final BooleanSupplier marksAreUsed;
-  // The windows that the last owner would have marked, for senders that this one does not know.
-  private final RangeSet<Long> inherited;
-  // An outage that stranded the last owner's senders is taken to have lasted until the takeover.
-  private final long inheritedOutageMs;
-  private long outageMs = Long.MIN_VALUE;
-  private long calledForWindow;
-  private long silentMs;
-  private @Nullable ClusterView lastView;
-  private List<String> missingNodes = List.of();
+  private final RefusedEvents refused = new RefusedEvents();
+  // When single sources, and any source, may last have been turned away since the last seal.
+  private final Map<String, Long> turnedAwayMs = new HashMap<>();
+  private long anyTurnedAwayMs;
+  // When sources last repeated a batch, if they have sent no new one since.
+  private final Map<String, Long> repeatedMs = new HashMap<>();
+  // The last doubt about all sources that the roster has been told of.
+  private long toldMs;
+  private long waitingSinceMs = NOT_WAITING;
 
   Shortfalls(
       Context context,
@@ -58,177 +68,220 @@ final class Shortfalls {
       ClosingRule rule,
       Interruptions interruptions,
       RollCall rollCall,
-      AnnouncedBatches announced,
-      BooleanSupplier marksAreUsed) {
+      AnnouncedBatches announced) {
     this.context = context;
     this.layout = context.layout();
     this.state = state;
-    this.absentees = state.absentees();
+    this.roster = state.sessions().roster();
     this.rule = rule;
     this.interruptions = interruptions;
     this.rollCall = rollCall;
-    this.silentMs = context.timeMs() - ROLL_CALL_LEAD_MS;
     this.announced = announced;
-    this.marksAreUsed = marksAreUsed;
-    this.inherited = state.lastSeal().interrupted();
-    this.inheritedOutageMs = state.sessions().stranded().isEmpty() ? 0 : context.timeMs();
+    if (context.format() < Roster.FORMAT) {
+      completeRoster();
+    }
+  }
+
+  /** No checkpoint holds it yet, so it has only the senders that this node has replayed. */
+  private void completeRoster() {
+    long oldestOpen = state.oldestOpen();
+    long startMs = layout.startOf(oldestOpen);
+    for (Laggard one : state.sessions().laggardsAt(oldestOpen)) {
+      if (!one.marked()) {
+        roster.assume(
+            one.source(), one.usualEvents() > 0 ? one.usualEvents() : EXPORT_EVENTS, startMs);
+      }
+    }
+    long owed = state.lastSeal().at(oldestOpen - 1).totals().owedEvents();
+    if (owed > 0) {
+      roster.assume(Roster.OTHERS, owed, startMs);
+    }
   }
 
   /** To be called at each tick and before each seal. */
   void look(boolean hasRoom) {
     long nowMs = context.timeMs();
+    long window = state.oldestOpen();
     interruptions.look(nowMs, hasRoom);
-    if (interruptions.lastOutageMs() > outageMs) {
-      outageMs = interruptions.lastOutageMs();
-      absentees.suspect(liveSenders(), outageMs, true);
-    }
-    lookForMissingNodes(nowMs);
-    if (!state.sessions().stranded().isEmpty()
-        && nowMs - rollCall.findings().calledMs() >= WATCH_MS) {
+    if (nowMs >= callMs(window)
+        && rollCall.findings().calledMs() < callMs(window)
+        && (!roster.isEmpty() || !announced.isEmpty() || state.sessions().awaited(window).late())) {
       rollCall.call();
     }
   }
 
-  /** A node that is cut off or starting cannot report whom it refuses. */
-  @SuppressWarnings("ReferenceEquality")
-  private void lookForMissingNodes(long nowMs) {
-    long window = layout.windowOf(nowMs + ROLL_CALL_LEAD_MS - context.graceMs());
-    if (window != calledForWindow && state.sessions().awaited(state.oldestOpen()).unmarked()) {
-      rollCall.call();
-    }
-    calledForWindow = window;
-    ClusterView view = context.directory().view();
-    List<String> missing = view == lastView ? missingNodes : missingIn(view);
-    lastView = view;
-    if (!missingNodes.containsAll(missing) || rollCall.findings().outageMs() > silentMs) {
-      silentMs = nowMs;
-      absentees.suspect(liveSenders(), nowMs, false);
-    } else if (!missing.isEmpty()) {
-      absentees.keepSuspecting(nowMs);
-    }
-    missingNodes = missing;
+  private long callMs(long window) {
+    return Math.max(layout.endOf(window), rule.dueMs(window) - ROLL_CALL_LEAD_MS);
   }
 
-  private static List<String> missingIn(ClusterView view) {
-    return view.members().values().stream()
-        .filter(node -> !view.present().contains(node.id()))
-        .filter(node -> node.has(Role.INGEST) && !node.leaving())
-        .map(Member::id)
-        .toList();
+  /** Whether the windows below this one must wait, since only the nodes can explain a silence. */
+  boolean awaitsRollCall(long below) {
+    long nowMs = context.timeMs();
+    long neededMs = nowMs >= callMs(below - 1) ? callMs(below - 1) : layout.startOf(below);
+    if (roster.isEmpty() || rollCall.findings().calledMs() >= neededMs) {
+      return false;
+    }
+    rollCall.call();
+    spreadDoubt(below);
+    if (!roster.wouldOweMore(below - 1, state.oldestOpen(), nowMs)) {
+      return false;
+    }
+    waitingSinceMs = Math.min(waitingSinceMs, nowMs);
+    if (nowMs - waitingSinceMs < ROLL_CALL_WAIT_MS) {
+      return true;
+    }
+    // The answers will tell about later windows.
+    roster.doubt(source -> layout.startOf(below));
+    return false;
   }
 
   void note(RefusalReports.Report report) {
-    boolean mayBeAnyone = false;
     for (Refusals told : report.refusals()) {
-      BatchId id = told.id();
-      if (id == null || !state.sessions().sendsWatermarks(id)) {
-        long events = state.speaksFor(told.sender().source()) ? told.events() : 0;
-        Refusals here =
-            new Refusals(told.sender(), id, told.onlyThatBatch(), told.lastMs(), events);
-        mayBeAnyone |= absentees.noteRefusals(report.node(), here) && id == null;
+      if (refused.note(report.node(), told) && told.id() == null) {
+        anyTurnedAwayMs = Math.max(anyTurnedAwayMs, told.lastMs());
       }
-    }
-    if (mayBeAnyone) {
-      absentees.suspect(liveSenders(), context.timeMs(), false);
+      noteTurnedAway(told.sender().source(), told.lastMs());
     }
   }
 
-  private List<Laggard> liveSenders() {
-    return state.sessions().laggardsAt(state.oldestOpen());
+  /** The answer to a batch was lost, so its source may be backing off. */
+  void noteRepeat(String source) {
+    if (repeatedMs.size() < MAX_DOUBTED) {
+      repeatedMs.put(source, context.timeMs());
+    }
+  }
+
+  void noteNewBatch(String source) {
+    if (!repeatedMs.isEmpty()) {
+      repeatedMs.remove(source);
+    }
+  }
+
+  private void doubtThoseThatOnlyRepeat() {
+    long nowMs = context.timeMs();
+    repeatedMs
+        .keySet()
+        .removeIf(source -> roster.hasHeard(source, nowMs - Interruptions.UNNOTICED_MS));
+    roster.doubtRepeating(repeatedMs);
+    repeatedMs.clear();
+  }
+
+  private static long backOffEndOf(String source, Map<String, Long> failedMs) {
+    Long atMs = failedMs.get(source);
+    return atMs == null ? 0 : atMs + Roster.BACK_OFF_MS;
+  }
+
+  private void noteTurnedAway(String source, long atMs) {
+    if (turnedAwayMs.size() < MAX_DOUBTED) {
+      turnedAwayMs.merge(source, atMs, Math::max);
+      turnedAwayMs.merge(Roster.OTHERS, atMs, Math::max);
+    } else {
+      anyTurnedAwayMs = Math.max(anyTurnedAwayMs, atMs);
+    }
+  }
+
+  /** When the cluster was last not shown to be open to all senders. */
+  private long doubtMs() {
+    return Math.max(anyTurnedAwayMs, Math.max(interruptions.lastNoticedMs(), rollCall.doubtMs()));
+  }
+
+  private void spreadDoubt(long below) {
+    long oldestOpen = state.oldestOpen();
+    long doubtMs = doubtMs();
+    boolean isNews =
+        doubtMs > Math.max(toldMs, layout.startOf(oldestOpen - 1) - RollCall.TIMEOUT_MS);
+    // A short wait makes nobody back off, and matters only if it lasts until the windows close.
+    long heldMs =
+        Math.max(
+            Math.max(interruptions.lastMs(), rollCall.findings().troubleMs()),
+            rule.lastBacklogMs(below));
+    long forAllMs =
+        Math.max(
+            isNews ? doubtMs + Roster.BACK_OFF_MS : 0,
+            heldMs >= layout.endOf(oldestOpen) ? layout.startOf(below) : 0);
+    roster.doubt(source -> Math.max(forAllMs, backOffEndOf(source, turnedAwayMs)));
   }
 
   /** For the open windows below this one. Each group adds its own part of a source's events. */
-  SourcesBehind below(long window) {
+  SourcesBehind below(long below) {
     long oldestOpen = state.oldestOpen();
-    List<Laggard> laggards = state.sessions().laggardsAt(window - 1);
-    NavigableMap<Long, Totals> added = new TreeMap<>();
+    List<Laggard> laggards = state.sessions().laggardsAt(below - 1);
+    doubtThoseThatOnlyRepeat();
+    roster.enter(laggards);
+    long doubtMs = doubtMs();
+    spreadDoubt(below);
+    toldMs = doubtMs;
+    turnedAwayMs.clear();
+    waitingSinceMs = NOT_WAITING;
+    refused.forgetBefore(layout.startOf(oldestOpen));
+    interruptions.forgetBelow(oldestOpen);
+    announced.forgetUnnumbered(rollCall::hasFailed);
+
     Map<String, Named> sources = new HashMap<>();
     for (Laggard laggard : laggards) {
-      long from = Math.max(oldestOpen, laggard.from());
-      long usual = laggard.usualEvents();
-      if (laggard.marked()) {
-        added.merge(from, new Totals(0, usual, usual - laggard.recentEvents()), Totals::plus);
-      }
-      if (state.speaksFor(laggard.source())) {
-        Source source = new Source(laggard.source(), laggard.marked(), usual);
-        sources.merge(laggard.source(), new Named(source, from), Shortfalls::join);
-      }
+      Source source = new Source(laggard.source(), laggard.marked(), laggard.usualEvents());
+      sources.merge(
+          laggard.source(),
+          new Named(source, Math.max(oldestOpen, laggard.from())),
+          Shortfalls::join);
     }
-    List<Laggard> overdue = laggards.stream().filter(Laggard::marked).toList();
-    List<Absentees.Lack> lacks = absentees.lacks();
-    lacks.addAll(lacksOfStranded(overdue));
-    lacks.addAll(lacksOfAnnounced(window));
-    for (Absentees.Lack lack : lacks) {
-      if (lack.lastWindow() < oldestOpen) {
-        continue;
-      }
-      long from = Math.max(oldestOpen, lack.firstWindow());
-      added.merge(from, new Totals(0, lack.events(), lack.events()), Totals::plus);
-      if (lack.lastWindow() + 1 < window) {
-        added.merge(
-            lack.lastWindow() + 1, new Totals(0, -lack.events(), -lack.events()), Totals::plus);
-      }
-      if (!lack.source().equals(RefusalReports.UNKNOWN_SOURCE) && state.speaksFor(lack.source())) {
-        Source source = new Source(lack.source(), true, lack.events());
+    NavigableMap<Long, Totals> added = new TreeMap<>();
+    long end = Math.min(below, oldestOpen + DISTINCT_WINDOWS);
+    for (long window = oldestOpen; window < end; window++) {
+      long judged = window == end - 1 ? below - 1 : window;
+      double events = mayLackUnheardSenders(window, laggards) ? Totals.LEAST_OWED : 0;
+      for (Map.Entry<String, Double> owed : owedTo(judged, laggards).entrySet()) {
+        events += owed.getValue();
+        Source source = new Source(owed.getKey(), true, Math.round(owed.getValue()));
         sources.merge(
-            lack.source(),
-            new Named(source, from),
-            (known, lacking) -> new Named(source, Math.min(known.from(), from)));
+            owed.getKey(),
+            new Named(source, window),
+            (known, owing) ->
+                new Named(
+                    known.source().overdue() ? known.source() : source,
+                    Math.min(known.from(), owing.from())));
+      }
+      Totals totals = Totals.owing(events);
+      added.merge(window, totals, Totals::plus);
+      if (window + 1 < end) {
+        added.put(window + 1, totals.negated());
       }
     }
+    sources.keySet().removeIf(name -> name.isEmpty() || !state.speaksFor(name));
     sources.values().forEach(one -> added.merge(one.from(), new Totals(1, 0, 0), Totals::plus));
-    return SourcesBehind.of(added, List.copyOf(sources.values()), interrupted(window, laggards));
+    added.values().removeIf(Totals.NONE::equals);
+    return SourcesBehind.of(
+        added,
+        List.copyOf(sources.values()),
+        interruptions.withoutRoomIn(Range.closedOpen(oldestOpen, below)));
   }
 
-  private List<Absentees.Lack> lacksOfAnnounced(long below) {
-    return announced.missingFrom(state.sessions(), state.oldestOpen(), below - 1).stream()
-        .map(
-            one ->
-                new Absentees.Lack(one.source(), one.firstWindow(), one.lastWindow(), shareOf(one)))
-        .toList();
+  /** Senders that began or ceased to be idle during an outage have had no chance to be heard. */
+  private boolean mayLackUnheardSenders(long window, List<Laggard> laggards) {
+    return interruptions.hadOutageIn(window)
+        && (!state.sessions().hasLiveSenders()
+            || window < rule.oldestAllowed(context.timeMs())
+            || laggards.stream().anyMatch(one -> one.marked() && one.from() <= window));
+  }
+
+  private Map<String, Double> owedTo(long window, List<Laggard> laggards) {
+    Map<String, Double> owed =
+        roster.owedTo(window, laggards, state.oldestOpen(), context.timeMs());
+    Map<String, Double> seen =
+        refused.lackedFrom(layout.startOf(window), state.sessions(), owed.keySet());
+    seen.keySet().removeIf(source -> !state.speaksFor(source));
+    for (Announcement batch : announced.missingFrom(state.sessions(), window, window)) {
+      seen.merge(batch.source(), (double) batch.events() / groupsOf(batch.source()), Double::sum);
+    }
+    seen.forEach((source, events) -> owed.merge(source, events, Math::max));
+    owed.values().removeIf(events -> events == 0);
+    return owed;
   }
 
   /** All groups of a row hear of the whole batch. */
-  private long shareOf(AnnouncedBatches.Announcement batch) {
-    int rowStart = layout.rowStartOf(batch.source());
-    int groups = layout.groupOf(rowStart + layout.columns() - 1) - layout.groupOf(rowStart) + 1;
-    return (batch.events() + groups - 1) / groups;
-  }
-
-  private List<Absentees.Lack> lacksOfStranded(List<Laggard> overdue) {
-    long elsewhereMs = Math.max(inheritedOutageMs, rollCall.findings().outageMs());
-    long lastWindow = layout.windowOf(elsewhereMs + ClosingRule.PATIENCE_MS);
-    if (lastWindow < state.oldestOpen()) {
-      state.sessions().stranded().forget();
-      return List.of();
-    }
-    return state.sessions().stranded().add(overdue).entrySet().stream()
-        .map(lack -> new Absentees.Lack(lack.getKey(), lastWindow, lack.getValue()))
-        .toList();
-  }
-
-  /** It may reach beyond the windows that close, which tells the next owner. */
-  private RangeSet<Long> interrupted(long window, List<Laggard> laggards) {
-    long oldestOpen = state.oldestOpen();
-    boolean sendersAreKnown = state.sessions().hasLiveSenders() || marksAreUsed.getAsBoolean();
-    long nowMs = context.timeMs();
-    long unheardBelow = sendersAreKnown ? rule.oldestAllowed(nowMs) : Long.MAX_VALUE;
-    RangeSet<Long> windows =
-        interruptions.cutShort(
-            Range.closedOpen(oldestOpen, window), unheardBelow, context.graceMs(), laggards);
-    long arrivalMs = rule.lastBacklogMs(window);
-    // Without watermarks, only its arrival shows that a backlog has not ended.
-    if (nowMs < arrivalMs + ClosingRule.BACKLOG_GAP_MS
-        && !laggards.stream().allMatch(Laggard::marked)) {
-      long overdueBelow = layout.windowOf(arrivalMs - context.graceMs());
-      Interruptions.add(windows, oldestOpen, Math.min(overdueBelow, window));
-    }
-    long lackBelow = layout.windowOf(absentees.lacksUnknownUntilMs()) + 1;
-    // While windows stay long overdue, a next owner sees the outage and its senders by itself.
-    boolean overdue = nowMs - rule.dueMs(window) > Interruptions.ORDINARY_MS;
-    Interruptions.add(windows, oldestOpen, overdue ? Math.min(window, lackBelow) : lackBelow);
-    windows.addAll(inherited.subRangeSet(Range.atLeast(oldestOpen)));
-    return windows;
+  private int groupsOf(String source) {
+    int rowStart = layout.rowStartOf(source);
+    return layout.groupOf(rowStart + layout.columns() - 1) - layout.groupOf(rowStart) + 1;
   }
 
   /** Two sessions of one source. */

@@ -80,8 +80,7 @@ final class WindowSealer {
     Interruptions interruptions = new Interruptions(layout, context.timeMs());
     this.trouble = new TroubleWatch(context, loop, state, rule, interruptions, rollCall);
     this.judge = new WindowJudge(context, state, rule, trouble, announced, marksAreUsed);
-    this.shortfalls =
-        new Shortfalls(context, state, rule, interruptions, rollCall, announced, marksAreUsed);
+    this.shortfalls = new Shortfalls(context, state, rule, interruptions, rollCall, announced);
     this.served = new ServedTime(loop, context.clock(), state.stamp());
     this.ration =
         new Ration(
@@ -121,6 +120,7 @@ final class WindowSealer {
 
   /** To be called for each batch that the log takes. */
   void noteArrival(Batch batch, OpenWindows open, long nowMs) {
+    shortfalls.noteNewBatch(batch.id().source());
     if (batch.size() > 0 && state.sessions().wasPunctual(batch.id())) {
       long window = Math.max(open.oldest(), layout.windowOf(batch.earliestMs()));
       rule.noteArrival(window, batch.earliestMs(), nowMs);
@@ -129,6 +129,11 @@ final class WindowSealer {
 
   void note(RefusalReports.Report report) {
     shortfalls.note(report);
+  }
+
+  /** To be called for each batch that the log has taken before. Its sender had no answer. */
+  void noteRepeat(Batch batch) {
+    shortfalls.noteRepeat(batch.id().source());
   }
 
   TroubleWatch trouble() {
@@ -157,7 +162,8 @@ final class WindowSealer {
    */
   long sealWhatIsDue(BooleanSupplier isHeldUp) {
     WindowJudge.FirstOpen first = judge.firstOpen(progressMs);
-    if (first.window() > state.oldestOpen() && isHeldUp.getAsBoolean()) {
+    if (first.window() > state.oldestOpen()
+        && (isHeldUp.getAsBoolean() || shortfalls.awaitsRollCall(first.window()))) {
       return context.timeMs() + WindowJudge.STEP_MS;
     }
     if (first.window() > state.oldestOpen() && ration.take()) {

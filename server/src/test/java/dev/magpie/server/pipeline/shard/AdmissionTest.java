@@ -287,7 +287,15 @@ class AdmissionTest {
       ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000);
       Context context =
           new Context(
-              "n", settings, 0, directoryOf(nodes), null, null, () -> nowMs, Runnable::run, heap);
+              "n",
+              settings,
+              0,
+              directoryOf(nodes),
+              null,
+              NoPeers.OF_NEWEST_FORMAT,
+              () -> nowMs,
+              Runnable::run,
+              heap);
       memory = new GroupMemory(heap.groups(), () -> nowMs, 0);
       memory.planFor(groups, nodes);
       GroupMemory.Lease lease = memory.newLease();

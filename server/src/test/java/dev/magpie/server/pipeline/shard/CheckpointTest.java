@@ -206,7 +206,7 @@ class CheckpointTest {
             0,
             Directories.empty(),
             null,
-            null,
+            NoPeers.OF_NEWEST_FORMAT,
             () -> window * WINDOW_MS,
             Runnable::run,
             new HeapShares(2L << 30));

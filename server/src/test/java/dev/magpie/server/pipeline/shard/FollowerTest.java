@@ -47,7 +47,7 @@ class FollowerTest {
           0,
           Directories.empty(),
           log,
-          null,
+          NoPeers.OF_NEWEST_FORMAT,
           () -> 0,
           Runnable::run,
           new HeapShares(2L << 30));
@@ -201,8 +201,6 @@ class FollowerTest {
     }
   }
 
-  /** Nothing here calls the roll. */
-  @SuppressWarnings("NullAway")
   private Shortfalls shortfallsOf(GroupState state) {
     ClosingRule rule = new ClosingRule(context.settingsInForce());
     Interruptions interruptions = new Interruptions(context.layout(), context.timeMs());
@@ -211,9 +209,8 @@ class FollowerTest {
         state,
         rule,
         interruptions,
-        new RollCall(context, null, List::of),
-        new AnnouncedBatches(new Inbox(() -> {}), context.layout()),
-        () -> false);
+        new RollCall(context, new DirectLoop(), List::of),
+        new AnnouncedBatches(new Inbox(() -> {}), context.layout()));
   }
 
   private void save(String session) {

@@ -37,7 +37,7 @@ class GroupStateTest {
             94,
             Directories.empty(),
             null,
-            null,
+            NoPeers.OF_NEWEST_FORMAT,
             () -> nowMs,
             Runnable::run,
             new HeapShares(2L << 30));
@@ -74,7 +74,7 @@ class GroupStateTest {
             0,
             Directories.empty(),
             null,
-            null,
+            NoPeers.OF_NEWEST_FORMAT,
             () -> nowMs,
             Runnable::run,
             new HeapShares(2L << 30));
@@ -111,7 +111,7 @@ class GroupStateTest {
             0,
             Directories.empty(),
             null,
-            null,
+            NoPeers.OF_NEWEST_FORMAT,
             () -> 0,
             Runnable::run,
             new HeapShares(2L << 30));

@@ -2,7 +2,6 @@ package dev.magpie.server.pipeline.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Range;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
@@ -45,7 +44,7 @@ class TroubleWatchTest {
             0,
             Directories.empty(),
             null,
-            null,
+            NoPeers.OF_NEWEST_FORMAT,
             () -> timeMs,
             Runnable::run,
             new HeapShares(2L << 30));
@@ -169,8 +168,6 @@ class TroubleWatchTest {
   }
 
   private boolean isCutShort() {
-    return interruptions
-        .cutShort(Range.closedOpen(1L, 2L), Long.MAX_VALUE, 500, List.of())
-        .contains(1L);
+    return interruptions.hadOutageIn(1);
   }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * What one window still lacked when some groups closed it.
  *
  * @param largest the first ten of the sources that were still awaited, in order
- * @param interrupted whether a group could not take events, and its senders had not caught up
+ * @param interrupted whether it may lack any number of events, since a group's disks were full
  */
 public record Shortfall(Totals totals, List<Source> largest, boolean interrupted) {
   public static final Shortfall NONE = new Shortfall(Totals.NONE, List.of(), false);
@@ -19,22 +19,32 @@ public record Shortfall(Totals totals, List<Source> largest, boolean interrupted
   /**
    * Sums over the sources that were still awaited.
    *
-   * @param usualEvents what the overdue sources usually send in a window. Those are the ones whose
-   *     watermarks show that more is to come
-   * @param unsentEvents how many of those events had not come
+   * @param owedEvents about how many events they owe, rounded up in each group
+   * @param offset what is added to the window's events before a hundredth of those is held against
+   *     the owed ones: those events themselves, and a hundred times what was rounded up
    */
-  public record Totals(long sources, long usualEvents, long unsentEvents) {
-    static final Totals NONE = new Totals(0, 0, 0);
+  public record Totals(long sources, long owedEvents, long offset) {
+    public static final Totals NONE = new Totals(0, 0, 0);
+
+    /** So little that it marks only a window that is all but empty. */
+    public static final double LEAST_OWED = 0.01;
+
+    public static Totals owing(double events) {
+      long whole = (long) Math.ceil(events);
+      return new Totals(0, whole, 100 * whole - Math.round(99 * events));
+    }
 
     public Totals plus(Totals other) {
       return new Totals(
-          sources + other.sources,
-          usualEvents + other.usualEvents,
-          unsentEvents + other.unsentEvents);
+          sources + other.sources, owedEvents + other.owedEvents, offset + other.offset);
+    }
+
+    public Totals negated() {
+      return new Totals(-sources, -owedEvents, -offset);
     }
 
     void writeTo(ByteSink out) {
-      out.unsigned(sources).unsigned(usualEvents).unsigned(unsentEvents);
+      out.unsigned(sources).unsigned(owedEvents).unsigned(offset);
     }
 
     static Totals readFrom(ByteSource in) {
@@ -71,12 +81,12 @@ public record Shortfall(Totals totals, List<Source> largest, boolean interrupted
   }
 
   public boolean isNothing() {
-    return !interrupted && totals.usualEvents == 0;
+    return !interrupted && totals.owedEvents == 0;
   }
 
   /** The share is that of the whole window, which has these events, and not of any one group. */
   public boolean cutsShort(long events) {
-    return interrupted || 100 * totals.usualEvents > events + totals.unsentEvents;
+    return interrupted || 100 * totals.owedEvents > events + totals.offset;
   }
 
   public void writeTo(ByteSink out) {

@@ -31,6 +31,7 @@ final class Checkpoint {
     WINNER,
     FORGOTTEN_WINNERS,
     SPAN_RUNS,
+    /** Only 0.4 writes it. */
     STRANDED,
     /** The items about fingerprints that follow it are about traces. */
     TRACES,
@@ -40,7 +41,8 @@ final class Checkpoint {
     INNER_MARKS,
     TRACE_ENTRIES,
     KEY_PAGE,
-    KEY_BUFFER
+    KEY_BUFFER,
+    ROSTER
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

@@ -1,23 +1,39 @@
 package dev.magpie.server.pipeline.shard.session;
 
+import dev.magpie.protocol.Layout;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A live session or exporter that is not known to be done with some window.
  *
  * @param from the first such window
- * @param marked whether it sends watermarks. Otherwise it can never say that it is done
- * @param sentBeforeMs by its watermarks, all its events from before this time have come
  * @param usualEvents about how many it sends in a window, or 0 if that is not kept
- * @param recentEvents how many it has sent since the last seal that was on time
+ * @param watermark absent if it sends none, and so can never say that it is done
  */
-public record Laggard(
-    String source,
-    long from,
-    boolean marked,
-    long sentBeforeMs,
-    long usualEvents,
-    long recentEvents) {
+public record Laggard(String source, long from, long usualEvents, @Nullable Watermark watermark) {
+  /**
+   * @param gapBelow the windows below this one may have events in a batch that is missing
+   * @param unsentEvents by how many its events fall short of its smallest recent window
+   */
+  record Watermark(
+      String session, long timeMs, long gapBelow, long unsentEvents, long heardWindow) {}
+
   /** One whose progress is not kept. */
   static Laggard untracked(String source) {
-    return new Laggard(source, Long.MIN_VALUE, false, Long.MIN_VALUE, 0, 0);
+    return new Laggard(source, Long.MIN_VALUE, 0, null);
+  }
+
+  public boolean marked() {
+    return watermark != null;
+  }
+
+  /** About how many events its watermark shows the window to lack. */
+  double owedTo(long window, Layout layout) {
+    if (watermark == null || window < from) {
+      return 0;
+    }
+    double share =
+        window < watermark.gapBelow ? 1 : Coverage.shareAfter(watermark.timeMs, window, layout);
+    return share == 0 ? 0 : Math.max(share * usualEvents, (double) watermark.unsentEvents);
   }
 }

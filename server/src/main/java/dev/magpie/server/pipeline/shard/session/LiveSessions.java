@@ -3,9 +3,7 @@ package dev.magpie.server.pipeline.shard.session;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
 
 /**
  * Keeps the {@link Progress} of those of a group's sessions that were heard lately, and tells what
@@ -94,17 +92,6 @@ final class LiveSessions {
     return new Awaited(established, unmarked, late, heldUp, quiet, overtaken);
   }
 
-  List<Laggard> laggardsAt(long window) {
-    List<Laggard> laggards = new ArrayList<>();
-    for (Session session : sessions) {
-      Laggard laggard = session.laggardAt(window);
-      if (laggard != null) {
-        laggards.add(laggard);
-      }
-    }
-    return laggards;
-  }
-
   void giveUpOnSilent(long window) {
     for (Session session : sessions) {
       Progress progress = session.progress;
@@ -130,7 +117,7 @@ final class LiveSessions {
     untrackedWindow = untrackedWindow < liveFrom ? NOT_LIVE : untrackedWindow;
     for (Session session : sessions) {
       if (session.progress != null && session.progress.heardWindow() >= liveFrom) {
-        session.progress.noteSeal(window);
+        session.progress.noteSeal(window, session, layout);
       } else if (session.progress != null) {
         tracked--;
         session.progress = null;

@@ -13,7 +13,7 @@ import java.util.function.IntPredicate;
  */
 final class Progress {
   /** This object, and its part of a checkpoint. */
-  static final int BYTES = 72 + 53;
+  static final int BYTES = 88 + 55;
 
   private static final long NO_MARK = -1;
   private static final int UNKNOWN = -1;
@@ -30,6 +30,10 @@ final class Progress {
   private long doneBelow;
   // The first batch that is still expected.
   private long expected;
+  // The last window that a missing batch can have events of: that in which a later one came.
+  private long gapWindow;
+  // The first batch that is still expected, and can have events of an open window.
+  private long needed;
   private int events;
   private int eventsLastWindow = UNKNOWN;
   private int eventsWindowBefore;
@@ -53,14 +57,19 @@ final class Progress {
     return Math.max(usualEvents(), eventsWindowBefore);
   }
 
-  Laggard asLaggard(String source) {
+  Laggard asLaggard(String source, String session) {
+    long usual = eventsBeforeSilence();
+    // Until it has been through a whole window, its events say little about its rate.
+    long unsent =
+        eventsWindowBefore <= 0 ? usual : Math.min(eventsLastWindow, eventsWindowBefore) - events;
+    long gapBelow = markSequence < needed ? Long.MIN_VALUE : gapWindow + 1;
     return new Laggard(
         source,
         doneBelow,
-        sendsWatermarks(),
-        markSequence < expected ? markMs : Long.MIN_VALUE,
-        eventsBeforeSilence(),
-        events);
+        usual,
+        sendsWatermarks()
+            ? new Laggard.Watermark(session, markMs, gapBelow, unsent, heardWindow)
+            : null);
   }
 
   /** Whether its watermark has reached this time, even if a batch before it is missing. */
@@ -113,6 +122,14 @@ final class Progress {
         batch.id().isTimed()
             ? session.highest() + 1
             : session.firstMissingFrom(expected, toComeAgain);
+    needed = session.firstMissingFrom(Math.max(needed, expected), toComeAgain);
+    boolean opensGap =
+        sequence == session.highest()
+            && sequence > needed
+            && session.find(sequence - 1) == Session.ABSENT;
+    if (opensGap || batch.label().withdrawal()) {
+      gapWindow = window;
+    }
     if (batch.label().hasWatermark()) {
       long markedMs = Math.max(0, batch.label().watermarkMs());
       if (sendsWatermarks() && layout.windowOf(markedMs) == layout.windowOf(markMs)) {
@@ -128,15 +145,28 @@ final class Progress {
     }
   }
 
+  /** Where a batch that was just added stands among the session's. */
+  Coverage.Order orderOf(long sequence, Session session) {
+    boolean follows = session.find(sequence - 1) != Session.ABSENT;
+    if (needed > session.highest() && (follows || isEstablished())) {
+      return sequence < session.highest() ? Coverage.Order.LAST_MISSING : Coverage.Order.NEXT;
+    }
+    return sequence < session.highest()
+        ? Coverage.Order.OVERTAKEN
+        : follows ? Coverage.Order.NEXT : Coverage.Order.UNKNOWN;
+  }
+
   /** A window has closed without it. */
   void giveUp() {
     punctual = false;
   }
 
   /** A sender with watermarks keeps up if it is done with the window before the one that closes. */
-  void noteSeal(long window) {
-    punctual =
-        (events > 0 ? !isLate() : punctual) && (!sendsWatermarks() || isDoneWith(window - 1));
+  void noteSeal(long window, Session session, Layout layout) {
+    needed = window >= gapWindow ? session.highest() + 1 : needed;
+    boolean keptUp =
+        isDoneWith(window - 1) || (markSequence < needed && hasMarked(layout.startOf(window)));
+    punctual = (events > 0 ? !isLate() : punctual) && (!sendsWatermarks() || keptUp);
     eventsWindowBefore = eventsLastWindow;
     eventsLastWindow = events;
     events = 0;
@@ -156,7 +186,9 @@ final class Progress {
   void writeTo(ByteSink out, Session session) {
     out.signed(heardWindow).unsigned(events).signed(eventsLastWindow);
     boolean sentMoreBefore = eventsWindowBefore > usualEvents();
-    out.unsigned((isLate() ? 1 : 0) | (punctual ? 2 : 0) | (sentMoreBefore ? 4 : 0));
+    // The last release ignores these higher bits, and leaves them 0.
+    long givenUp = (needed - expected) << 3;
+    out.unsigned((isLate() ? 1 : 0) | (punctual ? 2 : 0) | (sentMoreBefore ? 4 : 0) | givenUp);
     if (sentMoreBefore) {
       out.unsigned(eventsWindowBefore);
     }
@@ -173,9 +205,11 @@ final class Progress {
     progress.eventsLastWindow = (int) in.signed();
     long flags = in.unsigned();
     progress.doubted = (flags & 1) != 0;
+    progress.gapWindow = progress.heardWindow;
     progress.punctual = (flags & 2) != 0;
     progress.eventsWindowBefore = (flags & 4) != 0 ? (int) in.unsigned() : 0;
     progress.expected = session.highest() - in.signed();
+    progress.needed = progress.expected + (flags >> 3);
     progress.markSequence = session.highest() - in.signed();
     if (progress.sendsWatermarks()) {
       progress.markMs = session.newestMs() + in.signed();

@@ -129,9 +129,9 @@ final class Session {
   }
 
   /** Null if it is done with the window, or is not live. */
-  @Nullable Laggard laggardAt(long window) {
+  @Nullable Laggard laggardAt(long window, String name) {
     if (progress != null) {
-      return progress.isDoneWith(window) ? null : progress.asLaggard(source.name);
+      return progress.isDoneWith(window) ? null : progress.asLaggard(source.name, name);
     }
     return untrackedWindow == LiveSessions.NOT_LIVE ? null : Laggard.untracked(source.name);
   }

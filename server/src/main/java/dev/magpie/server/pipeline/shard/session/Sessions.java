@@ -14,10 +14,12 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,9 +76,9 @@ public final class Sessions {
   private final HistoryBudget histories =
       new HistoryBudget(sessions.values(), accounts, datings, this::freeForHistories);
   private final LiveSessions live;
-  private final StrandedSenders stranded = new StrandedSenders();
   private final Tombstones tombstones;
   private final SpanMemory spanMemory;
+  private Roster roster;
   private long budgetBytes;
 
   // Batches that were made before this time may have been saved in entries that are lost.
@@ -87,6 +89,7 @@ public final class Sessions {
 
   public Sessions(ClusterSettings settings, long budgetBytes) {
     this.layout = settings.layout();
+    roster = new Roster(layout);
     setBudget(budgetBytes);
     live = new LiveSessions(layout, sessions.values(), datings);
     spanMemory = new SpanMemory(layout.windowMs(), budgetBytes);
@@ -100,6 +103,7 @@ public final class Sessions {
   /** If it is less than the sessions and exports take, new ones are refused until enough expire. */
   public void setBudget(long bytes) {
     budgetBytes = Math.min(bytes, MAX_BUDGET_BYTES);
+    roster.setBudget(budgetBytes);
   }
 
   private Quotas quotas() {
@@ -320,9 +324,6 @@ public final class Sessions {
     lasting.noteTime(session, madeMs, farAheadMs(open));
     session.noteTime(madeMs);
     live.add(session, batch, open, budgetBytes);
-    if (!stranded.isEmpty() && batch.label().watermarkMs() >= layout.startOf(open.oldest())) {
-      stranded.noteCaughtUp(batch.id().source());
-    }
     fitIntoBudget();
     return dating;
   }
@@ -365,8 +366,26 @@ public final class Sessions {
     return spareBytes() + quotas().excessBytes() + live.excessBytes(budgetBytes);
   }
 
-  public StrandedSenders stranded() {
-    return stranded;
+  public Roster roster() {
+    return roster;
+  }
+
+  /** For a checkpoint of a format that has no roster. */
+  public void keepRosterOf(Sessions earlier) {
+    roster = earlier.roster;
+  }
+
+  /** Tells the roster of a batch that was added, in an entry of this time. */
+  public void noteSaved(BatchHead batch, OpenWindows open, long timeMs) {
+    BatchId id = batch.id();
+    Session session = sessions.get(new Key(id));
+    Progress progress = session == null ? null : session.progress;
+    Coverage.Order order =
+        session == null || progress == null
+            ? Coverage.Order.UNKNOWN
+            : progress.orderOf(id.sequence(), session);
+    roster.noteSaved(
+        batch, progress != null && progress.sendsWatermarks(), order, open.oldest(), timeMs);
   }
 
   public boolean hasLiveSenders() {
@@ -380,8 +399,22 @@ public final class Sessions {
 
   /** Whether the batch's session is live, and its watermarks show what it still owes. */
   public boolean sendsWatermarks(BatchId id) {
+    return isLiveAnd(id, (progress, session) -> progress.sendsWatermarks());
+  }
+
+  /** Whether the batch's session is live, and done with this window. */
+  public boolean isDoneWith(BatchId id, long window) {
+    return isLiveAnd(id, (progress, session) -> progress.isDoneWith(window));
+  }
+
+  /** Whether the batch's session is live, and no number before its newest is missing. */
+  public boolean lacksNoBatch(BatchId id) {
+    return isLiveAnd(id, (progress, session) -> !progress.lacksBatchOf(session));
+  }
+
+  private boolean isLiveAnd(BatchId id, BiPredicate<Progress, Session> condition) {
     Session session = sessions.get(new Key(id));
-    return session != null && session.progress != null && session.progress.sendsWatermarks();
+    return session != null && session.progress != null && condition.test(session.progress, session);
   }
 
   /** Whether the batch has come, or can come no more. Unlike a retry's check, it never refuses. */
@@ -393,15 +426,21 @@ public final class Sessions {
 
   /** Whether the batch's session was on time until the last seal that was. */
   public boolean wasPunctual(BatchId id) {
-    Session session = sessions.get(new Key(id));
-    return session != null && session.progress != null && session.progress.wasPunctual();
+    return isLiveAnd(id, (progress, session) -> progress.wasPunctual());
   }
 
   /**
    * The live sessions that are not done with the window, and the live exporters, which never are.
    */
   public List<Laggard> laggardsAt(long window) {
-    List<Laggard> laggards = live.laggardsAt(window);
+    List<Laggard> laggards = new ArrayList<>();
+    sessions.forEach(
+        (key, session) -> {
+          Laggard laggard = session.laggardAt(window, key.session);
+          if (laggard != null) {
+            laggards.add(laggard);
+          }
+        });
     spanMemory.liveSources().forEach(source -> laggards.add(Laggard.untracked(source)));
     return laggards;
   }
@@ -456,6 +495,11 @@ public final class Sessions {
 
   /** The whole table, in at least one part. Each fits an entry. They must be loaded in order. */
   public List<byte[]> checkpoint() {
+    return checkpoint(Roster.FORMAT);
+  }
+
+  /** Likewise, with only what nodes of this format can read. */
+  public List<byte[]> checkpoint(int format) {
     Checkpoint checkpoint = new Checkpoint();
     datings.writeTo(checkpoint);
     tombstones.writeTo(checkpoint);
@@ -467,7 +511,9 @@ public final class Sessions {
       spanAttributes.writeTo(checkpoint.begin(Checkpoint.Item.ATTRIBUTES));
     }
     live.writeTo(checkpoint);
-    stranded.writeTo(checkpoint);
+    if (format >= Roster.FORMAT) {
+      roster.writeTo(checkpoint);
+    }
     for (Account account : accounts.all()) {
       checkpoint.begin(Checkpoint.Item.ACCOUNT).text(account.token).unsigned(account.depth);
     }
@@ -489,7 +535,12 @@ public final class Sessions {
         case LOSS -> noteLoss(in.unsigned());
         case ATTRIBUTES -> spanAttributes = AttributeSchedule.readFrom(in);
         case UNTRACKED -> live.noteUntracked(in.signed());
-        case STRANDED -> stranded.load(in);
+        case ROSTER -> roster.load(in);
+        case STRANDED -> {
+          // The last seal says what these senders owed.
+          in.text();
+          in.unsigned();
+        }
         case TOMBSTONE -> tombstones.load(in);
         case ACCOUNT -> accounts.accountOf(in.text()).depth = (int) in.unsigned();
         case SESSION -> {

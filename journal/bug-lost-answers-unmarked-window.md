@@ -1,0 +1,25 @@
+# When answers to senders were lost, a window was published empty and unmarked
+
+Status: fixed.
+
+Found by the outside check of 0.4.0, and traced by an outside test with recorded fault runs.
+
+## How it showed
+
+For 35 s, all that 24 clients sent reached the nodes, but no answer came back. Two windows were marked. The third had none of its 2,400 events, and was not.
+
+## Cause
+
+A client that hears nothing connects again, and sends no batch until it is greeted. An HTTP sender repeats a saved batch, which leaves no entry. Either way the groups heard nothing, and after two windows took the senders to have ended.
+
+## Fix
+
+A connection that was greeted and ends without a batch is reported like a request that was refused unread, and puts all senders in doubt. A sender that only repeats batches puts itself in doubt.
+
+With windows of a second or two, the two marked windows can be over before a client gives its first greeting up. No node can tell it from a dead one until then, so the windows in between are still unmarked.
+
+This is part of [the one rule](cut-short-by-one-rule.md), where the costs and the failed attempts are.
+
+## Test
+
+`CutShortScenariosTest.sendersThatGetNoAnswersMarkWindowsForAsLongAsTheyTry`. The simulation has no sockets, so the port's part was checked by repeating the first case on real nodes.

@@ -1,0 +1,237 @@
+package dev.magpie.server.pipeline.shard.session;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+
+/**
+ * The time that one sender's events have covered, and from that an estimate of what it still owes
+ * to a window if it has not ended. Not thread-safe.
+ */
+final class Coverage {
+  /** What a batch's number shows, which is surer than its times. */
+  enum Order {
+    /** It is the newest, and the one before it has come. */
+    NEXT,
+    OVERTAKEN,
+    /** It was overtaken, and now none is missing. */
+    LAST_MISSING,
+    UNKNOWN
+  }
+
+  /** The rate is that of about so much time, or of three windows. */
+  private static final long RATE_MS = 30_000;
+
+  /** A longer silence is an absence, and does not lower the rate. */
+  private static final long LONGEST_PAUSE_MS = 10_000;
+
+  /** Until its habits are known, a skip of so many mean gaps between events may be chance. */
+  private static final double CHANCE_GAPS = 8;
+
+  private static final int MAX_HOLES = 8;
+  private static final int MAX_WINDOWS = ClusterSettings.MAX_OVERDUE_WINDOWS + 2;
+  private static final int UNKNOWN = -1;
+
+  // When it was last heard, and the time of its latest event or watermark.
+  long heardMs;
+  long coveredMs;
+
+  // Its usual rate: so many events in so much of their time.
+  private long events;
+  private long spanMs;
+
+  // How old its latest event usually gets before the next batch comes. It follows the low values.
+  private long lagMs = UNKNOWN;
+
+  // The longest time that it usually skips between two batches, and the longer ones since.
+  private long skipMs = UNKNOWN;
+  private final RangeSet<Long> holes = TreeRangeSet.create();
+
+  // Its events in each open window from the oldest on, and in the last two that were not in doubt.
+  private float[] counts = {};
+  private long lastCount;
+  private long countBefore;
+
+  // When batches last overlapped. Several senders then share the name, and hide each other's holes.
+  private long overlapMs;
+
+  static double shareAfter(long timeMs, long window, Layout layout) {
+    return Math.max(0, Math.min(1, ((double) layout.endOf(window) - timeMs) / layout.windowMs()));
+  }
+
+  /** For a sender whose batches are followed elsewhere. */
+  void assumeAtLeast(long eventsPerWindow, Layout layout) {
+    events = Math.max(events, eventsPerWindow);
+    spanMs = layout.windowMs();
+  }
+
+  void add(BatchHead batch, Order order, long oldestOpen, long nowMs, Layout layout) {
+    // An empty one says that there was nothing for this group until it was made.
+    long madeMs = batch.label().isTimeless() ? nowMs : batch.label().madeMs();
+    long toMs = Math.max(0, Math.min(batch.size() == 0 ? madeMs : batch.latestMs(), nowMs));
+    long fromMs = batch.size() == 0 ? toMs : Math.max(0, Math.min(batch.earliestMs(), toMs));
+    if (events == 0) {
+      coveredMs = Math.max(fromMs, toMs - layout.windowMs());
+    } else if (toMs > coveredMs) {
+      long ageMs = nowMs - coveredMs;
+      lagMs = lagMs == UNKNOWN ? ageMs : Math.min(ageMs, lagMs + lagMs / 8 + 20);
+    }
+    Range<Long> times = Range.closed(fromMs, toMs);
+    if (order == Order.LAST_MISSING) {
+      holes.clear();
+    } else if (order == Order.OVERTAKEN || holes.intersects(times)) {
+      holes.remove(times);
+    } else if (order == Order.UNKNOWN && fromMs - coveredMs > Math.max(0, skipMs)) {
+      holes.add(Range.open(coveredMs, fromMs));
+    } else if ((fromMs + toMs) / 2 < coveredMs && fromMs >= layout.startOf(oldestOpen)) {
+      overlapMs = nowMs;
+    }
+    if (holes.asRanges().size() > MAX_HOLES) {
+      holes.remove(Collections.min(holes.asRanges(), Comparator.comparing(Coverage::lengthOf)));
+    }
+    events += batch.size();
+    spanMs += Math.max(0, Math.min(toMs - coveredMs, toMs - fromMs + LONGEST_PAUSE_MS));
+    coveredMs = Math.max(coveredMs, toMs);
+    heardMs = nowMs;
+    count(batch.size(), fromMs, toMs + 1, oldestOpen, layout);
+  }
+
+  /** A batch's head does not say how its events are spread, so they are taken to be even. */
+  private void count(int size, long fromMs, long endMs, long oldestOpen, Layout layout) {
+    long windows = Math.min(MAX_WINDOWS, layout.windowOf(endMs - 1) + 1 - oldestOpen);
+    if (windows > counts.length) {
+      counts = Arrays.copyOf(counts, (int) windows);
+    }
+    for (int i = 0; i < windows; i++) {
+      counts[i] +=
+          (float) size * overlapOf(fromMs, endMs, oldestOpen + i, layout) / (endMs - fromMs);
+    }
+  }
+
+  private static long overlapOf(long fromMs, long endMs, long window, Layout layout) {
+    return Math.max(
+        0, Math.min(endMs, layout.endOf(window)) - Math.max(fromMs, layout.startOf(window)));
+  }
+
+  private static long lengthOf(Range<Long> hole) {
+    return hole.upperEndpoint() - hole.lowerEndpoint();
+  }
+
+  /** A single batch shows no pace, and stands for a whole window. */
+  private double eventsPerMs(Layout layout) {
+    long leastMs = lagMs == UNKNOWN ? layout.windowMs() : layout.windowMs() / 10;
+    return (double) events / Math.max(spanMs, leastMs);
+  }
+
+  double owedTo(long window, long oldestOpen, long nowMs, Layout layout) {
+    double tail = 0;
+    if (nowMs - coveredMs > lagMs) {
+      // A batch's last event comes a usual skip before it is sent.
+      long sentMs =
+          heardMs - coveredMs <= usualSkipMs(layout) ? Math.max(heardMs, coveredMs) : coveredMs;
+      tail = eventsPerMs(layout) * layout.windowMs() * shareAfter(sentMs, window, layout);
+    }
+    return Math.max(tail + inHoles(window, layout), belowLeast(window - oldestOpen));
+  }
+
+  private double usualSkipMs(Layout layout) {
+    return Math.min(
+        LONGEST_PAUSE_MS,
+        Math.max(1.5 * skipMs, (countBefore == 0 ? CHANCE_GAPS : 2) / eventsPerMs(layout)));
+  }
+
+  private boolean isUnusual(Range<Long> hole, Layout layout) {
+    return lengthOf(hole) > usualSkipMs(layout);
+  }
+
+  private double inHoles(long window, Layout layout) {
+    long skippedMs = 0;
+    for (Range<Long> hole : holes.asRanges()) {
+      if (isUnusual(hole, layout)) {
+        skippedMs += overlapOf(hole.lowerEndpoint(), hole.upperEndpoint(), window, layout);
+      }
+    }
+    return eventsPerMs(layout) * skippedMs;
+  }
+
+  /** Where times show what is missing, a count may vary by three standard deviations. */
+  private double belowLeast(long index) {
+    long least = countBefore == 0 ? lastCount : Math.min(lastCount, countBefore);
+    double lack = least - (index < counts.length ? (double) counts[(int) index] : 0);
+    boolean shared = overlapMs > heardMs - RATE_MS;
+    return lack > (shared ? 0 : 3 * Math.sqrt((double) least)) ? lack : 0;
+  }
+
+  /** Whether it has no backlog, and the window lacks at most what its next batch will bring. */
+  boolean hasCaughtUp(long window, long oldestOpen, Layout layout) {
+    return heardMs - coveredMs <= Math.max(lagMs, 500)
+        && holes.asRanges().stream().noneMatch(hole -> isUnusual(hole, layout))
+        && belowLeast(window - oldestOpen) == 0;
+  }
+
+  /**
+   * @param clear whether nothing can have held it up, so that what it did is usual
+   */
+  void noteSeal(long oldestOpen, long below, boolean clear, Layout layout) {
+    RangeSet<Long> closed = holes.subRangeSet(Range.lessThan(layout.startOf(below)));
+    if (clear && skipMs != UNKNOWN) {
+      countBefore = lastCount;
+      lastCount = counts.length == 0 ? 0 : Math.round(counts[0]);
+    }
+    if (clear || skipMs == UNKNOWN) {
+      long longestMs = closed.asRanges().stream().mapToLong(Coverage::lengthOf).max().orElse(0);
+      // In doubt, only what chance alone would leave between its events.
+      long mostMs = clear ? longestMs : (long) (CHANCE_GAPS / 2 / eventsPerMs(layout));
+      skipMs = Math.max(Math.min(longestMs, mostMs), skipMs * 9 / 10);
+    }
+    closed.clear();
+    counts =
+        Arrays.copyOfRange(
+            counts, (int) Math.min(counts.length, below - oldestOpen), counts.length);
+    if (spanMs > 2 * Math.max(RATE_MS, 3 * layout.windowMs())) {
+      events = (events + 1) / 2;
+      spanMs /= 2;
+    }
+  }
+
+  void writeTo(ByteSink out) {
+    out.signed(heardMs).signed(heardMs - coveredMs).unsigned(events).unsigned(spanMs);
+    out.signed(lagMs).signed(skipMs).unsigned(lastCount).unsigned(countBefore).unsigned(overlapMs);
+    out.unsigned(counts.length);
+    for (float count : counts) {
+      out.unsigned(Math.round(count));
+    }
+    out.unsigned(holes.asRanges().size());
+    holes
+        .asRanges()
+        .forEach(hole -> out.signed(heardMs - hole.lowerEndpoint()).unsigned(lengthOf(hole)));
+  }
+
+  void load(ByteSource in) {
+    heardMs = in.signed();
+    coveredMs = heardMs - in.signed();
+    events = in.unsigned();
+    spanMs = in.unsigned();
+    lagMs = in.signed();
+    skipMs = in.signed();
+    lastCount = in.unsigned();
+    countBefore = in.unsigned();
+    overlapMs = in.unsigned();
+    counts = new float[in.count()];
+    for (int i = 0; i < counts.length; i++) {
+      counts[i] = (float) in.unsigned();
+    }
+    for (int left = in.count(); left > 0; left--) {
+      long fromMs = heardMs - in.signed();
+      holes.add(Range.open(fromMs, fromMs + in.unsigned()));
+    }
+  }
+}

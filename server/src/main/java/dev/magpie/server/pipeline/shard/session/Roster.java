@@ -1,0 +1,246 @@
+package dev.magpie.server.pipeline.shard.session;
+
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.Layout;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * The senders of a group whose silence says nothing by itself: the sources without watermarks, and
+ * the sessions that a window has closed without. While one is in doubt, it is kept, and owes what
+ * it has not covered. It has no say in when a window closes. All times are the cluster's. Not
+ * thread-safe.
+ */
+public final class Roster {
+  /** The first whose checkpoints hold the roster. */
+  public static final int FORMAT = 10;
+
+  /** OpenTelemetry's collector pauses for up to 45 s. A sender that stays away longer has ended. */
+  public static final long BACK_OFF_MS = 60_000;
+
+  /** Exporters retry for five minutes. What goes on for twice that is no passing fault. */
+  public static final long CHRONIC_MS = 600_000;
+
+  /** A silent sender is kept for a whole window, and for two of an exporter's pauses. */
+  private static final long KEPT_MS = 10_000;
+
+  /** An entry with a usual name and a few holes, and its part of a checkpoint. */
+  private static final int BYTES_EACH = 1024;
+
+  private static final double SHARE_OF_BUDGET = 0.08;
+
+  /** Stands for all the senders for which there is no room. */
+  public static final String OTHERS = "";
+
+  private static final class Entry {
+    final String source;
+    // Empty unless it sends watermarks.
+    final String session;
+    final Coverage coverage = new Coverage();
+    // It is in doubt for the windows that begin before then.
+    long doubtedUntilMs;
+    // In seals, so that an outage does not use the time up.
+    long owingSeals;
+
+    Entry(String source, String session) {
+      this.source = source;
+      this.session = session;
+    }
+  }
+
+  private final Layout layout;
+  private final Map<String, Entry> entries = new HashMap<>();
+  private long capacity;
+
+  Roster(Layout layout) {
+    this.layout = layout;
+  }
+
+  void setBudget(long bytes) {
+    capacity = (long) (SHARE_OF_BUDGET * bytes / BYTES_EACH);
+  }
+
+  public long heapBytes() {
+    return (long) BYTES_EACH * entries.size();
+  }
+
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  private static String keyOf(String source, String session) {
+    return session.isEmpty() ? source : source + '\0' + session;
+  }
+
+  private Entry entryOf(String source, String session) {
+    String key = keyOf(source, session);
+    return entries.size() < capacity || entries.containsKey(key)
+        ? entries.computeIfAbsent(key, unused -> new Entry(source, session))
+        : others(session.isEmpty() ? "" : "*");
+  }
+
+  private Entry others(String session) {
+    return entries.computeIfAbsent(keyOf(OTHERS, session), unused -> new Entry(OTHERS, session));
+  }
+
+  /**
+   * @param marked whether the {@link Progress} of its session follows its watermarks
+   */
+  void noteSaved(
+      BatchHead batch, boolean marked, Coverage.Order order, long oldestOpen, long nowMs) {
+    String source = batch.id().source();
+    if (!marked
+        && (batch.size() > 0
+            || (!Fingerprint.namesSpans(batch.id()) && entries.containsKey(source)))) {
+      entryOf(source, "").coverage.add(batch, order, oldestOpen, nowMs, layout);
+    }
+    if (batch.label().hasWatermark() && !entries.isEmpty()) {
+      Entry entry = entries.get(keyOf(source, batch.id().session()));
+      if (entry != null) {
+        entry.coverage.heardMs = nowMs;
+        entry.coverage.coveredMs = Math.max(entry.coverage.coveredMs, batch.label().watermarkMs());
+      }
+    }
+  }
+
+  /** Adds those with watermarks, since their sessions will soon cease to be live. */
+  public void enter(List<Laggard> laggards) {
+    long ofOthers = 0;
+    for (Laggard laggard : laggards) {
+      Laggard.Watermark watermark = laggard.watermark();
+      if (watermark != null) {
+        Entry entry = entryOf(laggard.source(), watermark.session());
+        boolean pooled = entry.source.equals(OTHERS);
+        ofOthers += pooled ? laggard.usualEvents() : 0;
+        entry.coverage.assumeAtLeast(pooled ? ofOthers : laggard.usualEvents(), layout);
+        entry.coverage.coveredMs = pooled ? 0 : watermark.timeMs();
+        entry.coverage.heardMs =
+            Math.max(entry.coverage.heardMs, layout.startOf(watermark.heardWindow()));
+      }
+    }
+  }
+
+  /** Adds a source of which only its usual events in a window are known, unless it is here. */
+  public void assume(String source, long usualEvents, long heardMs) {
+    if (!entries.containsKey(source) && entries.size() < capacity) {
+      Coverage coverage = entryOf(source, "").coverage;
+      coverage.assumeAtLeast(usualEvents, layout);
+      coverage.heardMs = heardMs;
+      coverage.coveredMs = heardMs;
+    }
+  }
+
+  /** The function says of each source until when it is in doubt, unless it catches up before. */
+  public void doubt(ToLongFunction<String> untilMs) {
+    for (Entry entry : entries.values()) {
+      entry.doubtedUntilMs = Math.max(entry.doubtedUntilMs, untilMs.applyAsLong(entry.source));
+    }
+  }
+
+  /** These sources last repeated a batch then. A back-off at most doubles the silence so far. */
+  public void doubtRepeating(Map<String, Long> repeatedMs) {
+    for (Entry entry : entries.values()) {
+      Long atMs = repeatedMs.get(entry.source);
+      if (atMs != null) {
+        long pauseMs = Math.min(BACK_OFF_MS, Math.max(KEPT_MS, atMs - entry.coverage.heardMs));
+        entry.doubtedUntilMs = Math.max(entry.doubtedUntilMs, atMs + pauseMs);
+      }
+    }
+  }
+
+  private boolean isInDoubt(Entry entry, long window) {
+    return layout.startOf(window) < entry.doubtedUntilMs;
+  }
+
+  public boolean hasHeard(String source, long sinceMs) {
+    Entry entry = entries.get(source);
+    return entry != null && entry.coverage.heardMs > sinceMs;
+  }
+
+  /** Whether further doubt would add to what this window lacks. */
+  public boolean wouldOweMore(long window, long oldestOpen, long nowMs) {
+    return entries.values().stream()
+        .anyMatch(
+            entry ->
+                !isInDoubt(entry, window)
+                    && entry.coverage.owedTo(window, oldestOpen, nowMs, layout) > 0);
+  }
+
+  /** About how many events an open window lacks, by source. */
+  public Map<String, Double> owedTo(
+      long window, List<Laggard> laggards, long oldestOpen, long nowMs) {
+    Map<String, Double> bySource = new HashMap<>();
+    Map<String, Double> shown = new HashMap<>();
+    for (Laggard laggard : laggards) {
+      double owed = laggard.owedTo(window, layout);
+      if (owed > 0 && laggard.watermark() != null) {
+        shown.put(keyOf(laggard.source(), laggard.watermark().session()), owed);
+        bySource.merge(laggard.source(), owed, Double::sum);
+      }
+    }
+    entries.forEach(
+        (key, entry) -> {
+          if (isInDoubt(entry, window)) {
+            double more =
+                entry.coverage.owedTo(window, oldestOpen, nowMs, layout)
+                    - shown.getOrDefault(key, 0.0);
+            if (more > 0) {
+              bySource.merge(entry.source, more, Double::sum);
+            }
+          }
+        });
+    return bySource;
+  }
+
+  /** The windows from {@code oldestOpen} on and below the other have closed. */
+  public void noteSeal(long oldestOpen, long below, long nowMs) {
+    long endMs = layout.startOf(below);
+    long keptFromMs = endMs - Math.max(layout.windowMs(), KEPT_MS);
+    entries
+        .values()
+        .removeIf(
+            entry ->
+                isInDoubt(entry, below - 1)
+                    ? entry.owingSeals * layout.windowMs() >= CHRONIC_MS + BACK_OFF_MS
+                    : entry.coverage.heardMs < keptFromMs);
+    entries
+        .values()
+        .removeIf(entry -> !entry.session.isEmpty() && entry.coverage.coveredMs >= endMs);
+    for (Entry entry : entries.values()) {
+      Coverage coverage = entry.coverage;
+      boolean clear = !isInDoubt(entry, oldestOpen);
+      boolean owes = !clear && coverage.owedTo(below - 1, oldestOpen, nowMs, layout) > 0;
+      entry.owingSeals = owes ? entry.owingSeals + 1 : 0;
+      if (entry.session.isEmpty()
+          && entry.doubtedUntilMs - BACK_OFF_MS < Math.min(endMs, coverage.coveredMs)
+          && coverage.hasCaughtUp(below - 1, oldestOpen, layout)) {
+        entry.doubtedUntilMs = 0;
+      }
+      coverage.noteSeal(oldestOpen, below, clear, layout);
+    }
+  }
+
+  void writeTo(Checkpoint checkpoint) {
+    for (Entry entry : entries.values()) {
+      entry.coverage.writeTo(
+          checkpoint
+              .begin(Checkpoint.Item.ROSTER)
+              .text(entry.source)
+              .text(entry.session)
+              .unsigned(entry.doubtedUntilMs)
+              .unsigned(entry.owingSeals));
+    }
+  }
+
+  void load(ByteSource in) {
+    Entry entry = new Entry(in.text(), in.text());
+    entry.doubtedUntilMs = in.unsigned();
+    entry.owingSeals = in.unsigned();
+    entry.coverage.load(in);
+    entries.put(keyOf(entry.source, entry.session), entry);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.magpie.server.sim;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.WindowResult;
+import java.util.List;
+
+/**
+ * Holds {@code cut_short} against what the senders really had. Its only excuses come from the
+ * test's own record of faults, and never from the server.
+ */
+final class CutShortJudge {
+  enum Verdict {
+    WHOLE,
+    SHORT_AND_MARKED,
+    /** It lacks so nearly 1% that either answer will do. */
+    BORDERLINE,
+    /** A fault was going on, in which senders without watermarks cannot show that they are done. */
+    WHOLE_BUT_IN_DOUBT,
+    MISSED,
+    FALSE_MARK
+  }
+
+  private static final double SHORT = 0.02;
+  private static final double WHOLE = 0.0025;
+
+  private final Simulation world;
+  private final Layout layout;
+  private final List<SteadySender> senders;
+  private final RangeSet<Long> excused = TreeRangeSet.create();
+
+  CutShortJudge(Simulation world, List<SteadySender> senders) {
+    this.world = world;
+    this.layout = world.plan.layout();
+    this.senders = senders;
+  }
+
+  /** Whole windows that are open in the coming time may be marked. */
+  void excuseFor(long ms) {
+    long nowMs = world.scheduler.timeOfDayMs();
+    excused.add(Range.closed(nowMs, nowMs + ms));
+  }
+
+  Verdict judge(Model.Published published) {
+    WindowResult result = published.result();
+    double lack = lackOf(result);
+    if (lack > SHORT) {
+      return result.cutShort() ? Verdict.SHORT_AND_MARKED : Verdict.MISSED;
+    }
+    if (lack >= WHOLE) {
+      return Verdict.BORDERLINE;
+    }
+    if (!result.cutShort()) {
+      return Verdict.WHOLE;
+    }
+    long publishedMs = layout.endOf(result.window()) + published.lateMs();
+    return excused.intersects(Range.closed(result.startMs(), publishedMs))
+        ? Verdict.WHOLE_BUT_IN_DOUBT
+        : Verdict.FALSE_MARK;
+  }
+
+  /** The share of its own events that it does not count, over the shards that it includes. */
+  double lackOf(WindowResult result) {
+    List<Integer> missing = result.missingShards();
+    long own = 0;
+    for (SteadySender sender : senders) {
+      own +=
+          sender.recorded.stream()
+              .filter(event -> layout.windowOf(event.timeMs()) == result.window())
+              .filter(event -> !missing.contains(layout.shardOf(sender.name, event.merchant())))
+              .count();
+    }
+    return own == 0 ? 0 : 1 - (double) (result.events() - result.redatedEvents()) / own;
+  }
+}
