@@ -1,0 +1,86 @@
+# One rule for `cut_short`
+
+## The problem
+
+In 0.4.0 a window was whole unless one of [six accounts](cut-short.md) had noticed a fault. Outside tests found blind spots in both directions.
+
+| Short, and not marked | Whole, and marked |
+|---|---|
+| [after one `kill -9`](bug-killed-node-unmarked-window.md) | [for a minute after a takeover of a second, or after a restart](bug-whole-windows-marked.md) |
+| [while a node hung](bug-silent-node-marks-end.md) | [for hours after one 413](bug-split-batch-marks-windows.md) |
+| [while answers were lost](bug-lost-answers-unmarked-window.md) | |
+
+Each account had been added for one find. No test held the mark against the truth, so nothing found the next blind spot before a tester did.
+
+## The judge came first
+
+`ShortWindowScenariosTest` runs senders that note every event that they have. A seed picks their habits: watermarks or none, one batch at a time or many, one address or any, a back-off of 0.3 to 20 s, regular or random events.
+It also picks one of nine faults or none, its length and its moment. `CutShortJudge` fails a window that lacks over 2% and is not marked. It also fails one that lacks under 0.25% and is marked,
+unless the test's own fault was going on and the senders have no watermarks, or the disks were full.
+
+FIGURES
+
+## The rule
+
+[The reference](../docs/reference/api.md#when-a-window-is-cut-short) has it in a paragraph. Senders' evidence alone cannot decide, since an idle, an ended and a stranded exporter look alike. So the cluster must show that it was open.
+
+- `RollCall` and `Interruptions` say when it last was not. Each node answers for how long it has run without a pause. A node that is dead, silent, leaving or away affirms nothing.
+- `Roster` keeps the senders, and who is in doubt. `Coverage` estimates what one owes.
+- `Shortfalls` takes the larger of that and of what nodes hold or have refused, and logs the sum in the seal. The root holds all groups' sums against 1%.
+
+A rough model had compared five rules on 733 short and 8,760 whole windows. It had perfect roll calls, and no refusals, takeovers or sequence numbers.
+
+| Rule | Missed | False | False without a fault |
+|---|--:|--:|--:|
+| Only passing the window's end proves it whole | 119 | 3,217 | 1,604 |
+| A roster, without doubt | 32 | 1,952 | 961 |
+| In doubt, the usual count less what arrived | 0 | 2,203 | 0 |
+| In doubt, the time after the latest event | 65 | 642 | 0 |
+| **Likewise, and holes** | 0 | 826 | 0 |
+
+## Where the code departs from that model
+
+These were decided by reasoning. The other option was not built.
+
+| Question | The model | Here, and why |
+|---|---|---|
+| When is a sender overdue? | After its longest recent lag | After about its shortest. An irregular sender could hide behind its longest pause. If this errs, the window does lack those events. |
+| What is its rate? | Events in a window, learnt in clear time | Events over the time that they cover. A backlog or a late sender then does not distort it. |
+| Several senders under one name | Only `otlp-N` is judged by its count | Any source whose batches overlap in time. Any other is too, beyond three standard deviations. |
+| A silent node | The seal waits a second for it | 200 ms, and the call begins 300 ms early. No answer by then is doubt for this seal. |
+| The outage of an idle cluster | A flag for the root | The group owes a hundredth of an event. The seal's two numbers can express fractions, so its form and the root's formula stay those of 0.4.0. |
+| Is the roster a function of the log? | Yes, with doubt in each seal | Only checkpoints hold doubt. Between them, a standby doubts all if the seal owed anything. The seal records the verdict, so replays still agree. |
+
+## What failed
+
+- **Any repeated batch was doubt for a minute.** The simulation's senders repeat 15% of their batches, so all were always in doubt, and 36 of 70 runs had a false mark. Now only a sender that sends nothing new counts.
+  A minute still delayed `region_silent` after senders had really stopped, so the doubt lasts as long as the silence so far, and at least 10 s.
+- **Holes were found by times alone.** A sender with 80 events in a window, split over two groups, leaves holes of 1% by chance. Now sequence numbers decide where there are any, and empty batches count as covering time.
+- **The time since a batch's last event counted as uncovered.** That is half an event for each sender, and marked small windows.
+- **A missing batch was dated by the latest batch that had overtaken any.** Retries after a long back-off then kept marking whole windows. Only a batch that opens a gap dates it.
+- **The lag rose by an eighth of each excess.** Two stalls in a row then taught it 0.7 s, and the judge found a window that lacked 3.3%. It now rises by an eighth of itself.
+- **Waiting a second for a paused node** made a result take 1.2 s where a scenario allows one.
+- **A timer of the roll call's own** found pauses, though the cluster's clock already does. With the random numbers that it brought, `FailoverScenariosTest.aPauseOfAllMachinesMovesNoLog` took 4.3 s of its 4.0, in 1 run of 32.
+  A trace showed the unchanged closing rule. The pause of 2.6 s had begun just before a window's end, and a group without senders waited half as long again. That can return with any change of the random numbers.
+
+## Cost
+
+- **More code, where less was the aim.** About 540 lines went and 1,060 came, with comments. Most of the new ones are the estimate and its checkpoint.
+- Each source without watermarks is charged 1 KB, up to 8% of the sessions' budget, and adds about 40 bytes and its name to a checkpoint.
+- Groups call the roll once in each window if they have senders without watermarks, as before, and now also for any session that is 200 ms late.
+- Until an upgrade is finalized, checkpoints lack the roster. A new owner then has what it replayed, the live sessions, and what the last seal owed. A node of 0.4.0 affirms nothing, so all are in doubt while one runs.
+- The CPU cost was not measured.
+
+## What it cannot know
+
+Marked, meaning "not shown to be whole":
+
+- A sender that ends within ten seconds before a fault, or during one. While a node is down, that can pause the alerts on changes for eleven minutes.
+- A true fall of senders that share a name, while they are in doubt.
+- An export that was refused and then retried in time, if it has over 1% of the window. It has no number to be known by.
+
+Not marked:
+
+- A sender that no running node has taken a batch from. A handshake says nothing of how many events wait behind it.
+- One that still backs off a minute after the cluster is well.
+- One that is late or cut off while the cluster is well, and that no node sees trying. With watermarks it marks two windows, which is not long if windows are short.
