@@ -23,4 +23,7 @@ A large batch that is refused can close overdue windows at a lower fill than bef
 
 ## Test
 
-`WatermarkScenariosTest.overdueWindowsThatFillTheMemoryAreSealedSoThatSendersGoOn`, which has its strict limit of 2.5 s back.
+`WatermarkScenariosTest.overdueWindowsThatFillTheMemoryAreSealedSoThatSendersGoOn` failed without the fix.
+
+Its earlier, strict form demanded the whole backlog within 2.5 s. With the fix that still failed in 3 of 24 runs. In the one that was traced, the group's node had more logs and so a smaller allowance.
+All overdue windows had given way within 0.5 s, and the redated events then filled the present one, which must not close before its end. So the strict form was not restored.

@@ -271,7 +271,13 @@ class WatermarkScenariosTest {
     }
     long sentMs = world.scheduler.nowMs();
     // Without the seals they would wait for as long as clients are given to try again.
-    world.await("the backlog is saved", 2500, () -> source.isAnsweredUpTo(sentMs));
+    long lastOverdue = world.plan.layout().windowOf(source.clockMs() - GRACE_MS) - 1;
+    world.await(
+        "the backlog is saved, or no overdue window is left in its way",
+        2500,
+        () -> source.isAnsweredUpTo(sentMs) || world.model.latest() >= lastOverdue);
+    // What is then redated can fill the present window, which must not close before its end.
+    world.await("the backlog is saved", 2 * WINDOW_MS, () -> source.isAnsweredUpTo(sentMs));
   }
 
   /** It sends every 100 ms, with events that are dated so long before. */

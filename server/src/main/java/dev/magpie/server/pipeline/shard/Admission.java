@@ -33,8 +33,6 @@ final class Admission {
   private final LongSupplier sealedBytes;
   private final WindowShares shares = new WindowShares();
   private boolean crowded;
-  // What the last batch that was refused would have added.
-  private long refusedBytes;
 
   Admission(
       GroupMemory memory, GroupMemory.Lease lease, GroupState state, LongSupplier sealedBytes) {
@@ -70,7 +68,6 @@ final class Admission {
       throw BatchSize.tooLarge(memory.batchLimit());
     }
     shares.noteRefusal(batch);
-    refusedBytes = bytesOf(claims);
     throw Refusal.overloaded(whyNot(batch, claims)).because(Reason.MEMORY_FULL);
   }
 
@@ -79,9 +76,16 @@ final class Admission {
     lease.resize(heldBytes());
   }
 
-  /** Whether the open windows, the sessions and the last refused batch need over half the room. */
-  boolean windowsFillHalf() {
-    return state.heapBytes() + refusedBytes > memory.allowance() / 2;
+  /**
+   * Whether the open windows, the sessions and this batch really need over half of the allowance.
+   * What was admitted must have been appended, or it is still charged for the worst.
+   */
+  boolean windowsFillHalfWith(Batch batch, OpenWindows open) {
+    state.measure();
+    long added =
+        bytesOf(
+            claims(state.recordersFor(batch, open), recorder -> recorder.growthOf(batch, open)));
+    return state.heapBytes() + added > memory.allowance() / 2;
   }
 
   void noteSeal() {

@@ -145,7 +145,7 @@ final class BatchSaver {
     List<Runnable> answers = new ArrayList<>(letters.size());
     List<Batch> fresh = new ArrayList<>();
     int freshBytes = 0;
-    boolean memoryFull = false;
+    Batch lacksMemory = null;
     long nowMs = context.timeMs();
     if (firstStep) {
       // To the senders, all steps together are one pause.
@@ -174,7 +174,7 @@ final class BatchSaver {
           sealer.noteRepeat(batch);
         }
       } catch (Refusal refusal) {
-        memoryFull |= refusal.reason() == Reason.MEMORY_FULL;
+        lacksMemory = refusal.reason() == Reason.MEMORY_FULL ? batch : lacksMemory;
         answers.add(() -> letter.answer().completeExceptionally(refusal));
       }
       if (freshBytes >= GroupEntry.FULL_BYTES) {
@@ -193,8 +193,8 @@ final class BatchSaver {
           inbox.answered(unanswered.removeFirst());
           answers.forEach(Runnable::run);
         });
-    if (memoryFull) {
-      sealer.makeRoom();
+    if (lacksMemory != null) {
+      sealer.makeRoom(lacksMemory, open);
     }
   }
 

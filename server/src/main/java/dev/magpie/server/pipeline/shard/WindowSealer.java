@@ -196,11 +196,11 @@ final class WindowSealer {
   }
 
   /** Overdue windows give way, oldest first, if they keep the senders from catching up. */
-  void makeRoom() {
+  void makeRoom(Batch refused, OpenWindows open) {
     long oldest = state.oldestOpen();
     if (context.timeMs() >= layout.endOf(oldest) + context.graceMs()
         && parts.sealedBelow() == oldest
-        && admission.windowsFillHalf()) {
+        && admission.windowsFillHalfWith(refused, open)) {
       sealBelow(oldest + 1);
     }
   }

@@ -137,6 +137,30 @@ class AdmissionTest {
     assertThat(group.state.heapBytes()).isLessThan(group.memory.allowance() / 2);
   }
 
+  /** Until they are recorded, such batches are charged in full to every window that they span. */
+  @Test
+  void smallBacklogsThatEachSpanManyWindowsMakeNoneOfThoseGiveWay() {
+    Group group = new Group(2048, 3);
+    nowMs = 180_000;
+    OpenWindows open = group.state.openWindows();
+    List<Event> events =
+        IntStream.range(0, 4500).mapToObj(i -> new Event(40L * i, "m" + i % 50, "eu", 1)).toList();
+    List<Batch> step = new ArrayList<>();
+    assertThatThrownBy(
+            () -> {
+              for (String source : SOURCES) {
+                step.add(Batch.of(new BatchId(source, "s", 0), events));
+                group.admission.admit(step.get(step.size() - 1), open);
+              }
+            })
+        .isInstanceOf(Refusal.class);
+    Batch refused = step.remove(step.size() - 1);
+    group.state.append(step, open, SlowLimits.NONE, entry -> {});
+
+    assertThat(group.admission.windowsFillHalfWith(refused, open)).isFalse();
+    assertThat(group.trySave(refused)).isTrue();
+  }
+
   @Test
   void aTokenThatFillsTheGroupFromManySourcesIsRefusedAndOtherTokensAreNot() {
     Group group = new Group(512, 3);
