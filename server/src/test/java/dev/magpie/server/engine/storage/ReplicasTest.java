@@ -53,6 +53,28 @@ class ReplicasTest extends StorageFixture {
   }
 
   @Test
+  void aFullMemberIsReplacedOnlyWhereItLacksEntries() throws Exception {
+    Client client = cluster.client();
+    written.append(writeOnTheFirstThree(client), 50);
+    LogWriter writer = writeToThree(client, 2);
+    long first = segmentsOf(client).get(0).ledger();
+    await(() -> client.store.fleet().bookies().read("c", first, 0, 51).join().size() == 51);
+    cluster.stop("c");
+    cluster.start("c");
+    cluster.node("c").awaitRepair();
+    cluster.stop("c");
+    written.append(writer, 50);
+
+    cluster.node("c").maxStoredBytes = 1;
+    cluster.start("c", "d");
+
+    cluster.node("c").awaitRepair();
+    assertThat(segmentsOf(client).get(0).members()).contains("c");
+    cluster.stop("a", "b");
+    written.check(cluster.client().store, 0);
+  }
+
+  @Test
   void aMemberThatDropsTheRoleStorageIsReplacedAtOnce() throws Exception {
     Client client = cluster.client();
     written.append(writeOnTheFirstThree(client), 50);

@@ -18,12 +18,14 @@ final class MemberChanges {
   private final OwnFleet fleet;
   private final OwnCopies copies;
   private final RepairThreads threads;
+  private final FullMembers full;
 
   MemberChanges(LedgerLogStore store, OwnFleet fleet, OwnCopies copies, RepairThreads threads) {
     this.store = store;
     this.fleet = fleet;
     this.copies = copies;
     this.threads = threads;
+    this.full = new FullMembers(fleet);
   }
 
   /** Once the cluster keeps three copies, a fourth member leaves without an heir. */
@@ -53,15 +55,14 @@ final class MemberChanges {
    */
   CompletableFuture<Integer> adopt(List<ClosedSegment> closed, Replicas replicas) {
     Map<ClosedSegment, List<String>> newMembers = new LinkedHashMap<>();
+    full.beginRound();
     for (ClosedSegment orphan : closed) {
       if (orphan.segment().members().contains(fleet.self())) {
         continue;
       }
-      Optional<List<String>> staying = replicas.toBeJoined(orphan.segment());
-      if (staying
-          .flatMap(nodes -> store.health().heirOf(orphan.ledger(), nodes))
-          .filter(Site::local)
-          .isPresent()) {
+      Optional<List<String>> staying =
+          replicas.toBeJoined(orphan.segment()).or(() -> withoutFullMember(orphan));
+      if (staying.filter(nodes -> isHeir(orphan, nodes)).isPresent()) {
         List<String> members = new ArrayList<>(staying.orElseThrow());
         members.add(fleet.self());
         newMembers.put(orphan, members);
@@ -76,6 +77,24 @@ final class MemberChanges {
           left.forEach(newMembers::remove);
           return record(newMembers).thenApply(all -> left.size());
         });
+  }
+
+  /** Only its heir asks such a member what it holds. */
+  private Optional<List<String>> withoutFullMember(ClosedSegment segment) {
+    List<String> members = segment.segment().members();
+    for (String node : members) {
+      if (store.health().of(node).isFull()) {
+        List<String> others = members.stream().filter(other -> !other.equals(node)).toList();
+        if (isHeir(segment, others) && full.lacksTheEnd(node, segment)) {
+          return Optional.of(others);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isHeir(ClosedSegment segment, List<String> staying) {
+    return store.health().heirOf(segment.ledger(), staying).filter(Site::local).isPresent();
   }
 
   private Manifest enter(
