@@ -48,3 +48,9 @@ These tests were wrong:
 
 None of these was traced: `Watermark.afterACrashOfAll...` (1 of 3 salts; it passed once the numbers had shifted again), `ResultsLogOutage.afterALongOutage...` (two salts), `Failover.theHeirsOfAPublisherThatHung...` and `Restore` (one each).
 `FailoverRulesTest` and the scenarios of clocks, exports, storage and elasticity have had no whole sweep.
+
+## Seen since
+
+At d37d96af, `OverloadScenariosTest.onFullProcessorsADeadOwnerIsStillReplacedWithinSeconds` failed with its first seed. The takeover took its usual 2.1 s, and the next results were on time.
+But the window that ended 1.5 s after the takeover then came after 3,121 ms, where 3,000 are allowed. No log moved meanwhile. It is not traced.
+The next change shifted the random numbers, and the unchanged test passes again, so the cause is probably still there.
