@@ -40,3 +40,11 @@ That one must resume by itself, so this one does too. It stops when the first su
 
 In `SeatGrowthTest`, three tests fail without the fix: `theFirstVoterDoesNotServeAloneIfItsConfigurationHasGoneBackToo`, `aFirstVoterThatServesThePastStopsForGoodOnceAnotherVoterIsBack` and `aNodeWithoutAVoteStopsAFirstVoterThatServesThePastAndDoesNotUseIt`.
 `aFirstVoterThatNobodyReachesDoesNotServeThePast` is expected to fail. The script that showed the bug no longer does.
+
+## Review
+
+A tester who did not write the fix found two holes on real nodes.
+
+- The wait and the question at the start were made only if `copies > 1`, and the default, `"auto"`, is stored as 0. All tests had set 3. That is fixed, and `aSingleVoterListensForAddedOnesWithTheDefaultCopiesToo` failed before.
+- **Still open:** nodes without a vote that have kept running do not stop it, although they talk to it. They ask a voter for its seats only once, and it takes the count only from voters' answers.
+  So the argument above does not hold for that case: it goes on until another voter, or a node that has restarted, reaches it. Every node could answer with its count, and a single voter could ask again and again. That is untried.

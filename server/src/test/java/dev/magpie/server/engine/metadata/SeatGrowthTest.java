@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.contracts.cluster.Copies;
+import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.engine.metadata.voter.SeatGrowth;
 import dev.magpie.server.engine.metadata.voter.VoterRequests;
 import java.io.IOException;
@@ -87,6 +89,18 @@ class SeatGrowthTest {
     Rig.delete(cluster.dataDir("v0"));
     startListing(THREE, THREE);
     cluster.assertNothingLost(THREE);
+  }
+
+  @Test
+  void aSingleVoterListensForAddedOnesWithTheDefaultCopiesToo() throws Exception {
+    cluster.storageCopies = Copies.AUTO;
+    foundAndStop(1);
+    long startNanos = System.nanoTime();
+
+    cluster.start("v0");
+    cluster.awaitServing("v0");
+
+    assertThat(Futures.millisSince(startNanos)).isGreaterThanOrEqualTo(2500);
   }
 
   /** Its configuration still lists the single voter. */

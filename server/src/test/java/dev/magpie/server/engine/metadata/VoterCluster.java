@@ -125,6 +125,9 @@ final class VoterCluster implements AutoCloseable {
   private int attempts;
   private int copies;
 
+  /** The {@code storage.copies} of nodes that are started from now on. */
+  int storageCopies = 3;
+
   VoterCluster(Path dir, int voters) {
     rig = new Rig(dir, voters);
     rig.voters.forEach(voter -> endpoints.put(voter.id(), voter));
@@ -154,7 +157,7 @@ final class VoterCluster implements AutoCloseable {
 
   private NodeConfig config(String id) {
     List<Endpoint> founders = rig.voters.stream().map(founder -> endpoint(founder.id())).toList();
-    return NodeConfig.local(endpoint(id), dataDir(id), founders, 3, Rig.SETTINGS);
+    return NodeConfig.local(endpoint(id), dataDir(id), founders, storageCopies, Rig.SETTINGS);
   }
 
   /** The note that a node makes beside its data folder when its seat passes on. */
@@ -211,7 +214,7 @@ final class VoterCluster implements AutoCloseable {
 
   NodeConfig configListing(String id, String... voters) {
     List<Endpoint> listed = Stream.of(voters).map(this::endpoint).toList();
-    return NodeConfig.local(endpoint(id), dataDir(id), listed, 3, Rig.SETTINGS);
+    return NodeConfig.local(endpoint(id), dataDir(id), listed, storageCopies, Rig.SETTINGS);
   }
 
   void stop(String... ids) {

@@ -532,7 +532,7 @@ public final class Voter implements AutoCloseable {
    * it knows, and gives the rest the time to ask it.
    */
   private void listenForAddedVoters(Database database) throws InterruptedException {
-    if (history().hasServed() && config.copies() > 1) {
+    if (history().hasServed() && config.copies() != 1) {
       reason.listensForAddedVoters();
       otherVoters.checkForHeirs(database.memberAddresses());
       Thread.sleep(Math.max(0, LISTEN_MS - Futures.millisSince(startNanos)));
