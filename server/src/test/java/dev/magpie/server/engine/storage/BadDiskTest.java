@@ -542,6 +542,9 @@ class BadDiskTest extends StorageFixture {
     entries.append(writeToThree(client, 1), 2_000_000 / entryBytes);
     client.takeOver(LOG, 2);
     Node node = cluster.node("a");
+    // Only once all are indexed can nothing but repair add to the files.
+    String index = "/" + client.manifest(LOG).segments().get(0).ledger() + ".index";
+    await(() -> bytesIn(node, index) == 2 * Long.BYTES * (entries.end() + 1));
     await(() -> bytesIn(node, ending) > 1_800_000);
     long before = bytesIn(node, ending);
     damage(node, ending);
