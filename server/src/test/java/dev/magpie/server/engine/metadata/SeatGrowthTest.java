@@ -93,8 +93,8 @@ class SeatGrowthTest {
 
   @Test
   void aSingleVoterListensForAddedOnesWithTheDefaultCopiesToo() throws Exception {
-    cluster.storageCopies = Copies.AUTO;
     foundAndStop(1);
+    cluster.storageCopies = Copies.AUTO;
     long startNanos = System.nanoTime();
 
     cluster.start("v0");
