@@ -1,11 +1,13 @@
 package dev.magpie.summary;
 
+import dev.magpie.summary.suspect.Outcomes.Kind;
 import dev.magpie.summary.wire.WireReader;
 import dev.magpie.summary.wire.WireWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Counts the events that may tell of the same request as another one. Any of them may have to be
@@ -46,9 +48,12 @@ public final class Doubts {
     private final Doubts soFar = new Doubts();
 
     public void add(String region, String merchant, String source) {
-      soFar.regions.add(region, 1);
-      soFar.merchants.add(merchant, 1);
-      soFar.sources.add(source, 1);
+      soFar.add(region, merchant, source);
+    }
+
+    /** For a doubtful event that was added, and is also of this kind. */
+    public void addBad(Kind kind, String region, String merchant, String source) {
+      soFar.among(kind).add(region, merchant, source);
     }
 
     public Doubts summarize() {
@@ -56,12 +61,37 @@ public final class Doubts {
     }
   }
 
-  private final Counts regions = new Counts(Integer.MAX_VALUE);
-  private final Counts merchants = new Counts(NAMED);
-  private final Counts sources = new Counts(NAMED);
-  private final List<Counts> all = List.of(regions, merchants, sources);
+  // These three of all events, then of the failed ones, and then of the slow ones.
+  private final List<Counts> all;
+  private final Counts regions;
+  private final Counts merchants;
+  private final Counts sources;
 
-  private Doubts() {}
+  private Doubts() {
+    this(
+        IntStream.range(0, 9)
+            .mapToObj(i -> new Counts(i % 3 == 0 ? Integer.MAX_VALUE : NAMED))
+            .toList());
+  }
+
+  private Doubts(List<Counts> all) {
+    this.all = all;
+    regions = all.get(0);
+    merchants = all.get(1);
+    sources = all.get(2);
+  }
+
+  private void add(String region, String merchant, String source) {
+    regions.add(region, 1);
+    merchants.add(merchant, 1);
+    sources.add(source, 1);
+  }
+
+  /** A view of those that are of this kind, only to be asked. A query does not count them. */
+  public Doubts among(Kind kind) {
+    int from = kind == Kind.FAILED ? 3 : 6;
+    return new Doubts(all.subList(from, from + 3));
+  }
 
   /** The parts must have no event in common. */
   public static Doubts sum(List<Doubts> parts) {

@@ -59,7 +59,8 @@ record NestingMarks(Span span, Hasher hasher, ByteSink out) {
 
   private void writeDetails(int traits) {
     long trace = Longs.fromByteArray(keyOf(TRACE, span.source, new byte[0]));
-    Lineage.writeDetails(out, trace, traits, span.times());
+    int service = span.source.equals(Resource.UNNAMED) ? span.resource.service() : 0;
+    Lineage.writeDetails(out, trace, traits | (service & Lineage.SERVICE), span.times());
   }
 
   /** An outer span cannot tell whether an inner one will state that its parent is local. */

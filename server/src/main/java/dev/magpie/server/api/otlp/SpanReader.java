@@ -89,6 +89,7 @@ final class SpanReader {
     }
 
     void handTo(BiConsumer<List<Span>, List<Span>> sink) {
+      Sampling.judgeTraceStates(servers, all());
       Nesting.mark(all());
       sink.accept(servers, others);
       servers.clear();
@@ -287,8 +288,7 @@ final class SpanReader {
       span.merchant = ofSpan.get(span.keys.merchant());
       span.region = ofSpan.get(span.keys.region());
     }
-    // A trace state is inherited, so only that of a trace's first span is surely the service's own.
-    span.sampled = (span.sampled && !span.hasParent()) || Sampling.isStatedBy(ofSpan);
+    span.sampled = Sampling.isStatedBy(ofSpan);
     servers.add(span);
   }
 
@@ -302,7 +302,7 @@ final class SpanReader {
       case PARENT_ID -> span.parentId = readId();
       case STATUS -> in.message(STATUS, code -> span.failed = in.constant(STATUS_CODES) == ERROR);
       case FLAGS -> span.flags = in.number();
-      case TRACE_STATE -> span.sampled = Sampling.isStatedBy(in.text());
+      case TRACE_STATE -> span.sampledByState = Sampling.isStatedBy(in.text());
       default -> {
         if (in.skipsAttributeOtherThan(wantedInUtf8)) {
           return;

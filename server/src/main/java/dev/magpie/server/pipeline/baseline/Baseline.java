@@ -65,7 +65,7 @@ public final class Baseline {
       WindowResult result, Contribution root, SuspectSummary summary, Doubts doubts) {
     List<Suspect> suspects = Suspects.of(result, root, summary, doubts, limits, layout);
     if (result.complete() && !result.cutShort()) {
-      observe(result, root);
+      observe(result, root, doubts);
     } else {
       // Some of a new region's events give it a limit until it has had a whole window.
       for (Region region : result.regions()) {
@@ -105,9 +105,9 @@ public final class Baseline {
             .toList();
   }
 
-  private void observe(WindowResult result, Contribution root) {
+  private void observe(WindowResult result, Contribution root, Doubts doubts) {
     ChangeList found = new ChangeList(result.window(), layout.windowMs(), changes);
-    result.regions().forEach(region -> baselineOf(region).observe(region, root, found));
+    result.regions().forEach(region -> baselineOf(region).observe(region, root, doubts, found));
     for (String name : List.copyOf(regions.keySet())) {
       RegionBaseline region = Objects.requireNonNull(regions.get(name));
       long silentMs = (result.window() - region.lastSeen()) * layout.windowMs();
@@ -120,7 +120,7 @@ public final class Baseline {
     long reporting = Objects.requireNonNull(result.sources()).reporting();
     sources.observe((double) reporting, (double) result.events(), found);
     if (result.events() > 0) {
-      merchants.observe(result, root, layout, found);
+      merchants.observe(result, root, doubts, layout, found);
     }
     changes = found.toList();
   }

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.pipeline.baseline.ChangeList.Verdict;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.Doubts;
 import dev.magpie.summary.counter.KeyCount;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -63,18 +64,22 @@ final class MerchantBaseline {
   private Average total = Average.NONE;
 
   /** Judges a whole window that has events, and learns from it as far as it is usual. */
-  void observe(WindowResult result, Contribution root, Layout layout, ChangeList changes) {
+  void observe(
+      WindowResult result, Contribution root, Doubts doubts, Layout layout, ChangeList changes) {
     Set<String> names = new TreeSet<>(tracked.keySet());
     result.topMerchants().forEach(merchant -> names.add(merchant.merchant()));
     Map<String, KeyCount> usual = new HashMap<>();
     Set<String> changed = new HashSet<>();
+    long leastEvents = result.events() - doubts.total();
     long ordinaryEvents = result.events();
     for (String name : names) {
-      KeyCount count = countOf(name.getBytes(UTF_8), root, layout);
+      KeyCount counted = countOf(name.getBytes(UTF_8), root, layout);
+      long least = doubts.leastOfMerchant(name, counted.lower());
+      KeyCount count = new KeyCount(counted.key(), least, counted.upper(), false);
       Verdict verdict = judgeSurge(name, count, result.events(), changes);
       ordinaryEvents -= verdict == Verdict.CHANGED ? count.lower() : 0;
       if (verdict == Verdict.USUAL) {
-        verdict = judgeVanishing(name, count, result.events(), changes);
+        verdict = judgeVanishing(name, count, leastEvents, changes);
       }
       if (verdict == Verdict.CHANGED) {
         changed.add(name);

@@ -9,6 +9,8 @@ import dev.magpie.protocol.WindowResult.Region;
 import dev.magpie.server.pipeline.baseline.ChangeList.Verdict;
 import dev.magpie.server.pipeline.baseline.SlowLimits.Step;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.Doubts;
+import dev.magpie.summary.suspect.Outcomes.Kind;
 import dev.magpie.summary.suspect.SuspectSummary;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +75,9 @@ final class RegionBaseline {
   }
 
   /** Judges a whole window, and learns from it as far as it is usual. */
-  void observe(Region region, Contribution root, ChangeList changes) {
-    Verdict failing = judgeFailures(region, changes);
+  void observe(Region region, Contribution root, Doubts doubts, ChangeList changes) {
+    Verdict failing =
+        judgeFailures(region, doubts.among(Kind.FAILED).inRegion(region.region()), changes);
     Verdict slow = judgeLatency(region, root, changes);
     double count = (double) region.events();
     if (failing != Verdict.CHANGED) {
@@ -112,10 +115,10 @@ final class RegionBaseline {
     return 1 + p99.value() / Math.sqrt(TAIL * count);
   }
 
-  private Verdict judgeFailures(Region region, ChangeList changes) {
+  private Verdict judgeFailures(Region region, long doubtful, ChangeList changes) {
     double usual = failedShare.value();
     double count = (double) region.events();
-    double failed = (double) region.failedEvents();
+    double failed = (double) (region.failedEvents() - doubtful);
     double share = failed / count;
     return changes.judge(
         Change.REGION_FAILING,
@@ -146,8 +149,9 @@ final class RegionBaseline {
   /** In a small window, two or three unlucky events double the p99. */
   private boolean isTailTooHeavy(Region region, Contribution root) {
     long barUs = (long) (SLOW_LASTS * p99.value());
-    long above = root.latenciesOf(region.region()).countAbove(barUs).lower();
-    return Chance.isTooMany((double) above, usualShare() * (double) region.events());
+    long above =
+        root.latenciesOf(region.region()).countAbove(barUs).lower() - region.doubtfulEvents();
+    return Chance.isTooMany((double) Math.max(0, above), usualShare() * (double) region.events());
   }
 
   /**

@@ -57,7 +57,7 @@ final class Suspects {
       List<Tail> tails) {
     this.kind = kind;
     this.summary = summary;
-    this.doubts = doubts;
+    this.doubts = doubts.among(kind);
     this.events = Math.max(1, events - doubts.total());
     this.uncounted = uncounted;
     this.tails = tails;

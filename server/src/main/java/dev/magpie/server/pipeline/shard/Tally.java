@@ -8,6 +8,7 @@ import dev.magpie.server.pipeline.shard.entry.Scratch;
 import dev.magpie.summary.Doubts;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.latency.LatencyRecorder;
+import dev.magpie.summary.suspect.Outcomes.Kind;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -81,9 +82,21 @@ final class Tally {
     }
     for (int i = 0, count = batch.listFlagged(EventFlags.DOUBTFUL, events); i < count; i++) {
       if (counts.test(events[i])) {
-        String merchant = names.nameOf(batch.merchantOf(events[i]));
-        doubts.add(regions.get(batch.regionOf(events[i])), merchant, batch.head().id().source());
+        addDoubt(batch, events[i]);
       }
+    }
+  }
+
+  private void addDoubt(BatchCursor batch, int event) {
+    String region = regions.get(batch.regionOf(event));
+    String merchant = names.nameOf(batch.merchantOf(event));
+    String source = batch.head().id().source();
+    doubts.add(region, merchant, source);
+    if ((batch.flagsOf(event) & EventFlags.FAILED) != 0) {
+      doubts.addBad(Kind.FAILED, region, merchant, source);
+    }
+    if (batch.latencyUsOf(event) > limitsUs[batch.regionOf(event)]) {
+      doubts.addBad(Kind.SLOW, region, merchant, source);
     }
   }
 

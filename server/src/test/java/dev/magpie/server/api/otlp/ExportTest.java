@@ -10,6 +10,7 @@ import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -304,6 +305,26 @@ class ExportTest {
   void aRequestCountsThoughItsOuterSpanIsOdd(String fields) {
     assertThat(merchantsOf(read(span(2, "m", under(1, LOCAL)), span(1, "m", fields))))
         .containsExactly("m");
+  }
+
+  @Test
+  void aTraceStateIsBelievedIfTheTraceBeginsInTheExport() {
+    String state = "'traceState': 'ot=th:8', ";
+    Export export = read(span(2, "m", state + under(1, LOCAL)), span(1, "", state + "'kind': 1"));
+
+    assertThat(export.report().message()).startsWith("1 sampled");
+  }
+
+  @Test
+  void aTraceStateIsBelievedIfManyTracesHaveItAndNoneLacksIt() {
+    String one = span(2, "m", "'traceState': 'ot=th:8', " + under(1, REMOTE));
+    String many =
+        IntStream.range(10, 30)
+            .mapToObj(trace -> one.replaceFirst("01", Integer.toString(trace)))
+            .collect(Collectors.joining(","));
+
+    assertThat(read(many).report().message()).startsWith("20 sampled");
+    assertThat(read(many, GOOD).report().message()).isEmpty();
   }
 
   @Test

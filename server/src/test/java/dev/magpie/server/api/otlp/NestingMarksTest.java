@@ -35,6 +35,7 @@ class NestingMarksTest {
   private String source = "api-1";
   private boolean statesFlags = true;
   private boolean resourcesDiffer;
+  private String differingKey = "gateway";
   private int sent;
   private int traces;
 
@@ -350,6 +351,28 @@ class NestingMarksTest {
     assertThat(groups.scannedEntries()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"service.name, 2", "gateway, 1"})
+  void onlyAnotherServiceIsSurelyAnotherProcess(String key, int sure) {
+    source = "";
+    statesFlags = false;
+    resourcesDiffer = true;
+    differingKey = key;
+
+    assertThat(sureOf(server(3, 2, 2, 40), server(1, CALLER, 0, 100))).hasSize(sure);
+  }
+
+  /** That release logged no details, so its entries are not in the index of traces. */
+  @Test
+  void anInnerSpanFindsItsOuterOneAmongManyEntriesOfTheLastRelease() {
+    groups.logsDetails = false;
+    send(server(2, 1, 1, 8) + "," + server(1, CALLER, 0, 9));
+    IntStream.range(0, 40).forEach(i -> send(unrelated(20 + i)));
+    groups.logsDetails = true;
+
+    assertThat(send(server(2, 1, 1, 8))).isEmpty();
+  }
+
   /** Any further span that counts is in doubt. Each export is then sent again. */
   private void assertOneIsSureInAnyOrder(String... exports) {
     for (List<String> order : Collections2.permutations(List.of(exports))) {
@@ -382,9 +405,9 @@ class NestingMarksTest {
           {"resourceSpans": [{"scopeSpans": [{"spans": [%s]}], "resource": {"attributes": [
             {"key": "merchant.id", "value": {"stringValue": "m"}},
             {"key": "cloud.region", "value": {"stringValue": "eu"}},
-            {"key": "gateway", "value": {"intValue": %d}},
+            {"key": "%s", "value": {"intValue": %d}},
             {"key": "service.instance.id", "value": {"stringValue": "%s"}}]}}]}"""
-              .formatted(spans, resourcesDiffer ? sent++ : 0, source);
+              .formatted(spans, differingKey, resourcesDiffer ? sent++ : 0, source);
       merchants.addAll(groups.save(Export.read(Encoding.JSON, json.getBytes(UTF_8), ATTRIBUTES)));
     }
     return merchants;

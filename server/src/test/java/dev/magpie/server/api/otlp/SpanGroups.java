@@ -1,12 +1,14 @@
 package dev.magpie.server.api.otlp;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.pipeline.shard.session.NewSpans;
 import dev.magpie.server.pipeline.shard.session.Sessions;
@@ -32,6 +34,7 @@ public final class SpanGroups {
   private final SpanLog log;
   private final long budgetBytes;
   private long window;
+  boolean logsDetails = true;
 
   public SpanGroups(long nowMs, long budgetBytes) {
     this(nowMs, budgetBytes, 1);
@@ -58,7 +61,7 @@ public final class SpanGroups {
       NewSpans judged = log.newSpansOf(group, batch, open);
       Batch added = judged.batch();
       if (added != null) {
-        log.add(group, added, open);
+        log.add(group, logsDetails ? added : withoutDetails(added), open);
         List<Event> events = added.events();
         for (int i = 0; i < events.size(); i++) {
           merchants.add(events.get(i).merchant());
@@ -71,6 +74,16 @@ public final class SpanGroups {
       }
     }
     return merchants;
+  }
+
+  private static Batch withoutDetails(Batch batch) {
+    ByteSink out = new ByteSink(64);
+    for (int record = 0; record < batch.spans().records(); record++) {
+      if (batch.spans().useOf(record) != SpanIds.Use.DETAIL) {
+        out.raw(batch.spans().bytes(), record * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
+      }
+    }
+    return batch.withSpans(new SpanIds(out.toBytes()));
   }
 
   long scannedEntries() {

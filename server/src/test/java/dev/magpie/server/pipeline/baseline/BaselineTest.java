@@ -66,6 +66,29 @@ class BaselineTest {
             List.of("region_failing r2", "failed s35")));
   }
 
+  @Test
+  void doubtfulEventsThatSucceededHideNoFailingServer() {
+    Consumer<Request> halfFails =
+        r -> {
+          r.failed |= r.source == 35 && r.latencyUs % 2 == 0;
+          r.doubtful = r.source == 35 && !r.failed;
+        };
+
+    assertThat(findingsIn(settled().next(EVENTS, halfFails))).contains("failed s35");
+  }
+
+  @Test
+  void noChangeBeginsOnDoubtfulEventsAlone() {
+    Consumer<Request> repeats =
+        r -> {
+          r.doubtful = r.latencyUs % 10 == 0;
+          r.failed |= r.doubtful;
+          r.merchant = r.doubtful ? 4000 : r.merchant;
+        };
+
+    assertThat(findingsIn(settled().next(EVENTS, repeats))).isEmpty();
+  }
+
   @ParameterizedTest
   @MethodSource("incidents")
   void anIncidentIsNamedForAsLongAsItLasts(Incident incident) {

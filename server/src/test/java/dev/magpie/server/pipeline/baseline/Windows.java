@@ -6,6 +6,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.pipeline.publish.Results;
 import dev.magpie.summary.Contribution;
+import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.ShardRecorder;
@@ -43,6 +44,7 @@ final class Windows {
     long latencyUs;
     boolean failed;
     boolean dropped;
+    boolean doubtful;
   }
 
   final SplittableRandom dice;
@@ -69,12 +71,20 @@ final class Windows {
     List<SuspectRecorder> suspects = Stream.generate(SuspectRecorder::new).limit(4).toList();
     Set<Integer> sources = new HashSet<>();
     NavigableMap<String, Long> failed = new TreeMap<>();
+    Doubts.Recorder doubts = new Doubts.Recorder();
     for (int i = 0; i < events; i++) {
       Request request = draw();
       incident.accept(request);
       if (!request.dropped) {
         record(request, shards.get(request.source % 4), suspects.get(request.source % 4));
         sources.add(request.source);
+        if (request.doubtful) {
+          doubts.add("r" + request.region, "m" + request.merchant, "s" + request.source);
+        }
+        if (request.doubtful && request.failed) {
+          doubts.addBad(
+              Kind.FAILED, "r" + request.region, "m" + request.merchant, "s" + request.source);
+        }
         if (request.failed) {
           failed.merge("r" + request.region, 1L, Long::sum);
         }
@@ -91,7 +101,8 @@ final class Windows {
         root,
         SuspectSummary.fold(
             suspects.stream().limit(includedShards).map(SuspectRecorder::summarize).toList(),
-            SETTINGS.counterShape()));
+            SETTINGS.counterShape()),
+        doubts.summarize());
   }
 
   private Request draw() {

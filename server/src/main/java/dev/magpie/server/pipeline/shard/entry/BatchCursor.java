@@ -81,7 +81,7 @@ public final class BatchCursor {
     return numbers.pickLatencies(from, to, like, mostUs, picked, others);
   }
 
-  int flagsOf(int event) {
+  public int flagsOf(int event) {
     return numbers.flagsOf(event);
   }
 

@@ -35,6 +35,9 @@ public record Lineage(SpanIds ids, int from, int to, long trace, int traits, Spa
   /** Its request is that of a loose span which counted without doubt, as the first of its trace. */
   static final int FIRST = 16;
 
+  /** Without a source, these bits are a hash of its service's name. */
+  public static final int SERVICE = 0xFFE0;
+
   private static final int LINK_RECORDS = 6;
 
   public static void writeDetails(ByteSink out, long trace, int traits, SpanTimes times) {

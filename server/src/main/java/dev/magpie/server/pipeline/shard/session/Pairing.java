@@ -48,10 +48,27 @@ final class Pairing {
 
   /** Notes a server span of this trace. */
   void note(long trace, int traits) {
-    seen.add(trace);
+    seen.addAll(List.of(trace, inService(trace, traits)));
     if ((traits & Lineage.FIRST) != 0) {
-      ((traits & Lineage.ROOT) != 0 ? firstHasRoot : firstIsLoose).add(trace);
+      Set<Long> firsts = (traits & Lineage.ROOT) != 0 ? firstHasRoot : firstIsLoose;
+      firsts.add(scopeOf(trace, traits));
+      if ((traits & Lineage.ROOT) != 0) {
+        firsts.add(trace);
+      }
     }
+  }
+
+  private static long inService(long trace, int traits) {
+    return trace + 1 + (traits & Lineage.SERVICE);
+  }
+
+  /** Another service is another process, but a parent that is stated to be local may be any. */
+  private static long scopeOf(long trace, int traits) {
+    return (traits & Lineage.LOCAL) != 0 ? trace : inService(trace, traits);
+  }
+
+  private boolean awaitsRoot(long scope) {
+    return firstIsLoose.contains(scope) && !firstHasRoot.contains(scope);
   }
 
   /** Notes that it has not been shown all spans that ended before this time. */
@@ -96,8 +113,7 @@ final class Pairing {
     if (span.trace() == 0) {
       return span.is(Lineage.LOCAL);
     }
-    return isRoot
-        ? firstIsLoose.contains(span.trace()) && !firstHasRoot.contains(span.trace())
-        : seen.contains(span.trace());
+    long scope = scopeOf(span.trace(), span.traits());
+    return isRoot ? awaitsRoot(scope) || awaitsRoot(span.trace()) : seen.contains(scope);
   }
 }

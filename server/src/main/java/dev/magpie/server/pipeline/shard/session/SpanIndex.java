@@ -47,6 +47,8 @@ final class SpanIndex {
   /** The same where every export might need as many: for a long trace, or without the index. */
   private static final int FEW_ENTRIES = 16;
 
+  private static final long NEAR_MS = 5000;
+
   /** A trace is long if its server spans lie in more entries. */
   private static final int LONG_TRACE = 32;
 
@@ -180,9 +182,11 @@ final class SpanIndex {
     for (Run run : runs) {
       boolean concerns = !search.requests().isEmpty() && (run.hasInner || search.seeksOuter());
       mayHavePartners |= concerns;
+      // The partners that 0.4 has logged can only be found by time, and most end near each other.
+      long nearMs = concerns && !run.tracesIndexed && !search.lacksTraces() ? NEAR_MS : 0;
       if (byTime
-          && run.fromMs <= search.spans().latestMs()
-          && run.toMs >= search.spans().earliestMs()) {
+          && run.fromMs <= search.spans().latestMs() + nearMs
+          && run.toMs >= search.spans().earliestMs() - nearMs) {
         run.requireIn(search, run.toMs);
       } else if (concerns
           && (search.lacksTraces()
@@ -257,11 +261,13 @@ final class SpanIndex {
     servers.putAll(entriesOf(keyOf(span.trace(), 0), runs));
     servers.values().removeIf(run -> !run.hasInner && !search.seeksOuter());
     if (oneOfMany && !servers.isEmpty()) {
-      search.pairing().note(span.trace(), traits);
+      search.pairing().note(span.trace(), traits | Lineage.LOCAL);
     }
     int limit = servers.size() > LONG_TRACE ? FEW_ENTRIES : MAX_ENTRIES;
     // The index may name an entry in vain, so two are read to show that the trace is known.
-    if (requireLatest(search, servers, oneOfMany ? 0 : 2, limit, span) || repeated) {
+    // Without a source, those two could be of other services.
+    int least = Fingerprint.isSharedSource(search.sourceName()) ? FEW_ENTRIES : 2;
+    if (requireLatest(search, servers, oneOfMany ? 0 : least, limit, span) || repeated) {
       NavigableMap<Long, Run> links = entriesOf(keyOf(span.trace(), Lineage.LINK), runs);
       requireLatest(search, links, limit / 4, limit, span);
     }
