@@ -37,7 +37,7 @@ No time enters rules 3 and 4, so no step of a clock can hide a doubt. One case e
 - A logged span has its trace's hash and its times (`Lineage`), beside the marks by id that 0.4 had.
 - An internal span whose server span is not in its export is logged as a *link* from its id to its missing ancestor. Without links, an SDK that exports each span by itself would double every nested request.
 - All marks now stay in the log, also without a source, and for an arbiter. One index leads from a trace to its entries, in place of three indexes and two tables of marks.
-- `Pairing` follows ids and links through what was read, with a bound on its steps. A trace in over 32 entries gets only its latest 16 read. Whatever it misses becomes doubt.
+- `Pairing` follows ids and links through what was read, with a bound on its steps. A trace in over 32 entries gets only its latest 16 read, and those near the batch's time. Whatever it misses becomes doubt.
 - The doubt is a flag on the event, so the log decides every answer. `Doubts` counts it by region, and for the 128 largest by merchant and by source.
 - A lower bound falls by its name's doubts. With d of n events in doubt, a percentile lies between the ranks ⌈q(n−d)⌉ and that plus d.
 
@@ -106,4 +106,5 @@ The 5,001 was unexpected, and its spans were not kept. Fourteen such services on
 - Links were read only if the log had a server span of the trace. Six seeds had both server spans in one batch, and their link before it.
 - Spans without a source now need runs too, and the guide's rate no longer fitted. Their fingerprints now move to the index by trace at a tenth of the budget, and not at a third.
 - Each request of a quiet connection read that connection's last entries, only to learn that it was doubtful. Where a batch has many such traces, the index's word is now enough for a doubt.
+- A check on the real system then found [needless doubts](bug-needless-doubts.md), and [findings that ignored the doubt or gave it too much weight](bug-doubt-and-findings.md). The first entry names two more cases that escape.
 - An arbiter forgot its winners at once, so each pair became a doubt. The simulation's check of flags caught it.

@@ -373,6 +373,30 @@ class NestingMarksTest {
     assertThat(send(server(2, 1, 1, 8))).isEmpty();
   }
 
+  @Test
+  void aHostThatIsAheadPutsNoOtherHostsRequestsInDoubt() {
+    source = "";
+    statesFlags = false;
+    IntStream.range(0, 30).forEach(i -> send(manyUnrelated(600_000)));
+    groups.passMinutes(9);
+
+    assertThat(sureOf(manyUnrelated(540_000))).hasSize(MANY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"api-1, 100", "'', 100", "'', 1"})
+  void aRegroupedRetryIsKnownInALongTrace(String source, int stride) {
+    this.source = source;
+    groups = new SpanGroups(NOW_MS, 20 << 20, stride);
+    List<String> inner = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      inner.add(server(160 + i, 100 + i, 500L * i + 1, 500L * i + 8));
+      send(inner.get(i) + "," + server(100 + i, CALLER, 500L * i, 500L * i + 9));
+    }
+
+    assertThat(send(inner.toArray(String[]::new))).isEmpty();
+  }
+
   /** Any further span that counts is in doubt. Each export is then sent again. */
   private void assertOneIsSureInAnyOrder(String... exports) {
     for (List<String> order : Collections2.permutations(List.of(exports))) {

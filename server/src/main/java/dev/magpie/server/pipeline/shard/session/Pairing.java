@@ -30,6 +30,7 @@ final class Pairing {
   private long steps;
   private long looseHiddenBelowMs;
   private long anyHiddenBelowMs;
+  private boolean looseHiddenAhead;
 
   /** Lets later spans find it. */
   void addMarks(Lineage span) {
@@ -77,6 +78,14 @@ final class Pairing {
     looseHiddenBelowMs = Math.max(looseHiddenBelowMs, someAreLoose ? belowMs : 0);
   }
 
+  /**
+   * The same for spans that are dated ahead. Their time would put every span of a right clock in
+   * doubt, so only long ones are.
+   */
+  void noteHiddenAhead(boolean someAreLoose) {
+    looseHiddenAhead |= someAreLoose;
+  }
+
   /** The spans that ids join to this one, and that lie around it or within it. */
   List<Lineage> partnersOf(Lineage span) {
     List<Lineage> partners = new ArrayList<>();
@@ -108,6 +117,10 @@ final class Pairing {
   boolean mayRepeatARequest(Lineage span) {
     boolean isRoot = span.is(Lineage.ROOT);
     if (span.times().partnerFromMs() < (isRoot ? looseHiddenBelowMs : anyHiddenBelowMs)) {
+      return true;
+    }
+    if (looseHiddenAhead
+        && span.times().endUs() - span.times().startUs() > 1000 * Fingerprints.EARLY_MS) {
       return true;
     }
     if (span.trace() == 0) {

@@ -81,6 +81,13 @@ final class SpanIndex {
       return toMs >= timeMs || fromMs == 0;
     }
 
+    /** Most outer spans of these lie in such a run. One of many clocks says nothing. */
+    boolean isJustAfter(SpanIds spans) {
+      return toMs - fromMs <= Fingerprints.EARLY_MS
+          && toMs >= spans.earliestMs()
+          && fromMs <= spans.latestMs() + NEAR_MS;
+    }
+
     void requireIn(SpanSearch search, long retriesToMs) {
       for (long left = entries; left != 0; left &= left - 1) {
         search.require(firstEntry + Long.numberOfTrailingZeros(left), retriesToMs);
@@ -209,7 +216,13 @@ final class SpanIndex {
       runs.removeIf(run -> !run.mayReach(fromMs));
     }
     if (entriesIn(runs) > FEW_ENTRIES) {
-      runs.forEach(run -> search.pairing().noteHidden(run.toMs + 1, run.hasInner));
+      for (Run run : runs) {
+        if (run.early) {
+          search.pairing().noteHiddenAhead(run.hasInner);
+        } else {
+          search.pairing().noteHidden(run.toMs + 1, run.hasInner);
+        }
+      }
     } else {
       runs.forEach(run -> run.requireIn(search, 0));
     }
@@ -273,14 +286,22 @@ final class SpanIndex {
     }
   }
 
-  /** Beyond the least, only entries that may reach the span's time. True if there is any such. */
+  /**
+   * Those near the batch's time, and the latest others. Beyond the least, these must reach the
+   * span's time. True if any does.
+   */
   private static boolean requireLatest(
       SpanSearch search, NavigableMap<Long, Run> entries, int least, int most, Lineage span) {
     int taken = 0;
+    int near = 0;
     boolean any = false;
     for (Map.Entry<Long, Run> entry : entries.descendingMap().entrySet()) {
       boolean reaches = entry.getValue().mayReach(span.times().partnerFromMs());
-      if (taken < (reaches ? most : least)) {
+      if (near < MAX_ENTRIES && entry.getValue().isJustAfter(search.spans())) {
+        search.require(entry.getKey(), 0);
+        near++;
+        any = true;
+      } else if (taken < (reaches ? most : least)) {
         search.require(entry.getKey(), 0);
         taken++;
         any |= reaches;
