@@ -29,6 +29,7 @@ Two summaries of one hour cannot be merged if each has windows that the other la
 ## What it costs
 
 Each run asks again for every hour that the folder lacks, since it may have returned. That includes the gap which a restore leaves: 8,760 small requests for a gap of a year.
+On one node of 0.4.0, runs that added a few windows took 3.6 and 4.3 s, and those of 0.4.0 took 2.5 and 1.7 s. They shared four cores with other work, so that is rough. Large folders were not timed.
 
 ## How it is tested
 
@@ -37,6 +38,9 @@ Every result and every hour's rollup is held against what was sent. Whatever a c
 
 Real processes could not do that in CI: summaries expire by served time, which no leap of the clock hurries. So the commands talk to the real port, rollups and restore, over logs in memory, and the test publishes the windows.
 It does not cover ingest or storage. A kill is a copy of the folder at one of the run's requests, so it never falls between a file and its manifest.
+
+With the commands of 0.4.0, each of the first four seeds failed: three lost data, and one refused the folder of a killed run. With today's, 36 seeds passed, of which CI runs 12.
+On real single nodes, both releases took turns on one folder, each restored it or its successor into a cluster of the other, and a cluster of 0.3.0 was backed up and restored.
 
 ## What went wrong on the way
 

@@ -20,3 +20,9 @@ While storage cannot be reached, a run tries each window and waits for its refus
 ## Test
 
 In `BackupTest`: `aPastWithMoreRegionsThanOneAnswerMayHaveIsBackedUp`, `historyThatIsOlderThanTheLongestRangeIsBackedUp` and `aSummaryThatTheClusterRefusesIsNamedAndHoldsUpNoOther`. All three failed with the commands of 0.4.0.
+
+## What the fix broke
+
+A tester of the fix saw a run exit with 1 for windows before the cluster's first. A small node had refused the first hour, and the command had folded it, but compared with the whole UTC hour. It now asks only from the first window on.
+By reading, a first run that went on after a failure also marked its folder as finished, so that `restore` took it. It no longer does.
+`BackupTest` has `aFirstHourThatTheClusterRefusesIsFoldedFromItsWindows` and `aFirstRunThatFailedDoesNotSpendAClustersOnlyRestore`.

@@ -42,6 +42,6 @@ Notices are sent only until the upgrade is finalized, since nodes of 0.4.0 rely 
 **Cost.** A request that begins before the cluster's first window takes a vote, which the node's readers share, at most 50 a second. Without a quorum it gets 503.
 That is less than it looked, since `latest`, and so every live chart, already takes a vote. It was not timed.
 
-**Tests.** In `RestoreScenariosTest`: `onlyTheVotersCanRuleARestoreOut` and `aRestoreEndsWithoutASilentMemberWhichThenDeniesNothing`. The first replaces a test that demanded the denial without voters. The earlier scenario stays, for format 9.
+**Tests.** In `RestoreScenariosTest`: `onlyTheVotersCanRuleARestoreOut` and `aRestoreEndsWithoutASilentMemberWhichThenDeniesNothing`. Both failed with the notices and witnesses put back. The first replaces a test that demanded the denial without voters. The earlier scenario stays, for format 9.
 
 The rule for killed backups above is [overturned too](bug-killed-backup-blocks-restore.md).

@@ -18,4 +18,4 @@ A query that begins before the cluster's first window [needs the voters](bug-cut
 
 ## Test
 
-`RestoreScenariosTest.aQueryDoesNotPlaceRestoredWindowsBeforeTheFirst`.
+`RestoreScenariosTest.aQueryDoesNotPlaceRestoredWindowsBeforeTheFirst`. It failed with the fix taken out.

@@ -18,4 +18,4 @@ None.
 
 ## Test
 
-`RestoreCommandTest.restoredHistoryThatWasDeletedIsNamedAsMissingOnceTheRetentionIsLonger`. It failed with the check taken out.
+`RestoreCommandTest.restoredHistoryThatWasDeletedIsNamedAsMissingOnceTheRetentionIsLonger`. It failed with the check taken out. The tester's script no longer shows the bug.

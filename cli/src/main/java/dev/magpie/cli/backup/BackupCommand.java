@@ -71,11 +71,13 @@ public final class BackupCommand implements Callable<Integer> {
         new SummaryCopier(cluster, fetcher, backup, activity, last + 1).copy();
         held = backup.holdings();
         backup.removeIf(held::canDoWithout);
-        backup.markFinished();
       }
       Coverage all = Coverage.of(held, last + 1);
       json.print(all, folder + " holds " + all.describe(windowMs));
       List<String> faults = new ArrayList<>(fetcher.describeFailures(held));
+      if (faults.isEmpty()) {
+        backup.markFinished();
+      }
       if (!backup.damage().isEmpty()) {
         faults.addAll(backup.damage().values());
         faults.add(

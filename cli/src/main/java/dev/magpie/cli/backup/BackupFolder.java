@@ -61,7 +61,7 @@ final class BackupFolder {
   /**
    * Clusters before 0.3.0 tell no id, and those before 0.4 give no summaries.
    *
-   * @param finished whether any run of the backup has come to its end
+   * @param finished whether any run of the backup has got all that it asked for
    */
   record Contents(
       @Nullable String clusterId,

@@ -18,6 +18,7 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Restore.Run;
+import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.Context;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
@@ -150,12 +151,23 @@ final class SummaryCopier {
     return WindowSets.hourOf(end, windowMs).lowerEndpoint();
   }
 
-  private void copyHours(long from) throws IOException, InterruptedException {
+  private static ClusterApi.Read<Boolean> hasBegunBy(long window) {
+    return node ->
+        summaryOf(spanOf(window)).from(node).missing().stream()
+            .noneMatch(run -> run.reason().equals(Missing.BEFORE_FIRST));
+  }
+
+  private void copyHours(long oldestHour) throws IOException, InterruptedException {
     Holdings held = backup.holdings();
-    RangeSet<Long> lacking =
-        minus(Range.closedOpen(from, endOfWholeHours()), held.covered(Kind.HISTORY));
+    long secondHour = WindowSets.hourOf(oldestHour, windowMs).upperEndpoint();
+    long from =
+        fetcher.oldest(
+            oldestHour, Math.min(secondHour, endOfWholeHours()), SummaryCopier::hasBegunBy);
+    Range<Long> all = Range.closedOpen(from, endOfWholeHours());
+    RangeSet<Long> lacking = minus(all, held.covered(Kind.HISTORY));
     try (PartWriter files = new PartWriter(backup, Kind.HISTORY)) {
-      for (Range<Long> hour : WindowSets.hoursOf(lacking, windowMs)) {
+      for (Range<Long> whole : WindowSets.hoursOf(lacking, windowMs)) {
+        Range<Long> hour = whole.intersection(all);
         activity.update("Backing up history: " + (end - hour.lowerEndpoint()) + " windows to go");
         StoredSummary kept = fetcher.fetch(Kind.HISTORY, hour, summaryOf(hour)).orElse(null);
         if (kept != null && kept.summary() != null && isNews(coveredBy(kept), hour, held)) {

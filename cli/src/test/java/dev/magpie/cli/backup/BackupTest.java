@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
@@ -131,7 +132,7 @@ class BackupTest extends MemoryClusters {
     cluster.backUpTo(folder);
     Files.delete(Folders.filesIn(folder.resolve("summaries")).get(0));
     cluster.restart();
-    cluster.stores.refuse(1, Refusal.invalid("from", "is refused"));
+    cluster.stores.refuse(Context.RESULTS_LOG, 1, Refusal.invalid("from", "is refused"));
 
     assertThatThrownBy(() -> cluster.backUpTo(folder))
         .hasMessageContainingAll(
@@ -177,6 +178,32 @@ class BackupTest extends MemoryClusters {
     MemoryCluster third = heirAt(second.next());
     third.restoreFrom(folder);
     assertThat(eventsOfFirstHours(third, 1)).isEqualTo(HOUR);
+  }
+
+  @Test
+  void aFirstHourThatTheClusterRefusesIsFoldedFromItsWindows() throws Exception {
+    MemoryCluster cluster = found(START + 1, MONTH_MS);
+    publish(cluster, HOUR - 1, 1);
+    cluster.backUpTo(folder);
+    Files.delete(Folders.filesIn(folder.resolve("history")).get(0));
+    publish(cluster, 27 * HOUR, 0);
+    cluster.stores.refuse(Context.HISTORY_LOG, 0, Refusal.invalid("from", "is refused"));
+    cluster.restart();
+
+    cluster.backUpTo(folder);
+
+    assertRestores(folder, 28 * HOUR - 1, HOUR - 1);
+  }
+
+  @Test
+  void aFirstRunThatFailedDoesNotSpendAClustersOnlyRestore() throws Exception {
+    MemoryCluster cluster = found(START, MONTH_MS);
+    publish(cluster, HOUR - 1, 1);
+    cluster.stores.refuse(Context.RESULTS_LOG, 1, Refusal.invalid("from", "is refused"));
+    assertThatThrownBy(() -> cluster.backUpTo(folder)).hasMessageContaining("did not give");
+
+    assertThatThrownBy(() -> heirAt(START + 100).restoreFrom(folder))
+        .hasMessageContaining("--skip-damaged");
   }
 
   @Test

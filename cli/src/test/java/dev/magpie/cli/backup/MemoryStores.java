@@ -8,7 +8,6 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.reflect.Reflection;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.cluster.Documents.Document;
 import dev.magpie.server.contracts.log.LogException;
@@ -52,8 +51,8 @@ final class MemoryStores {
     return logOf(log).epoch;
   }
 
-  synchronized void refuse(long resultsIndex, Refusal refusal) {
-    logOf(Context.RESULTS_LOG).refused.put(resultsIndex, refusal);
+  synchronized void refuse(String log, long index, Refusal refusal) {
+    logOf(log).refused.put(index, refusal);
   }
 
   /** Of any size. */
