@@ -47,3 +47,12 @@ In `aSenderThatHasAlwaysBeenLateHoldsNoWindowAfterAnOutage` the same sender begi
 ## How it was fixed in the end
 
 [The closing rule](closing-rule.md) was replaced. A seal is on time only if it is so for its first window, and a punctual sender's watermarks must keep up. The test is `LateSenderScenariosTest.aLateSenderThatBeganWhileWindowsWaitedHoldsNoneAfterTheNextOutage`.
+
+## Once more
+
+At 79717f6b, `scripts/simulate 1533` failed its check of progress. With windows of a second, a sender's clock was 1.07 s slow, and it sent about two batches a window.
+It counted as punctual, though over half of its events miss the grace: by reading, one window's few events had been on time by luck, and its watermark had just passed that window's start.
+After another node's suspension it then held five windows for 1.7 s each.
+
+To become punctual, a sender's watermark must now have passed the middle of the window that closes. To stay so, the start is enough, as before. The seed passes, and the check is unchanged.
+Demanding the window's end was turned down by reasoning: a sender that batches every two seconds would never be punctual, and would lose its backlog.

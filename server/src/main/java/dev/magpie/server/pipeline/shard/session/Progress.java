@@ -161,11 +161,16 @@ final class Progress {
     punctual = false;
   }
 
-  /** A sender with watermarks keeps up if it is done with the window before the one that closes. */
+  /**
+   * A sender with watermarks keeps up if it is done with the window before the one that closes. To
+   * become punctual it must also be halfway through that one, since a few events can be on time by
+   * luck.
+   */
   void noteSeal(long window, Session session, Layout layout) {
     needed = window >= gapWindow ? session.highest() + 1 : needed;
     boolean keptUp =
         isDoneWith(window - 1) || (markSequence < needed && hasMarked(layout.startOf(window)));
+    keptUp &= punctual || hasMarked(layout.startOf(window) + layout.windowMs() / 2);
     punctual = (events > 0 ? !isLate() : punctual) && (!sendsWatermarks() || keptUp);
     eventsWindowBefore = eventsLastWindow;
     eventsLastWindow = events;
