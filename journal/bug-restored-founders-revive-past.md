@@ -73,3 +73,5 @@ Take a run in which the cluster lost power at the moment of the backups, and a c
 There it must be served without an operator, after an outage of any length. So it is served after the restore too. The same holds for a caller that has seen generation g, once the restored founders have themselves made g handovers.
 
 The deployment that removes it: take retired machines' addresses out of the callers' settings, and never start a whole-machine backup of a retired voter.
+
+`FormerVotersTest.restoredMachinesThatTheClusterDoesNotReachServeNoOlderMetadata` shows what remains, and is expected to fail.

@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchTest {
   static final BatchId ID = new BatchId("a", "s", 300);
@@ -132,6 +133,20 @@ class BatchTest {
       assertThat(new BatchSplitter(columns, 1, event -> 0).piece(0).events())
           .isEqualTo(rows.events());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Columns are charged the most that their rows could take",
+      withExceptions = Refusal.class)
+  void aBatchThatFitsInRowsIsNotTooLargeInColumns() {
+    BatchBuilder builder = new BatchBuilder();
+    for (int i = 0; i < 48_000; i++) {
+      builder.add(new Event(5, "m".repeat(24), "eu", 7));
+    }
+    Batch rows = Batch.parse(builder.toBytes(ID, 7, 77, 88));
+
+    assertThat(Batch.parse(builder.toColumns(ID, 7, 77, 88)).label()).isEqualTo(rows.label());
   }
 
   @Test

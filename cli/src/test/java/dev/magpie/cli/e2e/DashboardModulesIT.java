@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The dashboard's modules in Chromium, with no cluster. scripted-cluster.js makes up the answers
@@ -75,6 +76,43 @@ class DashboardModulesIT {
             page.follow("at=" + unknown);
             page.awaitWindow(unknown);
             assertThat(page.text("#incidents")).doesNotContain("No change");
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An episode keeps only its last window's figures",
+      withExceptions = AssertionError.class)
+  void aFindingInARangeHasTheFiguresOfAllItsWindows() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const failing = (n) => ({ changes: [], suspects: [{ source: "api-7", kind: "failed", lower: n, upper: n, events_upper: n, at_least_times: 21 }] });
+              test.cluster.oddResults = { 999: failing(355), 1000: failing(44) };
+              return test.start();
+              """);
+          page.follow("from=999&to=1000");
+          page.awaitWindow(-1);
+          assertThat(page.text("#incidents")).contains("399 failed");
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The page takes a range's findings for known once it has stopped loading",
+      withExceptions = AssertionError.class)
+  void aRangeWhoseFindingsWereNotReadDeniesNone() throws Exception {
+    onAPage(
+        page -> {
+          page.run("return test.start()");
+          page.follow("from=995&to=1000");
+          page.awaitWindow(-1);
+          // The time is for the page to finish loading.
+          for (int look = 0; look < 300; look++) {
+            assertThat(page.text("#incidents")).doesNotContain("No change");
+            Thread.sleep(100);
           }
         });
   }

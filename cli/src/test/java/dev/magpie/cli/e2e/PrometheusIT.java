@@ -30,6 +30,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EndToEnd
 @EnabledIf("hasPrometheus")
@@ -51,6 +52,68 @@ class PrometheusIT {
     assertThat(find("(?<=- alertname: )\\w+", tests)).isEqualTo(alerts);
     assertThat(find("(?<=### )Magpie\\w+", Path.of("../docs/reference/alerts.md")))
         .isEqualTo(alerts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node of any cluster keeps the alert quiet",
+      withExceptions = AssertionError.class)
+  void aDeadClusterIsUnreachableBesideALiveOne(@TempDir Path dir) throws Exception {
+    assertFires(
+        dir,
+        "MagpieUnreachable",
+        """
+        {series: 'up{job="magpie",cluster="main"}', values: 1 0x9},
+        {series: 'up{job="magpie",cluster="staging"}', values: 1x10},
+        {series: 'magpie_node_ready{cluster="main"}', values: 1 stale},
+        {series: 'magpie_node_ready{cluster="staging"}', values: 1x10}
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The rule's list of reasons lacks memory_full",
+      withExceptions = AssertionError.class)
+  void sendersThatLackMemoryAreLockedOut(@TempDir Path dir) throws Exception {
+    assertFires(
+        dir,
+        "MagpieSendersLockedOut",
+        "{series: 'magpie_refusal_reasons_total{reason=\"memory_full\"}', values: 0+30x10}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A token's series begins with its first refusals, so they are no increase",
+      withExceptions = AssertionError.class)
+  void theFirstReusedSequencesOfATokenRaiseTheAlert(@TempDir Path dir) throws Exception {
+    assertFires(
+        dir,
+        "MagpieSequencesReused",
+        """
+        {series: 'magpie_refusal_reasons_total{reason="sequence_reused",token="ingest"}',
+         values: _x7 50x3}
+        """);
+  }
+
+  /** The series have a value for each minute, and the alert must be firing after nine. */
+  private static void assertFires(Path dir, String alert, String series) throws Exception {
+    String test =
+        """
+        rule_files: ['%s']
+        tests:
+          - interval: 1m
+            input_series: [%s]
+            promql_expr_test:
+              - expr: count(ALERTS{alertname="%s",alertstate="firing"})
+                eval_time: 9m
+                exp_samples: [{labels: '{}', value: 1}]
+        """
+            .formatted(
+                Prometheus.SHIPPED.resolve("alerts.yml").toAbsolutePath(),
+                series.replace('\n', ' '),
+                alert);
+    Path file = Files.writeString(dir.resolve("test.yml"), test);
+    Cli.ok(new ProcessBuilder("promtool", "test", "rules", file.toString()));
   }
 
   @Test

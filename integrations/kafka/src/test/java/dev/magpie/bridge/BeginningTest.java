@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where one bridge after another begins to read. The cluster is out of reach throughout. */
 class BeginningTest {
@@ -388,6 +389,33 @@ class BeginningTest {
     assertThat(beginningOf(FIRST, null)).isZero();
     topicId = () -> "first";
     assertThatThrownBy(() -> beginningOf(FIRST, null)).isInstanceOf(RetriableException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only Kafka and a running bridge know what has been read",
+      withExceptions = AssertionError.class)
+  void aNewBridgeDoesNotReadAgainAfterTheOffsetsWereLost() throws Exception {
+    offsets.put(FIRST, Mark.startingAt(7).toCommit(null));
+    long reached = beginningOf(FIRST, null);
+
+    offsets.clear();
+    memory = new TopicMemory();
+
+    assertThat(beginningOf(FIRST, null)).isEqualTo(reached);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Below the first end that Kafka names, only its date tells a record from history",
+      withExceptions = AssertionError.class)
+  void aRecordWithAnOldDateThatCameAfterTheStartIsRead() throws Exception {
+    // The bridge started at offset 100, and Kafka answered at offset 900.
+    memory = new TopicMemory("first", Map.of(FIRST, TimedLog.endAt(900)), 800);
+    beginningOf(FIRST, 100L);
+
+    Beginning noted = requireNonNull(Mark.of(requireNonNull(offsets.get(FIRST))).beginning());
+    assertThat(List.of(dated(500, 99))).noneMatch(noted::passesOver);
   }
 
   @Test

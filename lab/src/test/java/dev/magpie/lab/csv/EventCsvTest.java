@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventCsvTest {
   private final List<String> warnings = new ArrayList<>();
@@ -179,6 +180,44 @@ class EventCsvTest {
     assertThat(read(("1799000000000,s,m,r,7\n" + (time + ",s,m,r,7\n").repeat(2)).getBytes(UTF_8)))
         .hasSize(3);
     assertThat(warnings).singleElement().asString().startsWith("line 2: ").contains("like " + unit);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The row's own event is taken for one that the quotes swallow",
+      withExceptions = IllegalArgumentException.class)
+  void anIgnoredFirstColumnMayHoldALineBreak() throws IOException {
+    String text = "message,time_ms,source,merchant,region,latency_us\n\"a\nb\",-5,s,m,r,7\n";
+    assertThat(read(text.getBytes(UTF_8)))
+        .containsExactly(new Row("s", new Event(-5, "m", "r", 7)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its groups of digits pass for the further columns of a replay",
+      withExceptions = AssertionError.class)
+  void aLatencyWithBareCommasIsNotCutInSilence() throws IOException {
+    assertNotMisreadInSilence(
+        "1799000000000,s,m,r,1,234,567", new Event(1_799_000_000_000L, "m", "r", 1_234_567));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Any such number passes for milliseconds",
+      withExceptions = AssertionError.class)
+  void aDateOfDigitsIsNotTakenForMillisecondsInSilence() throws IOException {
+    assertNotMisreadInSilence("20270108093000,s,m,r,7", new Event(1_799_400_600_000L, "m", "r", 7));
+  }
+
+  private void assertNotMisreadInSilence(String line, Event meant) throws IOException {
+    try {
+      List<Row> rows = read(line.getBytes(UTF_8));
+      if (warnings.isEmpty()) {
+        assertThat(rows).containsExactly(new Row("s", meant));
+      }
+    } catch (IllegalArgumentException refused) {
+      assertThat(refused).hasMessageContaining("line 1");
+    }
   }
 
   @Test

@@ -22,6 +22,22 @@ class SuspensionScenariosTest {
     assertThat(world.clocks.leadsMs()).allMatch(ms -> Math.abs(ms) < 200);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "To voters that all start, fast clocks look like a long outage",
+      withExceptions = AssertionError.class)
+  void votersThatAllStartWithFastClocksPublishNoWindowOfTheFuture() {
+    world.model.allowLead(Scenario.HOUR_MS);
+    world.hosts.forEach(Host::crash);
+    world.clocks.setError(60_000);
+    world.hosts.forEach(world::start);
+
+    world.scheduler.runFor(25_000);
+
+    assertThat(world.model.latest())
+        .isLessThan(world.plan.layout().windowOf(world.scheduler.timeOfDayMs()));
+  }
+
   /** To a node this is the same as a third voter whose clock source has run fast. */
   @Test
   @ExpectedToFail(

@@ -438,6 +438,20 @@ class FormerVotersTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "They have the files of three voters after a power cut, and hear the same",
+      withExceptions = AssertionError.class)
+  void restoredMachinesThatTheClusterDoesNotReachServeNoOlderMetadata() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      startRetiredFoundersAlone(cluster, true);
+
+      if (cluster.servesUnless("v0", "retired")) {
+        cluster.assertNothingLost(FOUNDERS);
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void foundersThatHaveGoneTheirOwnWayDoTheRealVotersNoHarm(boolean fromBackups) throws Exception {
