@@ -8,4 +8,4 @@ Older controllers ignore that setting in a roll if `podManagementPolicy` is `Par
 
 No fix was tried. The chart could demand 1.34, or `/-/safe-to-stop` could refuse while another node has only just started.
 
-It has no test. One needs Kubernetes' API server and controllers, which CI does not run.
+It has no test. One needs Kubernetes' API server and controllers.

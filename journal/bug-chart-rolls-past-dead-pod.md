@@ -8,4 +8,4 @@ With `podManagementPolicy: Parallel`, a roll goes down from the highest pod and 
 
 No fix was tried. The chart could use `OnDelete` with a script that asks `/-/safe-to-stop`, or ask in a hook before each upgrade.
 
-It has no test. One needs Kubernetes' API server and controllers, which CI does not run.
+It has no test. One needs Kubernetes' API server and controllers.

@@ -10,6 +10,6 @@ Status: open. Found by an outside test of 0.4.0, in Chromium.
 
 Smaller faults: the address bar keeps a dead node after a failover, a region's panel can show two values for one p99, "and 5 more" under the ended findings opens nothing, and on a phone a merchant's table lacks p99.9.
 
-The API's answers were right. No fix was tried.
+No fix was tried.
 
 `DashboardModulesIT.aFindingInARangeHasTheFiguresOfAllItsWindows` shows the first, and is expected to fail. The others have no test.
