@@ -25,7 +25,8 @@ Read these first:
 | [suspects](suspects.md) | Who is slow or failing? | Two more counter tables and exact counts by source, by limits that each group's own entries state. |
 | [baseline](baseline.md) | What has changed, and against what? | Averages that freeze during a change, stored in each result's entry. |
 | [rollup](rollup.md) | How is an hour or a day answered? | Keep each window's root, and fold aligned blocks of 8. |
-| [history](history.md) | How is a year answered? | A log of UTC hours and four longer periods, which expires 370 days after the results. |
+| [history](history.md) † | How is a year answered? | A log of UTC hours and four longer periods, which expires 370 days after the results. † An hour can now be stored again. |
+| [history-before-expiry](history-before-expiry.md) | When may a window's summary expire? | Once its hour has been read back from the history, and stored again if it lacked windows. |
 | [queries](queries.md) | How is any filter answered? | Scan the entries where a copy lies, for as long as somebody polls, and pause while a result is due. No index. |
 
 ## Events, keys and retries
@@ -38,13 +39,15 @@ Read these first:
 | [late-events](late-events.md) † | Where does a late event go? | Into the oldest open window, and its receipt says so. † The grace is no longer [given again](watermarks.md) after a takeover. |
 | [closing-rule](closing-rule.md) | How long does a window wait for senders that Magpie held up? | By one rule of five sentences. No deadline of a result cuts it short. |
 | [roll-call-cost](roll-call-cost.md) | Does the roll call flood a large cluster? | Its cost for a node grows with the cluster, but is small at 40 nodes. Not changed. |
-| [watermarks](watermarks.md) † | When does a window close? | When its senders are done, but for 0.1% of its events; and late if Magpie held them up. † [One rule](closing-rule.md) replaced its holds. |
-| [cut-short](cut-short.md) | How does a reader learn that a window closed without its events? | Each seal logs who was still awaited and whether the group was interrupted, and the root judges the share. |
+| [watermarks](watermarks.md) † | When does a window close? | When its senders are done, but for 0.1% of its events; and late if Magpie held them up. † [One rule](closing-rule.md) replaced its holds. † The 0.1% [is gone](bug-large-sender-not-awaited.md). |
+| [cut-short](cut-short.md) † | How does a reader learn that a window closed without its events? | Each seal logs who was still awaited and whether the group was interrupted, and the root judges the share. † One rule has replaced its accounts. |
+| [cut-short-by-one-rule](cut-short-by-one-rule.md) | When is a window marked as cut short? | When its senders owe over 1%. Silence counts as a sender's end only if every node affirms that it was open. |
 | [session-quota](session-quota.md) † | Can one sender fill the table of sessions? | Not under one name: a source may hold a tenth of what is free. † Now [a third, in bytes, and tokens have shares too](session-memory.md). |
 | [session-memory](session-memory.md) | How are sessions bounded and shared? | In bytes of heap. New sessions are refused, and existing ones remember less. |
 | [retries](retries.md) | How is a retry known at any age, and told from other events? | Forgetting leaves a bound behind, and each batch has a digest. |
 | [otlp-retries](otlp-retries.md) | How is a retried trace export known? | By 80 bits of its hash, for six minutes. Overturned: [each span is known by itself](bug-spans-in-other-company.md). |
 | [span-index](span-index.md) | How can a million spans a second each count once? | Their fingerprints stay in the log, and are found by source and time. |
+| [pairing-by-proof](pairing-by-proof.md) | When may a nested span be dropped? | Only if ids and times both say so. Any other counts, with a doubt that the bounds allow for. Overturns the pairing by time. |
 | [trace-index](trace-index.md) | How do spans without a source fit the heap, with their nesting marks? | A busy group keeps one key for each, which leads from its trace to the log. |
 | [otlp-grpc](otlp-grpc.md) | How is OTLP taken over gRPC? | By Netty's HTTP/2 on the same port, translated to the HTTP route. |
 | [spans-that-do-not-count](spans-that-do-not-count.md) | Which spans count, and how is a loss seen? | The outermost server span of a process. A fault stays in its span, and is counted by its reason. |
@@ -60,7 +63,9 @@ Read these first:
 | [choice-of-log](choice-of-log.md) † | BookKeeper or Kafka? | BookKeeper's bookies, with our own writer. † The files below its journal are [now ours too](ledger-files.md). |
 | [ledger-files](ledger-files.md) † | Which store survives full, failing and rotting disks? | Two plain files for each ledger below BookKeeper's journal, and no compaction. † Events now [stay in the journal's files](write-once.md). |
 | [old-disk-storage](old-disk-storage.md) | What if a storage node returns with an old disk? | Believe its "no" only for ledgers made since it started. |
-| [four-copies](four-copies.md) | What if a machine goes back with its memory, or two disks at once? | Four copies with receipts at three, entries chained by their checksums, and reads with proof. |
+| [four-copies](four-copies.md) † | What if a machine goes back with its memory, or two disks at once? | Four copies with receipts at three, entries chained by their checksums, and reads with proof. † Four machines now keep four too. |
+| [resumes-by-deployment](resumes-by-deployment.md) | Which deployments outvote a machine that goes back? | Four machines keep four copies, and five in three zones need all three. |
+| [suspected-storage-losses](suspected-storage-losses.md) | Which suspected losses in storage were real? | Four. The counts of shared files held. |
 | [former-members](former-members.md) | What if the metadata loses a segment whose members are down? | No entry counts in it until the members before it know of it. |
 | [old-disk-voters](old-disk-voters.md) | What if a voter does? | An election needs one more promise while a voter is unproven. |
 | [voter-disks](voter-disks.md) | What does a voter do when a write fails? | It takes no more writes, starts again, and first puts its log on disk anew. |
@@ -139,7 +144,8 @@ Read these first:
 |---|---|---|
 | [forty machines](forty-machines.md) | What breaks first on the way to 150 M events a second? | They held 50 M. Half of each machine went to the network's tunnels. |
 | [packets and bytes](packets-and-bytes.md) | What do those tunnels charge for? | Mostly for packets, and not for bytes as the entry above guessed. Clients now send 8 bytes an event, and credit no longer exceeds the inbox. |
-| [backup](backup.md) | Where do restored windows go? | Into a log of their own, for the time before the cluster's first window. |
+| [backup](backup.md) † | Where do restored windows go? | Into a log of their own, for the time before the cluster's first window. † Runs now compare, and keep no high-water marks. |
+| [backup-by-comparing](backup-by-comparing.md) | How does a backup know what to fetch and what to drop? | By the windows that its files cover, held against what the cluster has. |
 | [complaints about other systems](complaints-about-other-systems.md) | What do their users report? | Nine kinds of fault, each with the tests that rule it out here. |
 | [security](security.md) † | How are six ports secured? | One TLS hook for all of Netty's, and tokens in a file. † Sessions now have [limits for each source and each token](session-memory.md). |
 | [lean-archive](lean-archive.md) | What does the release archive need? | No RocksDB, but all that its pages link to. |
@@ -195,3 +201,4 @@ Read these first:
 | [changes-in-0-3](changes-in-0-3.md) | What changed in 0.3.0 and 0.2.0? | Every change, with its new fields and files. |
 | [earlier-comparisons](earlier-comparisons.md) | How did the summaries compare before 0.4.0? | 68 ns an event, where DataSketches took 98 to 198. |
 | [review-of-0-4](review-of-0-4.md) | Are the last changes of 0.4.0 safe, and its tests as strict? | Reading found no loss. Nine scenarios or checks demand less. |
+| [review-of-replaced-tests-0-5](review-of-replaced-tests-0-5.md) | Are the tests that 0.5 replaced as strict as the old ones? | Most were. It names the others, and what was done about them. |

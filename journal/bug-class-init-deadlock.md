@@ -22,3 +22,5 @@ That method and those constants moved to classes of their own. It costs nothing.
 ## Test
 
 `InitializerCyclesTest` looks for cycles among all of Magpie's static initializers. Without the fix it named these two.
+
+What first showed the bug was run again on real processes, once, and no longer shows it.

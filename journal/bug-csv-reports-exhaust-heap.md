@@ -17,3 +17,5 @@ The format is now a part of the question, so the CSV is made once, within the li
 ## Test
 
 `ReportMemoryTest.readersOfOneCsvShareItsBytes`. It calls a method that the fix added, so it was not seen to fail without it. The case itself takes over a minute of heavy load, and is not in CI.
+
+What first showed the bug was run again on real processes, once, and no longer shows it.

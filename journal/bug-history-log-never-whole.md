@@ -17,3 +17,5 @@ The publisher took the history's log over only when it had something to write. O
 ## Test
 
 `LongRangesTest.aHistoryThatIsNoLongerKeptIsStillTakenOverAndTrimmed`, which failed without the fix.
+
+What first showed the bug was run again on real processes, once, and no longer shows it.

@@ -26,3 +26,5 @@ The first case no longer shows. But a tester who did not write the fix gave the 
 The history's fold may now take 20 MiB on any heap, which is enough for two summaries of a whole entry each. On a heap under 400 MB that exceeds its share, so a node whose other shares are all full at that moment could run out of memory. That was not tried.
 
 An hour that is still too large for the publisher also keeps later hours from being stored, until a node with a larger heap publishes.
+
+That tester's case was run again once, and no longer shows.

@@ -17,3 +17,5 @@ Before the table is built, the names' encoded sizes are added up. A report may t
 ## Test
 
 `ReportMemoryTest.namesThatGrowSixfoldAreRefusedWithTheNumberThatFits`. Without the check, the report is built.
+
+What first showed the bug was run again on real processes, once, and no longer shows it.

@@ -19,3 +19,5 @@ They parse microseconds, exactly. It costs nothing.
 ## Test
 
 `LatencyOptionsTest`, which failed without the fix.
+
+What first showed the bug was run again on real processes, once, and no longer shows it.

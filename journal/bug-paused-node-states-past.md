@@ -22,3 +22,5 @@ That costs availability for one poll after a pause of over a second, or for as l
 ## Test
 
 `HttpTest.aNodeThatMayBeBehindStatesItsTimeToNobody` and `BinaryTest.aNodeThatMayBeBehindGreetsNobodyButStillGivesReceipts`. Both failed without the fix.
+
+What first showed the bug was run again on real processes, once, and no longer shows it.

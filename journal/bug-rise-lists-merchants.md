@@ -23,3 +23,5 @@ Dropping a merchant raises the bound on the others to its share, as in Space-Sav
 The first case no longer shows. But a tester who did not write the fix found a second cause, with only 100 merchants: one that 400 early requests had missed by luck was listed as "usual 0, now 1,000".
 Only the new window was held to a chance of e^-20, and the baseline to e^-3. A surge now also needs the baseline's own count to be too low for the present share, by e^-20.
 `aMerchantThatAQuietStartMissedByLuckHasNotSurged` failed without that.
+
+That tester's case was run again once, and no longer shows.

@@ -18,3 +18,5 @@ A part can now hold up to 1,216 sources of each kind in place of 32, but only if
 ## Test
 
 `BaselineTest.smallSourcesWithHigherRatesDoNotCrowdOutOneThatProvablyFails`, which failed without the fix.
+
+What first showed the bug was run again on real processes, once, and no longer shows it.
