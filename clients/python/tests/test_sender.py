@@ -1,0 +1,33 @@
+"""What the sender tells a node, which the test plays."""
+
+import unittest
+from unittest import mock
+
+from magpie_client import Client, _sender, _wire
+
+
+class SenderTest(unittest.TestCase):
+    def settled_below_after_a_split(self):
+        """Of each frame: a batch that gets 413, and its two halves."""
+        link = mock.Mock()
+        link.clock.offset_ms, link.greeting.window_ms = 0, 10_000
+        with mock.patch.object(_sender.Sender, "_wake"), mock.patch.object(_wire, "encode_batch", wraps=_wire.encode_batch) as encode:
+            client = Client("api-17", "http://127.0.0.1:1")
+            client.record("acct", "eu", 1)
+            client.record("acct", "eu", 2)
+            sender = client._sender()
+            sender.send_now()
+            sender._send(link)
+            sender._take(_wire.Answer(0, 413, "", "too large", "", [], 0, 0), link.clock)
+            sender._send(link)
+            with self.assertLogs("magpie_client"):
+                client.close(0)
+        return [call.args[3] for call in encode.call_args_list[:3]]
+
+    def test_a_batch_that_is_too_large_goes_again_in_halves(self):
+        self.assertEqual(len(self.settled_below_after_a_split()), 3)
+
+    # journal/bug-split-batch-settled-early.md
+    @unittest.expectedFailure
+    def test_it_is_not_called_settled_before_they_are_saved(self):
+        self.assertEqual(self.settled_below_after_a_split(), [0, 0, 0])
