@@ -444,6 +444,8 @@ class FailoverScenariosTest {
   @RepeatedTest(SEEDS)
   void theFailureOfTheVotersLeaderNeedsNoTakeover() {
     Simulation world = cluster(5, 1000);
+    // As clients do. A window rightly waits for lost batches, so slower retries could take longer.
+    world.sources.forEach(source -> source.retryWithin(200));
     Host leader = world.hosts.get(seed % 3);
     world.metadata.leader = leader;
     assertCompleteFor(world, 5000, 1500);

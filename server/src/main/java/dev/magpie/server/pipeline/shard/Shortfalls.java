@@ -200,6 +200,10 @@ final class Shortfalls {
             isNews ? doubtMs + Roster.BACK_OFF_MS : 0,
             heldMs >= layout.endOf(oldestOpen) ? layout.startOf(below) : 0);
     roster.doubt(source -> Math.max(forAllMs, backOffEndOf(source, turnedAwayMs)));
+    // A node that lately had to hold batches may still have one, though later ones have passed it.
+    if (rollCall.findings().troubleMs() >= layout.endOf(oldestOpen) - Interruptions.ORDINARY_MS) {
+      roster.doubtSteady(layout.startOf(below));
+    }
   }
 
   /** For the open windows below this one. Each group adds its own part of a source's events. */

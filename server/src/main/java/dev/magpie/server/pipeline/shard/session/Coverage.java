@@ -134,9 +134,11 @@ final class Coverage {
   double owedTo(long window, long oldestOpen, long nowMs, Layout layout) {
     double tail = 0;
     if (nowMs - coveredMs > lagMs) {
-      // A batch's last event comes a usual skip before it is sent.
+      // A batch's last event comes about one gap before it is sent.
       long sentMs =
-          heardMs - coveredMs <= usualSkipMs(layout) ? Math.max(heardMs, coveredMs) : coveredMs;
+          coveredMs
+              + (long)
+                  Math.min(Math.max(0.0, (double) heardMs - coveredMs), 1 / eventsPerMs(layout));
       tail = eventsPerMs(layout) * layout.windowMs() * shareAfter(sentMs, window, layout);
     }
     return Math.max(tail + inHoles(window, layout), belowLeast(window - oldestOpen));
@@ -168,6 +170,11 @@ final class Coverage {
     double lack = least - (index < counts.length ? (double) counts[(int) index] : 0);
     boolean shared = overlapMs > heardMs - RATE_MS;
     return lack > (shared ? 0 : 3 * Math.sqrt((double) least)) ? lack : 0;
+  }
+
+  /** Whether it has been sending for over a window. */
+  boolean isSteady() {
+    return lastCount > 0;
   }
 
   /** Whether it has no backlog, and the window lacks at most what its next batch will bring. */

@@ -141,6 +141,15 @@ public final class Roster {
     }
   }
 
+  /** For a sign so common that it must not mark the last window of every short job. */
+  public void doubtSteady(long untilMs) {
+    for (Entry entry : entries.values()) {
+      if (entry.coverage.isSteady()) {
+        entry.doubtedUntilMs = Math.max(entry.doubtedUntilMs, untilMs);
+      }
+    }
+  }
+
   /** These sources last repeated a batch then. A back-off at most doubles the silence so far. */
   public void doubtRepeating(Map<String, Long> repeatedMs) {
     for (Entry entry : entries.values()) {
