@@ -49,6 +49,20 @@ So one member on another machine gets each entry first. The writer's own member 
 | The voters have no quorum meanwhile | Those logs wait for it. |
 | One of five machines' zones is lost | The other three must all answer, as for the voters. |
 
+The longest that one of three light senders waited for a receipt, in seconds. Five real nodes in three zones shared four cores, in one run for each rule. The senders leave a silent node only after 2 s, which hides any difference in a single pause.
+
+| Fault | Two of three | All three |
+|---|---|---|
+| None, with 0.1 s between batches | 0.16 | 0.17 |
+| One node is paused, four times | 2.2 | 2.2 |
+| It wakes | 0.8 to 1.1 | 1.0 to 2.2 |
+| One node is killed, twice | 1.8, 0.2 | 1.7, 0.5 |
+| A zone of two is paused | 3.0 | 4.3 |
+| A zone of two is killed | 0.3 | 1.6 |
+| All crash | 10.0 | 10.3 |
+
+The torture, given three zones by a change to its harness, passed 22 faults at 3,000 events a second. Its slowest receipt was 4.1 s with one node or link at fault, and 34 s after a crash of all, beside other tests on the same cores. The cost at full load was not measured.
+
 `copies = 3` keeps the old rule. So do three zones of which one has all but two machines, since its loss would leave no three members.
 
 A takeover still writes an entry that it has found back to two members only, and a retry can then get its receipt. Two bad disks can lose that entry before repair has made the third copy. The manifest then has its place, so the loss is reported.
@@ -78,8 +92,8 @@ Then memory and folder were put back, and for 8 s only that port was open, with 
 | Deployment | 0.4.0 | Now |
 |---|---|---|
 | Three machines | 224 of 2,236 events lost | 0 of 1,868 |
-| Four machines | 192 of 3,400 | 0 of 2,064 |
-| Five in three zones | 64 of 3,088 | 0 of 1,552 |
+| Four machines | 192 of 3,400 | 0 of 3,516 |
+| Five in three zones | 64 of 3,088 | 0 of 2,628 |
 
 0.4.0 lost nothing in our first run on four machines, with three senders for eight groups, nor in the first two in three zones. We went to 16 senders, and in three zones also paused the node, since its repair had probably fetched what it missed.
 
