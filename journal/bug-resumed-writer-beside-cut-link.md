@@ -35,3 +35,12 @@ In `ResumedWriterTest`: `itAcknowledgesNothingThroughAMemberWhoseLinkWasCut`, `t
 The run with CRIU then kept all 1,868 events.
 
 `oneOfThreeMembersKeepsItFromConfirmingItsOldEnd` had expected a confirmation from two members without the metadata. Its writer now has the metadata, and its member leaves no marks, so it still shows what it did.
+
+## Review
+
+A tester who wrote none of this broke it on three real nodes. One disk fell below its reserve, and a snapshot of 20 s was resumed in 0.3 s: 540 of 6,204 events were lost, and 36 doubled.
+We had taken probes as proof that a member misses nothing. But a writer withholds entries from a member that is full or too far behind, and goes on probing it.
+
+The writer now sends such a member an announcement at each tick in which more has become durable, with a rising count. That is the message of a roll-over, which needs no disk and which 0.4.0 knows.
+A resumed writer counts too few, and is fenced. The live one can still feed that member when another fails. It costs up to twenty small requests a second for each log and such member.
+`ResumedWriterTest.aFullMemberThatWasLeftOutRefusesOnlyAWriterThatHasForgottenThat` failed before, and the tester's script then kept all 6,108 events.

@@ -24,4 +24,4 @@ Nothing is saved while either node is down. As before, the cluster cannot grow.
 
 ## Test
 
-`TwoNodesIT` erases each node's copies in turn after a crash of both, and audits the receipts.
+`TwoNodesIT` erases each node's copies in turn after a crash of both, and audits the receipts. With one copy, the cluster does not become ready again.

@@ -82,7 +82,7 @@ The proof leaves out a second member whose clock runs. That is [a bug of its own
 | Four machines | They have three voters, so a resume can still [lose metadata](bug-reverted-machine-stays-proven.md). | Storage cannot. |
 | Four copies | Two bad disks, and a fourth member that is silent for five seconds. | See [that entry](bug-two-bad-disks.md#the-silence). |
 
-Nobody but their author has yet tried to break these arguments.
+A tester found [one further case](bug-resumed-writer-beside-cut-link.md#review), which is fixed. Nobody but their author has yet checked the proofs.
 
 ## On real processes
 

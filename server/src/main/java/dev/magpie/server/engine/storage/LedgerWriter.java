@@ -115,7 +115,9 @@ final class LedgerWriter {
   private LedgerEntry last;
   private int durableChecksum;
   private long durable;
+  // Rises with each announcement. Members refuse appends that count less than they have heard.
   private int rollOvers;
+  private long durableAtLastNotice;
   private boolean fenced;
   private boolean alwaysSpent;
 
@@ -203,7 +205,8 @@ final class LedgerWriter {
    * it {@link #outvotesAResume}.
    */
   CompletableFuture<Void> announceRollOver() {
-    rollOvers++;
+    // A resumed writer may have had one notice due, which must not make up for this.
+    rollOvers += 2;
     List<CompletableFuture<Added>> answers =
         copies.stream()
             .filter(copy -> copy.health.isUp())
@@ -223,6 +226,22 @@ final class LedgerWriter {
           });
     }
     return noted;
+  }
+
+  /**
+   * Tells the members that are up, but are not being fed, that the log has gone on without them. So
+   * they refuse this writer if it forgets that. It cannot count up to them again, since each step
+   * needs another entry to have become durable.
+   */
+  void announceWithheldEntries() {
+    Predicate<Copy> isLeftOut = copy -> copy.health.isUp() && !isFed(copy);
+    if (!outvotesAResume() && durable > durableAtLastNotice && count(isLeftOut) > 0) {
+      durableAtLastNotice = durable;
+      rollOvers++;
+      copies.stream()
+          .filter(isLeftOut)
+          .forEach(copy -> send(copy, LedgerEntry.announcement(ledger)));
+    }
   }
 
   private CompletableFuture<Added> send(Copy copy, LedgerEntry entry) {

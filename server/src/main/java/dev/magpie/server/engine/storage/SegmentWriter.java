@@ -332,6 +332,9 @@ final class SegmentWriter implements LogWriter {
   void tick() {
     LedgerWriter ledger = current.ledger();
     ledger.tick();
+    if (shared.fleet().takesAnnouncements()) {
+      ledger.announceWithheldEntries();
+    }
     awaitsTrial = ledger.awaitsTrial();
     if (trialWanted) {
       trialWanted = false;

@@ -108,6 +108,24 @@ class ResumedWriterTest extends OldMetadataFixture {
     assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("waiting for");
   }
 
+  /** The resumed writer's append is sent by hand. Member c hears the writer's probes throughout. */
+  @Test
+  void aFullMemberThatWasLeftOutRefusesOnlyAWriterThatHasForgottenThat() throws Exception {
+    cluster.stop("c");
+    cluster.node("c").maxStoredBytes = 1 << 20;
+    cluster.start("c");
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    while (!client.store.health().of("c").isFull()) {
+      written.append(writer, 16);
+    }
+    written.append(writer, 10);
+
+    await(() -> sendMarker(client.store, writer.mark().segment(), "c") == Added.FENCED);
+    cluster.stop("b");
+    written.append(writer, 10);
+  }
+
   @Test
   void aWriterThatHasForgottenNothingGoesOnThroughSuchAMemberInANewSegment() throws Exception {
     Client client = cluster.client();
