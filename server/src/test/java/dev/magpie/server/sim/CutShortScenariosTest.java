@@ -379,4 +379,20 @@ class CutShortScenariosTest {
         .extracting(WindowResult.Sources::behindNames)
         .containsOnly(List.of("fleet-4"));
   }
+
+  /** One of 1 in 70 stays behind. One of 1 in 150 catches up, and then dies. */
+  @ParameterizedTest
+  @ValueSource(ints = {70, 150})
+  void anOutageDoesNotChangeThatShare(int oneIn) {
+    IntStream.range(0, 4).forEach(i -> fleet.add(8, true));
+    Fleet.Sender small = fleet.add(2L * oneIn, true);
+    world.scheduler.runFor(3 * WINDOW_MS);
+    runUntilWindowEnd(-1000);
+    world.scheduler.after(2000, () -> world.hosts.forEach(host -> host.paused.lastFor(12_000)));
+    world.scheduler.after(oneIn < 100 ? 2000 : 17_000, () -> small.dead = true);
+
+    assertThat(results(3 * WINDOW_MS + 6000))
+        .extracting(WindowResult::cutShort)
+        .containsExactly(false, oneIn < 100, oneIn < 100, oneIn < 100);
+  }
 }

@@ -70,7 +70,9 @@ class ShortWindowScenariosTest {
 
   static LongStream seeds() {
     long first = Long.getLong("seed", 0);
-    return LongStream.range(first, first + Long.getLong("seeds", 40));
+    // Each of these once showed a short window that was not marked.
+    LongStream finds = LongStream.of(7085, 7163);
+    return LongStream.concat(LongStream.range(first, first + Long.getLong("seeds", 40)), finds);
   }
 
   @ParameterizedTest
