@@ -54,3 +54,8 @@ None of these was traced: `Watermark.afterACrashOfAll...` (1 of 3 salts; it pass
 At d37d96af, `OverloadScenariosTest.onFullProcessorsADeadOwnerIsStillReplacedWithinSeconds` failed with its first seed. The takeover took its usual 2.1 s, and the next results were on time.
 But the window that ended 1.5 s after the takeover then came after 3,121 ms, where 3,000 are allowed. No log moved meanwhile. It is not traced.
 The next change shifted the random numbers, and the unchanged test passes again, so the cause is probably still there.
+
+`FailoverScenariosTest.theFailureOfTheVotersLeaderNeedsNoTakeover` had a result after 1,967 ms, where 1,500 are allowed. A trace showed a punctual sender that still lacked batches after the node had died.
+One came 1,396 ms after the window's end while another was missing, so the window waited 500 ms more, as it must for events that a fault held up. The test's senders retried after up to 2 s, which no limit of 1.5 s can allow for.
+The code of 0.4.0 missed the limit too, in 2 of 80 runs. The senders now retry within 200 ms and stay with their node, as clients do. The limit and the fault are unchanged, and 100 of 100 runs passed.
+This changes the workload, and nobody but its author has checked it yet.

@@ -18,7 +18,17 @@ Each account had been added for one find. No test held the mark against the trut
 It also picks one of nine faults or none, its length and its moment. `CutShortJudge` fails a window that lacks over 2% and is not marked. It also fails one that lacks under 0.25% and is marked,
 unless the test's own fault was going on and the senders have no watermarks, or the disks were full.
 
-FIGURES
+| Code | Seeds | Failed | Short and marked | Whole | Whole, and marked during the fault |
+|---|---|---|--:|--:|--:|
+| 0.4.0 | 0 to 39 | 8, each with an unmarked short window. Three more broke the stricter check of early seals. | | | |
+| The rule at first | 7000 to 7199 | 2, each with one unmarked short window | 299 | 1,756 | 16 |
+| With those two mended | the same | none | 301 | 1,785 | 17 |
+| The same code | 8000 to 8200, and those two three times | 4, with five false marks and no unmarked short window | 310 | 1,994 | 24 |
+
+The windows are those of the runs that passed. [The five false marks](bug-marks-outlast-fault.md) are still open.
+
+On real nodes, the eleven scripts of the testers' finds about closing and marks were run, and none showed its bug at its last run. One needed a fix in the clients, and one was undecided on crowded cores at first.
+The shares of missed and false marks were not measured on real nodes, and the torture does not judge the mark yet.
 
 ## The rule
 
@@ -59,6 +69,8 @@ These were decided by reasoning. The other option was not built.
 - **The time since a batch's last event counted as uncovered.** That is half an event for each sender, and marked small windows.
 - **A missing batch was dated by the latest batch that had overtaken any.** Retries after a long back-off then kept marking whole windows. Only a batch that opens a gap dates it.
 - **The lag rose by an eighth of each excess.** Two stalls in a row then taught it 0.7 s, and the judge found a window that lacked 3.3%. It now rises by an eighth of itself.
+- **A batch covered the time until it arrived,** if that was within a usual skip. One that a cut link had slowed then hid a lack of 2.5%. It now covers one mean gap more than its events.
+- **A node's held batches counted only if it held some at the window's end.** After an isolation of half a second, a window lacked 8.9%, and the last hold was 0.8 s before its end. The last 3 s now count, for senders that have been steady.
 - **Waiting a second for a paused node** made a result take 1.2 s where a scenario allows one.
 - **A timer of the roll call's own** found pauses, though the cluster's clock already does. With the random numbers that it brought, `FailoverScenariosTest.aPauseOfAllMachinesMovesNoLog` took 4.3 s of its 4.0, in 1 run of 32.
   A trace showed the unchanged closing rule. The pause of 2.6 s had begun just before a window's end, and a group without senders waited half as long again. That can return with any change of the random numbers.
@@ -67,6 +79,7 @@ These were decided by reasoning. The other option was not built.
 
 - **More code, where less was the aim.** About 540 lines went and 1,060 came, with comments. Most of the new ones are the estimate and its checkpoint.
 - Each source without watermarks is charged 1 KB, up to 8% of the sessions' budget, and adds about 40 bytes and its name to a checkpoint.
+- A live session takes 143 bytes in place of 125, to count its redated events and to date a missing batch. So a group follows about 13,000 where it followed 15,000. Beyond that it waits for the grace.
 - Groups call the roll once in each window if they have senders without watermarks, as before, and now also for any session that is 200 ms late.
 - Until an upgrade is finalized, checkpoints lack the roster. A new owner then has what it replayed, the live sessions, and what the last seal owed. A node of 0.4.0 affirms nothing, so all are in doubt while one runs.
 - The CPU cost was not measured.

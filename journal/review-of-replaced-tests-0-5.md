@@ -53,3 +53,11 @@ The other changes follow new signatures, move helpers, add cases or print more a
 | Both | They say which deployment can lose what, and drop several limits. | No. Three delays "by design" are bugs again, with tests that are expected to fail. |
 
 Two smaller retreats lie on other pages. A sender of under 1% no longer marks a window after an interruption. Without a quorum, a request for windows before the cluster's first gets 503.
+
+## Added by the author of the rule for `cut_short`
+
+The reviewer has not seen these.
+
+- The two deleted tests of `InterruptionsTest` have a successor, `CutShortScenariosTest.anOutageDoesNotChangeThatShare`. A sender of 1 in 70 that stays behind marks just the windows that it owes. One of 1 in 150 that catches up and dies marks none.
+- The fall to 13,000 live sessions is [recorded as a cost](cut-short-by-one-rule.md#cost).
+- The senders of `FailoverScenariosTest.theFailureOfTheVotersLeaderNeedsNoTakeover` [now retry sooner](bug-scenarios-depend-on-their-seed.md#seen-since).
