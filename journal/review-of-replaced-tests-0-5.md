@@ -6,15 +6,15 @@ A test is never eased. Only one that is itself wrong is replaced, by one as stri
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
-| `NestingMarksTest.threeNestedSpansCountOnce` | Only for the two orders in which the middle span comes last. | No. It allows a second, doubtful event also where the ids connect on arrival. With flags, only the order from the top down must still be exact. It should demand one event in all four such orders. |
-| `NestingMarksTest.twoNestedSpansCountOnceWithoutTheSpansBetweenThem` | Only where the span between comes after both. | No. Just one of the other orders must still be exact. All should be. |
+| `NestingMarksTest.threeNestedSpansCountOnce` | Only for the two orders in which the middle span comes last. | No. It allows a second, doubtful event also where the ids connect on arrival. With flags, only the order from the top down must still be exact. It should demand one event in all four such orders. **It now does,** and one sure and one doubtful event in the other two. |
+| `NestingMarksTest.twoNestedSpansCountOnceWithoutTheSpansBetweenThem` | Only where the span between comes after both. | No. Just one of the other orders must still be exact. All should be. **They now are,** and the rest must give one sure and one doubtful event. |
 | `InterruptionsTest.aSenderThatFellBehindAfterCatchingUpIsNotBlamedOnTheInterruption` | No. Only the method that it called is gone. | It has no successor. A scenario should let a sender of under 1% catch up after an outage and then stop, and forbid any mark. |
 
 ## Narrower, for a reason
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
-| The seven tests in `NestingMarksTest` of pairs by time alone, or across a step of the clock | Yes. They demanded that a span be dropped without proof. | They demand one event without doubt. They would also pass if the second were dropped, so they should demand that it counts. `RequestTreesTest` looks for such losses. |
+| The seven tests in `NestingMarksTest` of pairs by time alone, or across a step of the clock | Yes. They demanded that a span be dropped without proof. | They demand one event without doubt. They would also pass if the second were dropped, so they should demand that it counts. `RequestTreesTest` looks for such losses. **They now demand that it counts, in doubt,** or one event where the times still agree. |
 | `InterruptionsTest.aSenderOfAnySizeThatHasNotCaughtUpMarksOnlyTheWindowsThatItOwes` | It held a row of the old reference. The chosen rule marks only a lack of over 1%, which was already the stated limit. | The new judge is stricter for large senders. A sender near 1% that stays behind after an outage needs a scenario. |
 | `DatabaseTest.anEarlierWriteThatLacksASectorIsDamage` | Yes. A plain power cut can leave those files, and must not count as a bad disk. | It is stricter for writes that are known to be committed. Damage to later ones now passes for a torn write, which a single voter does not notice. That cost is recorded. |
 | The recorded shapes and messages of format 9 | No. They were recorded again for format 10, as the contributors' guide says. | For format 10, yes. Format 9 is still spoken, and `RollingUpgradeIT` now guards it with the real 0.4.0. That release's `restore.is-ruled-out` is no longer answered. |

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import java.util.ArrayList;
@@ -64,8 +65,7 @@ class NestingMarksTest {
     String outer = server(1, CALLER, 0, 100);
     String inner = server(3, 2, 2, 40);
 
-    assertOneIsSureInAnyOrder(outer, span(INTERNAL, 2, 1, 1, 99), inner, inner + "," + outer);
-    assertThat(send(inner, span(INTERNAL, 2, 1, 1, 99), outer)).hasSize(1);
+    assertDoubtUnlessJoined(outer, inner, span(INTERNAL, 2, 1, 1, 99), inner + "," + outer);
   }
 
   @ParameterizedTest
@@ -73,8 +73,8 @@ class NestingMarksTest {
   void timesAloneLeaveThemInDoubtAtAnyTimeOfDay(long startMs) {
     String outer = server(1, CALLER, startMs, startMs + 100);
 
-    assertOneIsSureInAnyOrder(outer, server(3, 2, startMs + 2, startMs + 40));
-    assertOneIsSureInAnyOrder(outer, server(3, 2, startMs + 2, startMs + 60));
+    assertDoubtUnlessJoined(outer, server(3, 2, startMs + 2, startMs + 40));
+    assertDoubtUnlessJoined(outer, server(3, 2, startMs + 2, startMs + 60));
     assertCountsInAnyOrder(2, outer, server(3, 2, startMs + 150, startMs + 160));
   }
 
@@ -111,10 +111,7 @@ class NestingMarksTest {
 
   @Test
   void threeNestedSpansCountOnce() {
-    assertOneIsSureInAnyOrder(server(1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 2, 2, 98));
-    assertThat(send(server(1, CALLER, 0, 100), server(2, 1, 1, 99), server(3, 2, 2, 98)))
-        .hasSize(1);
-    groups = new SpanGroups(NOW_MS, 20 << 20);
+    assertDoubtUnlessJoined(server(1, CALLER, 0, 100), server(3, 2, 2, 98), server(2, 1, 1, 99));
     statesFlags = false;
     assertThat(send(server(3, 2, 2, 98), server(2, 1, 1, 99), server(1, CALLER, 0, 100)))
         .hasSize(1);
@@ -198,7 +195,8 @@ class NestingMarksTest {
 
   @Test
   void nestedSpansAreInDoubtIfTheClockWasSetBackBetweenTheirStarts() {
-    assertThat(sureOf(server(2, 1, -60_000, -59_990), server(1, CALLER, 0, 100))).hasSize(1);
+    assertThat(doubtsOf(server(2, 1, -60_000, -59_990), server(1, CALLER, 0, 100)))
+        .containsExactly(false, true);
   }
 
   /** The later export has a run of its own, and no time in the log shows the step. */
@@ -212,7 +210,10 @@ class NestingMarksTest {
         groups = new SpanGroups(NOW_MS, 20 << 20, OWN_RUNS);
         assertThat(sureOf(order.get(0), unrelated(stepMs + 12))).hasSize(2);
         groups.passMinutes(1);
-        assertThat(sureOf(order.get(1))).as("%s", order).isEmpty();
+        // After the smallest step back, their times still agree.
+        assertThat(doubtsOf(order.get(1)))
+            .as("%s", order)
+            .isEqualTo(stepMs == -20 ? List.of() : List.of(true));
       }
     }
   }
@@ -234,7 +235,7 @@ class NestingMarksTest {
           assertThat(sureOf(order.get(0) + "," + manyUnrelated(earlierMs))).hasSize(MANY + 1);
           assertThat(sureOf(manyUnrelated(earlierMs))).hasSize(MANY);
           groups.passMinutes(1);
-          assertThat(sureOf(order.get(1))).as("%s", order).isEmpty();
+          assertThat(doubtsOf(order.get(1))).as("%s", order).containsExactly(true);
         }
       }
     }
@@ -246,7 +247,7 @@ class NestingMarksTest {
     send(server(2, 1, -9000, -8990), unrelated(-8000));
     groups.passMinutes(5);
 
-    assertThat(sureOf(server(1, CALLER, 0, 100))).isEmpty();
+    assertThat(doubtsOf(server(1, CALLER, 0, 100))).containsExactly(true);
   }
 
   @ParameterizedTest
@@ -262,7 +263,7 @@ class NestingMarksTest {
 
   @Test
   void anInnerSpanFindsItsRootThoughTheClockWasSetForwardBetweenTheirStarts() {
-    assertOneIsSureInAnyOrder(server(1, CALLER, 0, 100), server(2, 1, 60_000, 60_010));
+    assertDoubtUnlessJoined(server(1, CALLER, 0, 100), server(2, 1, 60_000, 60_010));
   }
 
   @ParameterizedTest
@@ -276,11 +277,11 @@ class NestingMarksTest {
       groups = new SpanGroups(NOW_MS, NO_SPARE_BYTES, OWN_RUNS);
       String inner = server(2, 1, 1 - stepMs, 9 - stepMs);
       assertThat(send(before, inner, unrelated(12 - stepMs))).hasSize(3);
-      assertThat(sureOf(outer)).isEmpty();
+      assertThat(doubtsOf(outer)).containsExactly(true);
 
       groups = new SpanGroups(NOW_MS, NO_SPARE_BYTES, OWN_RUNS);
       assertThat(send(before, outer, unrelated(stepMs + 1))).hasSize(3);
-      assertThat(sureOf(server(2, 1, stepMs + 2, stepMs + 9))).isEmpty();
+      assertThat(doubtsOf(server(2, 1, stepMs + 2, stepMs + 9))).containsExactly(true);
     }
   }
 
@@ -397,13 +398,30 @@ class NestingMarksTest {
     assertThat(send(inner.toArray(String[]::new))).isEmpty();
   }
 
-  /** Any further span that counts is in doubt. Each export is then sent again. */
-  private void assertOneIsSureInAnyOrder(String... exports) {
-    for (List<String> order : Collections2.permutations(List.of(exports))) {
-      assertThat(sureOf(order.toArray(String[]::new))).as("%s", order).hasSize(1);
-      assertThat(send(exports)).isEmpty();
+  /**
+   * In any order, one event counts if the span between the two, which is the first of the others,
+   * has come before the second of them. Otherwise that one counts too, in doubt. No retry counts.
+   */
+  private void assertDoubtUnlessJoined(String outer, String inner, String... others) {
+    List<String> exports = Lists.asList(outer, inner, others);
+    for (List<String> order : Collections2.permutations(exports)) {
+      String all = String.join(",", order);
+      boolean joined =
+          others.length > 0
+              && all.indexOf(others[0]) < Math.max(all.indexOf(outer), all.indexOf(inner));
+      assertThat(doubtsOf(order.toArray(String[]::new)))
+          .as("%s", order)
+          .containsExactlyInAnyOrderElementsOf(joined ? List.of(false) : List.of(false, true));
+      assertThat(send(exports.toArray(String[]::new))).isEmpty();
       groups = new SpanGroups(NOW_MS, 20 << 20);
     }
+  }
+
+  /** For each span that counts, whether it is doubtful. */
+  private List<Boolean> doubtsOf(String... exports) {
+    int before = groups.saved.size();
+    send(exports);
+    return groups.saved.stream().skip(before).map(SpanGroups.Saved::doubtful).toList();
   }
 
   private List<SpanGroups.Saved> sureOf(String... exports) {
