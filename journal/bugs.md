@@ -1,11 +1,47 @@
-# The bugs of version 0.3
+# The bugs of versions 0.3 and 0.4
 
-Most were found by checks from outside of commit d1b29dd. Each file tells how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it.
+Most were found by checks from outside of the commits d1b29dd and 8b2b0f91. Each file tells how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it.
 Its section "Review", if it has one, tells what someone who did not write the fix did to break it. [Earlier bugs](bugs-found.md) share one file.
 What is still broken is listed in [the README](../README.md#known-issues) if it can lose data or give a wrong answer, and otherwise in [the known issues](../docs/guide/known-issues.md).
 
 ## Open
 
+- [A new cluster keeps three copies until enough of its machines have joined](bug-absent-founder-three-copies.md)
+- [No critical alert fires for a dead cluster beside a live one](bug-alert-misses-dead-cluster.md)
+- [`MagpieSequencesReused` misses a token's first refusals](bug-alert-misses-first-refusals.md)
+- [`MagpieSendersLockedOut` never fires for `memory_full`](bug-alert-misses-memory-full.md)
+- [The bridge counts records again once its offsets are gone](bug-bridge-lost-offsets-count-again.md)
+- [`--since now` skips oddly dated records that come while the bridge starts](bug-bridge-since-now-gap.md)
+- [Before Kubernetes 1.34, the chart's pods roll without a pause](bug-chart-no-pause.md)
+- [A rolling restart in Kubernetes stops a second pod while one is dead](bug-chart-rolls-past-dead-pod.md)
+- [A line break in an ignored first column gets a CSV file refused](bug-csv-first-column-refused.md)
+- [Some numbers in a CSV file are misread without a warning](bug-csv-numbers-misread.md)
+- [Three voters wait for a cut link after the third has restarted](bug-cut-link-after-restart.md)
+- [The dashboard denies findings that it has not read](bug-dashboard-denies-old-findings.md)
+- [The dashboard gives findings false figures and times](bug-dashboard-false-figures.md)
+- [Short-lived workers use up their source's sessions](bug-departed-workers-lock-out-source.md)
+- [Voters that start with fast clocks publish windows of the future](bug-fast-clocks-at-a-start.md)
+- [Senders that hang up together can stop a small node](bug-hang-ups-stop-small-node.md)
+- [A node whose disk hangs counts as whole](bug-hung-disk-looks-whole.md)
+- [A leader whose disk hangs shuts out a returning voter](bug-hung-leader-shuts-out-follower.md)
+- [An inner span's latency and status stand for its request](bug-inner-span-stands.md)
+- [New spans and batches are refused if they look like forgotten retries](bug-late-new-data-refused.md)
+- [`load --csv` misdates the first events of a large unsorted file](bug-load-unsorted-misdates.md)
+- [After a stop of over six hours, a region that stays away is not listed as silent](bug-long-stop-forgets-silent-region.md)
+- [A whole window can be marked after a fault is over](bug-marks-outlast-fault.md)
+- [A restarted node reports short segments until it has read its whole store](bug-restart-rereads-slowly.md)
+- [A batch can get 400 although another try of it is saved](bug-retired-region-refuses-saved-batch.md)
+- [`/-/safe-to-stop` overlooks a voter that has never joined](bug-safe-despite-absent-voter.md)
+- [A saved batch can get 413 when it is retried in columns](bug-saved-retry-gets-413.md)
+- [A slow link can stop a small node](bug-slow-link-stops-small-node.md)
+- [A slow source was no suspect in windows that were cut short](bug-slow-source-no-suspect.md)
+- [A client calls a batch settled before its parts are saved](bug-split-batch-settled-early.md)
+- [Python and Node date events too early after some suspends](bug-stopped-clock-dates-events-early.md)
+- [Two bad disks can lose metadata, even among five voters](bug-two-bad-voter-disks.md)
+- [A voter whose quorum port is blocked keeps winning elections](bug-unreachable-leader-wins-again.md)
+- [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
+- [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
+- [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
 - [A voter that was down does not learn that another has moved](bug-absent-voter-misses-move.md)
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
@@ -16,7 +52,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
 - [After an outage of days, results take minutes to catch up](bug-long-outage-slow-catch-up.md)
 - [A voter that is lost just after a pause of the others stops the metadata](bug-loss-before-election.md)
-- [A node that was cut off denies restored windows](bug-cut-off-node-denies-restore.md)
 - [Without a quorum of voters, a range that includes a lost window gets 503](bug-lost-range-needs-quorum.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
 - [A valid event is refused if a field that should be ignored exceeds the JSON parser's limits](bug-parser-limits-in-ignored-fields.md)
@@ -24,10 +59,13 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [New ports for all voters cannot be rolled out](bug-port-change-strands-voter.md)
 - [A retry just before a takeover does not end a session's silence](bug-retrying-session-counts-as-silent.md)
 - [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
-- [A rollup of 4,096 regions is refused, although 20,000 are allowed](bug-wide-rollup-refused.md)
 
 ## Partly fixed
 
+- [A first voter with an old disk served alone beside the grown cluster](bug-first-voter-serves-past.md)
+- [A summary of over 3 MiB was not stored](bug-large-summary-not-stored.md)
+- [A restore silently had no summaries for the hour in which the new cluster began](bug-restore-drops-shared-hour.md)
+- [With two copies of three, a resumed writer lost entries beside a link that had been cut](bug-resumed-writer-beside-cut-link.md)
 - [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
@@ -45,16 +83,90 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 These were not fixed. [The promises were changed](closing-rule.md), since they contradicted each other.
 
-- [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
-- [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
 - [After a clean stop, a sender could hold a window for ten seconds](bug-stop-lets-sender-hold-window.md)
-- [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
-- [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
 - [An outage of the results log puts a partial result off](bug-outage-puts-partial-result-off.md)
 - [A new publisher begins the wait for silent groups again](bug-new-publisher-waits-again.md)
 
 ## Fixed
 
+- [A restore that was aborted at once left a log without a writer](bug-aborted-restore-never-whole.md)
+- [A backup could not mend files whose windows the cluster still had](bug-backup-cannot-mend.md)
+- [A backup deleted summaries that its history never got](bug-backup-drops-kept-summaries.md)
+- [A backup sought its oldest summary by folding the last 400 days](bug-backup-folds-whole-past.md)
+- [A backup never got windows that were restored after its first run](bug-backup-omits-restored.md)
+- [A backup never asked again for a window that was lost during one run](bug-backup-skips-returned.md)
+- [A bridge with other `--field` options lost the records of an inherited batch](bug-bridge-field-change-loses.md)
+- [With `--since now` and a silent node, the bridge skipped its first ten seconds](bug-bridge-late-ends-skip-records.md)
+- [With `--since now`, an open transaction brought a partition's history into the present](bug-bridge-open-transaction-reads-history.md)
+- [While the cluster was away, the bridge filled its heap and exited](bug-bridge-outage-fills-heap.md)
+- [Records with many refused regions stalled the bridge](bug-bridge-refused-regions-stall.md)
+- [After Kafka had lost a partition's last records, the bridge skipped as many new ones](bug-bridge-skips-after-truncation.md)
+- [One caller's `tracestate` took `certain` from the whole cluster](bug-caller-sets-sampled.md)
+- [Two threads hung for ever in the initializers of two classes](bug-class-init-deadlock.md)
+- [Readers of CSV reports made a node run out of memory](bug-csv-reports-exhaust-heap.md)
+- [A test took ordinary writes for a repair](bug-damage-test-takes-writes-for-repair.md)
+- [A deposed publisher could mix two backups in one restore](bug-deposed-publisher-mixes-restores.md)
+- [Doubtful spans hid a suspect, and began changes](bug-doubt-and-findings.md)
+- [Two small exports occupied a node's parsers for minutes](bug-export-hangs-parsers.md)
+- [The servlet filter never recorded a stream that broke](bug-filter-misses-broken-streams.md)
+- [A fourth member that had once been awaited was never awaited again](bug-fourth-member-not-awaited.md)
+- [A segment stayed short for as long as one member was full](bug-full-member-never-replaced.md)
+- [With nearly half of its memory full, a group refused a backlog and made no room](bug-full-memory-stalls-backlog.md)
+- [`give-up` accepted a node that was running](bug-give-up-takes-running-node.md)
+- [After a shorter retention, the cluster never became whole again](bug-history-log-never-whole.md)
+- [With many regions, an hour was left out of the history for good](bug-hour-never-stored.md)
+- [A file was not kept for the operator if its name had been used before](bug-kept-file-name-comes-back.md)
+- [A later backup run that was killed made the whole folder need `--skip-damaged`](bug-killed-backup-blocks-restore.md)
+- [After a kill, a window lacked a third of its events and was not marked](bug-killed-node-unmarked-window.md)
+- [Reports with names full of control characters ended a small node](bug-large-report-ends-small-node.md)
+- [A window closed within its grace without a sender that was not done](bug-large-sender-not-awaited.md)
+- [A voter that had waited alone gave the last clock no time](bug-last-clock-not-awaited.md)
+- [`--min-latency` and `--under` were rounded to whole milliseconds](bug-latency-options-rounded.md)
+- [A few long requests overloaded the search for spans](bug-long-requests-overload-search.md)
+- [When answers to senders were lost, a window was published empty and unmarked](bug-lost-answers-unmarked-window.md)
+- [A lost restored piece hid the finer ones that remained](bug-lost-restored-piece-hides-parts.md)
+- [A bare `NaN` or a byte order mark cost a whole export](bug-nan-refuses-export.md)
+- [Spans were doubtful without need, and some retries counted again](bug-needless-doubts.md)
+- [`regions open` reset every token's count of regions](bug-new-region-list-resets-token-limit.md)
+- [A Node process never ended if a node's first address failed](bug-node-client-never-exits.md)
+- [An odd outer span cost its request, and a resource overruled an inner span](bug-odd-outer-span.md)
+- [Damage in an open segment was never looked for](bug-open-segments-not-scrubbed.md)
+- [After a pause, a node stated the time from before it](bug-paused-node-states-past.md)
+- [A fork during the Python client's first lookup hung the workers](bug-python-fork-copies-lock.md)
+- [A Python client that was passed to a worker was never closed there](bug-python-passed-client-never-closed.md)
+- [A Python worker closed its client while its threads still recorded](bug-python-worker-closes-early.md)
+- [A query called restored windows `before_first`](bug-query-calls-restored-before-first.md)
+- [A query called a window whole that an outage had cut short](bug-query-hides-cut-short.md)
+- [After a longer retention, ranges over deleted restored history got 503](bug-raised-retention-breaks-restored-ranges.md)
+- [Many refused regions made a client drop its good events](bug-refused-regions-starve-client.md)
+- [A retry of nested spans counted twice](bug-regrouped-nested-retry.md)
+- [A backup with large summaries, or many runs, could not be restored](bug-restore-piece-too-large.md)
+- [A restore reported another restore's end as its own](bug-restore-reports-other.md)
+- [A resumed writer that rolled over cut entries off, even with four copies](bug-resumed-writer-rolls-over.md)
+- [A rise of all traffic from a quiet spell listed merchants as surged](bug-rise-lists-merchants.md)
+- [Python's SDK dropped every export that got 429](bug-sdk-drops-429.md)
+- [A second `migrate` said "done" without copying](bug-second-migrate-drops-data.md)
+- [While a node hung, windows stopped being marked after the second](bug-silent-node-marks-end.md)
+- [Python and Node followed a host's clock while it was slewed](bug-slewed-clock-misdates.md)
+- [One slow greeting made Python and Node misdate 20 s of events](bug-slow-greeting-misdates.md)
+- [A slow read was called a loss](bug-slow-read-called-loss.md)
+- [A small backlog was charged as 73 MB, and closed its oldest window](bug-small-backlog-closes-window.md)
+- [Nested spans counted twice in results that said `certain`](bug-spans-doubled-without-doubt.md)
+- [Real requests were dropped as nested spans](bug-spans-dropped-by-time.md)
+- [One unused sequence number marked every later window](bug-split-batch-marks-windows.md)
+- [One late event cost a sender its whole backlog](bug-straggler-forfeits-backlog.md)
+- [Small sources crowded out one that provably failed](bug-suspect-crowded-out.md)
+- [A poll from before a suspension set the time back](bug-suspended-poll-sets-time-back.md)
+- [A log could wait for nodes that had been called drained](bug-takeover-waits-for-drained-nodes.md)
+- [Clients threw away every event after their source was tied to another token](bug-tied-token-drops-events.md)
+- [A plain power cut could count as a voter's bad disk](bug-torn-write-damages-voter.md)
+- [After the retention was raised, long rollups got 503](bug-trimmed-history-too-slow.md)
+- [A local cluster of two nodes gave receipts for one copy](bug-two-nodes-one-copy.md)
+- [A second of silence ended the wait for the voters of 0.3.0](bug-upgrade-wait-ends-early.md)
+- [Whole windows were marked after a takeover or a restart](bug-whole-windows-marked.md)
+- [A rollup of 4,096 regions is refused, although 20,000 are allowed](bug-wide-rollup-refused.md)
+- [A node that was cut off denied restored windows](bug-cut-off-node-denies-restore.md)
+- [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)
 - [After a short outage, a gap ends the wait for a backlog without watermarks](bug-young-backlog-cut-short.md)
 - [On busy processors, an outage held windows for minutes after its end](bug-old-outage-holds-later-windows.md)
 - [Results stay late long after the backlog of an outage is in](bug-outage-allowance-outlives-backlog.md)

@@ -44,3 +44,11 @@ once no node is still stopping. No limit was changed.
 Of 60,000 new seeds from 730000000 on, at commit 72bdd788, only 730016495 failed. A node was called drained, and then got a copy of the first segment of the log `overflow`.
 The fault was the simulation's. It kept a list of its own of the logs that a drain bars, and that list lacked this log, which `magpie drain` does bar. Both now use `Context.allLogsOf`.
 The check is unchanged, and the seed passes.
+
+## On an overloaded machine, at 79717f6b
+
+The end-to-end tests ran beside other clusters, at a load of over 100 on 32 cores.
+
+- `SpentReserveIT` failed with "storage is full". Its disks filled while it was still sending its first events, so most of those had expired before it spent the reserves, and too few were left to make room.
+  Its set-up has little slack, and each further roll-over takes about 1 MB: in one run each, it ended with 31.8 MB free under 0.4.0 and 33.0 MB now, against a reserve of about 30. The test is unchanged, and can fail so again on a slow machine.
+- `DoubtfulSpansIT` assumed that one export lands in one window. A slow start made the groups redate it into two. It now has a grace of 10 s, with the same assertions.
