@@ -6,6 +6,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Open
 
+- [With one of five machines down, the drain of another stalls](bug-drain-to-four-stalls.md)
 - [A new cluster keeps three copies until enough of its machines have joined](bug-absent-founder-three-copies.md)
 - [No critical alert fires for a dead cluster beside a live one](bug-alert-misses-dead-cluster.md)
 - [`MagpieSequencesReused` misses a token's first refusals](bug-alert-misses-first-refusals.md)
