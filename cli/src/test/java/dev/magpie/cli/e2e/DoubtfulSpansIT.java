@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -33,7 +36,11 @@ class DoubtfulSpansIT {
   @ParameterizedTest
   @ValueSource(ints = {16, 1})
   void noBoundAndNoCertainIsFalse(int spread) throws Exception {
-    try (Rig rig = new Rig(1, spread)) {
+    // With a short grace, a slow start lets the groups redate the export into different windows.
+    long forever = Durations.FOREVER_MS;
+    ClusterSettings settings =
+        new ClusterSettings(Layout.of(1000, 256, spread), "auto", "auto", 10_000, forever, forever);
+    try (Rig rig = new Rig(1, settings)) {
       rig.cluster.start();
       rig.awaitWhole();
       long first = rig.now() - 1;
