@@ -148,8 +148,11 @@ export class ReplyReader {
       const [windowMs] = [this.#unsigned(), this.#unsigned()];
       return { windowMs, timeMs: this.#signed(), cluster: this.#text(), nodes: this.#list(() => this.#text()), generation: this.#unsigned() };
     }
-    const [sequence, timeMs] = [this.#signed(), this.#unsigned()];
-    if (kind === 1) return { sequence, timeMs, status: 200, field: "", detail: "", withdrawn: [], ...this.#receipt(), betterNode: this.#optionalText() };
+    const [sequence] = [this.#signed(), this.#unsigned()];
+    if (kind === 1) {
+      const saved = { sequence, status: 200, field: "", detail: "", withdrawn: [], ...this.#receipt(), betterNode: this.#optionalText() };
+      return { ...saved, timeMs: this.#at === this.#payload.length ? 0 : this.#unsigned() };
+    }
     if (kind !== 2) throw new Error("it sent an unknown kind of reply");
     const refusal = { sequence, status: this.#unsigned(), field: this.#text(), detail: this.#text(), betterNode: this.#optionalText() };
     if (this.#at === this.#payload.length) return { ...refusal, withdrawn: [], saved: 0, redated: 0 };

@@ -123,10 +123,11 @@ class _Reader:
         if kind == 0:
             window_ms, _ = self._unsigned(), self._unsigned()
             return Greeting(window_ms, self._signed(), self._text(), [self._text() for _ in range(self._unsigned())], self._unsigned())
-        sequence, time_ms = self._signed(), self._unsigned()
+        sequence, _ = self._signed(), self._unsigned()
         if kind == 1:
-            receipt = self._receipt()
-            return Answer(sequence, 200, "", "", self._optional_text(), [], *receipt, time_ms)
+            receipt, better_node = self._receipt(), self._optional_text()
+            time_ms = self._unsigned() if self._at < len(self._payload) else 0
+            return Answer(sequence, 200, "", "", better_node, [], *receipt, time_ms)
         if kind == 2:
             refusal = sequence, self._unsigned(), self._text(), self._text(), self._optional_text()
             if self._at == len(self._payload):

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * greeting = 0 windowMs 0 timeMs clusterId nodes generation
- * saved    = 1 sequence timeMs receipt [betterNode]
+ * saved    = 1 sequence 0 receipt [betterNode [timeMs]]
  * refused  = 2 sequence 0 status field detail [betterNode [withdrawnCount index* receipt [barred]]]
  * held     = a saved for no sequence, with an empty receipt
  * receipt  = saved redatedCount (index windowStep)*
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * Numbers and text are written by {@link ByteSink}; absent text is empty. Sequences, a greeting's
  * time and window steps are signed. Readers ignore bytes after these, so that later versions can
- * add fields. The zero after a window or a sequence is unused.
+ * add fields. The zero after a window or a sequence must stay, since the client of 0.3.0 reads it
+ * as a length.
  */
 public sealed interface Reply {
   /** The frame's payload, without its length. */
@@ -74,14 +75,19 @@ public sealed interface Reply {
 
     @Override
     public byte[] toBytes() {
-      ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).unsigned(timeMs);
-      return endWith(betterNode, writeReceipt(receipt, out));
+      ByteSink out = new ByteSink(32).unsigned(KIND).signed(sequence).unsigned(0);
+      writeReceipt(receipt, out);
+      return timeMs == 0
+          ? endWith(betterNode, out)
+          : out.text(betterNode == null ? "" : betterNode).unsigned(timeMs).toBytes();
     }
 
     private static Reply read(ByteSource in) {
       long sequence = in.signed();
-      long timeMs = in.unsigned();
-      Saved saved = new Saved(sequence, readReceipt(in, 0), readBetterNode(in), timeMs);
+      in.unsigned();
+      Saved saved =
+          new Saved(
+              sequence, readReceipt(in, 0), readBetterNode(in), in.hasMore() ? in.unsigned() : 0);
       return sequence == Frames.NO_SEQUENCE ? new Held(saved.betterNode) : saved;
     }
   }
