@@ -61,3 +61,14 @@ The reviewer has not seen these.
 - The two deleted tests of `InterruptionsTest` have a successor, `CutShortScenariosTest.anOutageDoesNotChangeThatShare`. A sender of 1 in 70 that stays behind marks just the windows that it owes. One of 1 in 150 that catches up and dies marks none.
 - The fall to 13,000 live sessions is [recorded as a cost](cut-short-by-one-rule.md#cost).
 - The senders of `FailoverScenariosTest.theFailureOfTheVotersLeaderNeedsNoTakeover` [now retry sooner](bug-scenarios-depend-on-their-seed.md#seen-since).
+
+## A second review
+
+Another reviewer, who wrote none of them, read every change to the tests between 66196fd2 and 07e211d4, and so also the two tests in the section above. Nothing was run. No assertion or limit was loosened. Two tests have an easier set-up, and each was wrong before.
+
+- **The three eased tests are strict again.** The two in `NestingMarksTest` demand exactly one event in every order in which the ids connect on arrival, and one sure and one doubtful event in the others. The pairs by time alone no longer pass if a span is dropped that should count. `CutShortScenariosTest.anOutageDoesNotChangeThatShare` is the scenario that the first review asked for.
+- **`FailoverScenariosTest.theFailureOfTheVotersLeaderNeedsNoTakeover` was wrong.** Its senders kept picking the dead node and retried after up to 2 s. A window must wait while their batches still arrive, so 1.5 s was never promised for them. The fault, seeds and limit are the same. A takeover would wait 3 s for the voters and miss the limit, and `FailoverRulesTest` still demands that the scenario fails without its rule. So it is as strict about takeovers.
+- **Its workload is narrower, though.** The senders now repeat any unanswered batch within 200 ms. Real clients are that quick after a broken connection, but by default wait at least 400 ms for a machine that falls silent. The scenario says nothing about those. The old senders should get a case of their own, with the promised limit. The reviewer did not repeat the author's trace or counts of runs.
+- **`DoubtfulSpansIT` was wrong.** It demanded that one export lands in one window, with a grace of 300 ms, though the guide says that later spans are redated. The grace is now 10 s. The other settings, the export and every assertion are the same, so it is as strict.
+
+The other changes add tests or seeds, or follow a new signature in `MemoryStores`. Only new tests were marked as expected to fail.
