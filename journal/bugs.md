@@ -1,7 +1,7 @@
 # The bugs of versions 0.3 and 0.4
 
 Most were found by checks from outside of the commits d1b29dd and 8b2b0f91. Each file tells how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it.
-Its section "Review", if it has one, tells what someone who did not write the fix did to break it. [Earlier bugs](bugs-found.md) share one file.
+Its section "Review", if it has one, tells what someone who did not write the fix did to break it. The fixes of 0.5 in the Java and Node clients, the servlet filter, the bridge, `migrate` and `give-up` have not yet been attacked on real processes, and neither have the second fixes of spans. [Earlier bugs](bugs-found.md) share one file.
 What is still broken is listed in [the README](../README.md#known-issues) if it can lose data or give a wrong answer, and otherwise in [the known issues](../docs/guide/known-issues.md).
 
 ## Open

@@ -101,6 +101,15 @@ The 5,001 was unexpected, and its spans were not kept. Fourteen such services on
 - An arbiter keeps each span's event for six minutes, and so takes about 160 spans a second in place of 350.
 - Above about 150,000 spans a second, the index holds less than six minutes. A longer request of a source with loose spans is then doubtful. Neither rate was measured, nor was the million a second measured again.
 
+## What still counts twice without a flag
+
+None of these has a test.
+
+- Two inner spans that come over six minutes apart.
+- A pair without the span between, if a node of 0.4.0 handles either.
+- A pair from a service without a source that is renamed between the two.
+- A pair that lies beyond the index, beside a fast clock.
+
 ## What went wrong on the way
 
 - Links were read only if the log had a server span of the trace. Six seeds had both server spans in one batch, and their link before it.
