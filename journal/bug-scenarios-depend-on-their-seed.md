@@ -58,4 +58,4 @@ The next change shifted the random numbers, and the unchanged test passes again,
 `FailoverScenariosTest.theFailureOfTheVotersLeaderNeedsNoTakeover` had a result after 1,967 ms, where 1,500 are allowed. A trace showed a punctual sender that still lacked batches after the node had died.
 One came 1,396 ms after the window's end while another was missing, so the window waited 500 ms more, as it must for events that a fault held up. The test's senders retried after up to 2 s, which no limit of 1.5 s can allow for.
 The code of 0.4.0 missed the limit too, in 2 of 80 runs. The senders now retry within 200 ms and stay with their node, as clients do. The limit and the fault are unchanged, and 100 of 100 runs passed.
-This changes the workload, and nobody but its author has checked it yet.
+This changes the workload. On [the review's advice](review-of-replaced-tests-0-5.md), a second test keeps the old senders, allows the promised 6 s, and forbids any takeover.

@@ -444,7 +444,7 @@ class FailoverScenariosTest {
   @RepeatedTest(SEEDS)
   void theFailureOfTheVotersLeaderNeedsNoTakeover() {
     Simulation world = cluster(5, 1000);
-    // As clients do. A window rightly waits for lost batches, so slower retries could take longer.
+    // A window rightly waits for lost batches, so slower retries could take longer.
     world.sources.forEach(source -> source.retryWithin(200));
     Host leader = world.hosts.get(seed % 3);
     world.metadata.leader = leader;
@@ -452,6 +452,20 @@ class FailoverScenariosTest {
     leader.crash();
     world.metadata.down.lastFor(3000);
     assertCompleteFor(world, 5000, 1500);
+  }
+
+  /** Their windows wait for them, within the 6 s that one fault may cost. */
+  @RepeatedTest(SEEDS)
+  void theFailureOfTheVotersLeaderMovesNoLogBesideSendersThatRetrySlowly() {
+    Simulation world = cluster(5, 1000);
+    Host leader = world.hosts.get(seed % 3);
+    world.metadata.leader = leader;
+    assertCompleteFor(world, 5000, 1500);
+    long claims = world.metadata.claims();
+    leader.crash();
+    world.metadata.down.lastFor(3000);
+    assertCompleteFor(world, 5000, 6000);
+    assertThat(world.metadata.claims()).isEqualTo(claims);
   }
 
   /** Without watermarks and with free reads, so that no lost batch or trim delays a window. */
