@@ -97,3 +97,11 @@ Not marked:
 - A sender that no running node has taken a batch from. A handshake says nothing of how many events wait behind it.
 - One that still backs off a minute after the cluster is well.
 - One that is late or cut off while the cluster is well, and that no node sees trying. With watermarks it marks two windows, which is not long if windows are short.
+
+## Leads from a reader
+
+An outside tester read the rule, but got no run to a verdict. So it has not yet been attacked on real processes. These leads are untried:
+
+- A timed session has no numbers by which a hole shows. If one batch backs off while later ones arrive, only the count notices, and that tolerates 21% of a source with 200 events a window.
+- A source's rate is averaged over 30 to 60 s. One that has just risen thirtyfold could owe under 1% while the window lacks 6%.
+- A source that is silent for a whole window, and not in doubt, is forgotten. If a kill then delays its next burst, it owes nothing.
