@@ -33,6 +33,9 @@ public final class SpanIds {
   /** The head of a record that ends the others. An arbiter's winners follow it. */
   private static final long END = 15L << TIME_BITS;
 
+  /** The same, if the changes to a group's held spans follow it. Since format 10. */
+  private static final long END_BEFORE_HOLDS = END + 1;
+
   private static final Use[] USES = Use.values();
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -68,7 +71,9 @@ public final class SpanIds {
      */
     TRACE,
     /** Without a time, it names a span that an arbiter has judged. */
-    ARBITRATED;
+    ARBITRATED,
+    /** Names a server span that lacks a name, which a held span may lend it. Since format 10. */
+    NAMELESS;
 
     public static final Set<Use> KEPT =
         Collections.unmodifiableSet(EnumSet.of(KEEP, KEEP_OUTER, KEEP_UNSTATED));
@@ -109,7 +114,7 @@ public final class SpanIds {
     long fromMs = Long.MAX_VALUE;
     long toMs = 0;
     boolean inner = false;
-    for (; record < places.length && headOf(record) != END; record++) {
+    for (; record < places.length && headOf(record) < END; record++) {
       Use use = useOf(record);
       if (use == null) {
         places[size++] = record;
@@ -129,15 +134,42 @@ public final class SpanIds {
 
   /** What a group logs when it has settled which spans count, though others are to save them. */
   public static SpanIds withWinners(byte[] marks, byte[] winners) {
-    ByteSink out = new ByteSink(marks.length + BYTES_EACH + winners.length);
-    write(out.raw(marks, 0, marks.length), END, new byte[Fingerprint.BYTES]);
-    return new SpanIds(out.raw(winners, 0, winners.length).toBytes());
+    return withTrailer(marks, END, winners);
+  }
+
+  /** What a group logs when it begins or ceases to hold some spans. */
+  public static SpanIds withHolds(byte[] records, byte[] changes) {
+    return withTrailer(records, END_BEFORE_HOLDS, changes);
+  }
+
+  private static SpanIds withTrailer(byte[] records, long head, byte[] trailer) {
+    ByteSink out = new ByteSink(records.length + BYTES_EACH + trailer.length);
+    write(out.raw(records, 0, records.length), head, new byte[Fingerprint.BYTES]);
+    return new SpanIds(out.raw(trailer, 0, trailer.length).toBytes());
   }
 
   /** Empty, unless it was made {@link #withWinners}. */
   public byte[] winners() {
-    int from = Math.min(bytes.length, (records + 1) * BYTES_EACH);
-    return Arrays.copyOfRange(bytes, from, bytes.length);
+    return trailerAfter(END);
+  }
+
+  /** Empty, unless it was made {@link #withHolds}. */
+  public byte[] holds() {
+    return trailerAfter(END_BEFORE_HOLDS);
+  }
+
+  private byte[] trailerAfter(long head) {
+    int from = (records + 1) * BYTES_EACH;
+    return from <= bytes.length && headOf(records) == head
+        ? Arrays.copyOfRange(bytes, from, bytes.length)
+        : new byte[0];
+  }
+
+  /**
+   * Whether its first record is such a mark. Links and nameless spans have batches of their own.
+   */
+  public boolean beginsWith(Use use) {
+    return records > 0 && useOf(0) == use;
   }
 
   /** Takes the first {@link Fingerprint#BYTES} of a cryptographic digest. */

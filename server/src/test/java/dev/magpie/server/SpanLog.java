@@ -31,8 +31,11 @@ public final class SpanLog {
   }
 
   public NewSpans newSpansOf(Sessions sessions, Batch batch, OpenWindows open) {
-    return sessions.newSpansOf(
-        batch, searched(sessions, batch), open, Version.RELEASE.newestFormat());
+    return newSpansOf(sessions, batch, open, Version.RELEASE.newestFormat());
+  }
+
+  public NewSpans newSpansOf(Sessions sessions, Batch batch, OpenWindows open, int format) {
+    return sessions.newSpansOf(batch, searched(sessions, batch), open, format);
   }
 
   public boolean hasSaved(Sessions sessions, Batch batch) {

@@ -39,6 +39,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -442,17 +443,50 @@ class TracesTest extends ServedApi {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An event cannot be taken out of its window",
-      withExceptions = AssertionError.class)
   void theOuterSpanStandsForItsRequestThoughTheInnerOneCameFirst() {
     Span.Builder outer = span(1, "outer");
     Span.Builder inner = span(2, "inner").setParentSpanId(outer.getSpanId()).setFlags(0x101);
 
-    assertThat(
-            merchantsSavedOf(
-                export(resource("api-1", "eu", inner)), export(resource("api-1", "eu", outer))))
-        .containsExactly("outer");
+    SpanGroups groups = new SpanGroups(START_NANOS / 1_000_000, 20 << 20);
+    groups.keepsHolding = true;
+
+    assertThat(groups.save(read(export(resource("api-1", "eu", inner))))).isEmpty();
+    assertThat(groups.save(read(export(resource("api-1", "eu", outer))))).containsExactly("outer");
+    assertThat(groups.countHeld()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anInnerSpansOwnMerchantOutranksTheResourcesHoweverTheExportIsCut(boolean cut) {
+    Span.Builder outer = span(1, "").clearAttributes();
+    Span.Builder inner = span(2, "inner").setParentSpanId(outer.getSpanId()).setFlags(0x101);
+    SpanGroups groups = new SpanGroups(START_NANOS / 1_000_000, 20 << 20);
+    groups.keepsHolding = true;
+    List<String> merchants = new ArrayList<>();
+
+    for (ResourceSpans spans :
+        cut
+            ? List.of(resource("api-1", "eu", inner), resource("api-1", "eu", outer))
+            : List.of(resource("api-1", "eu", inner, outer))) {
+      ResourceSpans.Builder named = spans.toBuilder();
+      named.getResourceBuilder().addAttributes(attribute("merchant.id", "of-resource"));
+      merchants.addAll(groups.save(read(export(named.build()))));
+    }
+
+    assertThat(merchants).containsExactly("inner");
+    assertThat(groups.countHeld()).isEmpty();
+  }
+
+  @Test
+  void aProcessThatServesNoRequestsIsNotAwaited() {
+    Span.Builder step = span(2, "m").setKindValue(1).setParentSpanId(span(1, "").getSpanId());
+    Span.Builder healthCheck = span(3, "").clearAttributes().setFlags(0x101);
+    SpanGroups groups = new SpanGroups(START_NANOS / 1_000_000, 20 << 20);
+
+    groups.save(read(export(resource("worker-1", "eu", step, healthCheck))));
+    groups.save(read(export(resource("api-1", "eu", span(4, "m")))));
+
+    assertThat(groups.awaitedSources()).containsExactly("api-1");
   }
 
   @Test

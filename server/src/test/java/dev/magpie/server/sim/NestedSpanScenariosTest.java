@@ -21,6 +21,9 @@ import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,11 +86,21 @@ class NestedSpanScenariosTest {
     Scheduler dice = world.scheduler;
     world.addSource(500, 0);
     newRequest(world);
-    dice.every(100, () -> send(world, newRequest(world), (int) dice.between(OUTER, INNER)));
-    dice.every(30, () -> send(world, dice.pick(requests), (int) dice.between(OUTER, INNER)));
+    AtomicBoolean sending = new AtomicBoolean(true);
+    Consumer<Supplier<Request>> sendOneSpan =
+        request -> {
+          if (sending.get()) {
+            send(world, request.get(), (int) dice.between(OUTER, INNER));
+          }
+        };
+    dice.every(100, () -> sendOneSpan.accept(() -> newRequest(world)));
+    dice.every(30, () -> sendOneSpan.accept(() -> dice.pick(requests)));
 
     new Nemesis(world).rage(10_000);
     world.demandRecovery();
+    // A held span counts when its window closes. No retry and no memory may be needed for that.
+    sending.set(false);
+    restartAll(world);
 
     assertThat(requests).allMatch(request -> request.counted() <= 1);
     assertThat(requests)
@@ -124,6 +137,38 @@ class NestedSpanScenariosTest {
     world.scheduler.runFor(Scenario.FRESH_MS);
 
     assertThat(requests).map(Request::counted).containsOnly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOuterSpanTakesItsInnerOnesPlaceUntilTheWindowCloses(boolean allCrash) {
+    Simulation world = started(1, Layout.of(60_000, 4, 4), 2L << 30);
+    world.scheduler.runFor(61_000 - world.scheduler.timeOfDayMs() % 60_000);
+    long window = world.scheduler.timeOfDayMs() / 60_000;
+    for (int i = 0; i < 8; i++) {
+      send(world, newRequest(world), INNER);
+    }
+    world.scheduler.runFor(1000);
+    assertThat(requests).allMatch(request -> request.confirmed);
+    for (int crashes = allCrash ? 2 : 0; crashes > 0; crashes--) {
+      world.hosts.forEach(Host::crash);
+      world.hosts.forEach(world::start);
+      world.scheduler.runFor(20_000);
+    }
+
+    List<Request> inTime = requests.subList(0, 4);
+    inTime.forEach(request -> send(world, request, OUTER));
+    world.scheduler.runFor(65_000);
+    requests.forEach(request -> send(world, request, OUTER));
+    requests.forEach(request -> send(world, request, INNER));
+    world.scheduler.runFor(65_000);
+
+    assertThat(world.model.savedIn(window)).hasSize(requests.size());
+    for (Request request : requests) {
+      assertThat(request.spans)
+          .map(Sent::isSaved)
+          .containsExactly(inTime.contains(request), !inTime.contains(request));
+    }
   }
 
   /** As a node does that then dies. */

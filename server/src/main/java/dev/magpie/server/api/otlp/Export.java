@@ -86,6 +86,7 @@ public final class Export {
   private final Map<Key, Draft> drafts = new LinkedHashMap<>();
   // By source. These batches have no events.
   private final Map<String, Draft> links = new LinkedHashMap<>();
+  private final Map<String, Draft> nameless = new LinkedHashMap<>();
   private final Map<String, DraftWithoutIds> withoutIds = new LinkedHashMap<>();
   private final List<Batch> batches = new ArrayList<>();
   private final Set<String> sources = new HashSet<>();
@@ -113,10 +114,10 @@ public final class Export {
           null,
           "the body is not an export of traces: " + ExportReport.printable(fault));
     }
-    export.drafts.values().forEach(Draft::finish);
-    export.drafts.clear();
-    export.links.values().forEach(Draft::finish);
-    export.links.clear();
+    for (Map<?, Draft> kind : List.of(export.drafts, export.links, export.nameless)) {
+      kind.values().forEach(Draft::finish);
+      kind.clear();
+    }
     // A request may need the links of its own export.
     export.batches.sort(Comparator.comparing(batch -> batch.size() > 0));
     export.withoutIds.values().forEach(DraftWithoutIds::finish);
@@ -160,6 +161,9 @@ public final class Export {
           link(span);
           span.below.forEach(this::link);
         }
+        if (unusable.reason == Omission.NO_MERCHANT || unusable.reason == Omission.NO_REGION) {
+          offerAsOuter(span);
+        }
       }
     }
     others.stream().filter(span -> span.outermost == null).forEach(this::link);
@@ -178,8 +182,25 @@ public final class Export {
         || links.size() >= MAX_BATCHES_APART) {
       return;
     }
-    String source = span.source.equals(Resource.UNNAMED) ? sourceOfTrace(span) : span.source;
-    links.computeIfAbsent(source, Draft::new).addLink(span, span.top);
+    links.computeIfAbsent(sourceOfMarks(span), Draft::new).addLink(span, span.top);
+  }
+
+  /**
+   * Takes a server span that lacks a name, which an inner span of an earlier export may have. Only
+   * an SDK that sets flags has its inner spans held.
+   */
+  private void offerAsOuter(Span span) {
+    if (span.canCount()
+        && span.hasId()
+        && span.statesIfParentIsRemote()
+        && linkBytes <= MAX_BYTES / 8
+        && nameless.size() < MAX_BATCHES_APART) {
+      nameless.computeIfAbsent(sourceOfMarks(span), Draft::new).addNameless(span);
+    }
+  }
+
+  private String sourceOfMarks(Span span) {
+    return span.source.equals(Resource.UNNAMED) ? sourceOfTrace(span) : span.source;
   }
 
   private void add(Span span) throws Unusable {
@@ -337,6 +358,22 @@ public final class Export {
     void addLink(Span span, Span top) {
       int before = ids.size();
       new NestingMarks(span, hasher, ids).writeAsLink(top);
+      linkBytes += ids.size() - before;
+      finishIfFull();
+    }
+
+    void addNameless(Span span) {
+      int before = ids.size();
+      byte[] key =
+          hasher.digestOf(
+              hasher
+                  .content()
+                  .text(source)
+                  .sized(span.traceId)
+                  .sized(span.spanId)
+                  .unsigned(span.endNanos));
+      new Mark(Use.NAMELESS, span.endNanos / 1_000_000, key).writeTo(ids);
+      new NestingMarks(span, hasher, ids).writeAsRequest();
       linkBytes += ids.size() - before;
       finishIfFull();
     }

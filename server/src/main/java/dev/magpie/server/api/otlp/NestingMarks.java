@@ -32,7 +32,12 @@ record NestingMarks(Span span, Hasher hasher, ByteSink out) {
     }
     Span top = span.top;
     int place = top == null ? Lineage.ROOT : top.hasLocalParent() ? Lineage.LOCAL : 0;
-    writeDetails(place | (span.below.isEmpty() ? 0 : Lineage.SURROUNDS));
+    writeDetails(
+        place
+            | (span.below.isEmpty() ? 0 : Lineage.SURROUNDS)
+            | (span.merchant == null && span.innerMerchant == null ? 0 : Lineage.OWN_MERCHANT)
+            | (span.region == null && span.innerRegion == null ? 0 : Lineage.OWN_REGION)
+            | (span.eventFlags() << Lineage.FLAGS_SHIFT));
     writeAsAbove(span);
     span.below.stream().limit(MAX_BELOW).forEach(this::writeAsAbove);
     long fromMs = span.times().partnerFromMs();

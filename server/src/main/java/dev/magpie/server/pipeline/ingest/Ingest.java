@@ -9,6 +9,7 @@ import dev.magpie.protocol.PartialReceipt;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.ClusterView;
@@ -20,6 +21,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.pipeline.shard.Arbitrate;
 import dev.magpie.server.pipeline.shard.Groups;
+import dev.magpie.server.pipeline.shard.session.HeldSpans;
 import dev.magpie.server.pipeline.shard.session.NewSpans;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -121,6 +123,11 @@ public final class Ingest {
   }
 
   private CompletableFuture<Receipt> saveLetIn(Batch batch, List<Piece> pieces) {
+    if (batch.spans().beginsWith(SpanIds.Use.NAMELESS)
+        && (context.format() < HeldSpans.SINCE_FORMAT || Arbitrate.isNeededFor(batch, layout))) {
+      // No span is held that could lend these a name.
+      return CompletableFuture.completedFuture(new Receipt(0, List.of()));
+    }
     return Arbitrate.isNeededFor(batch, layout)
         ? saveAfter(
             routes.ask(Arbitrate.of(batch, layout), BatchForwarder.PATIENCE_MS),

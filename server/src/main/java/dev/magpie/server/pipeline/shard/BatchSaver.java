@@ -8,6 +8,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.FlushSchedule;
 import dev.magpie.server.contracts.runtime.Loop;
@@ -143,8 +144,7 @@ final class BatchSaver {
     boolean mayBeBehind = context.clock().mayBeBehind();
     OpenWindows open = state.openWindows();
     List<Runnable> answers = new ArrayList<>(letters.size());
-    List<Batch> fresh = new ArrayList<>();
-    int freshBytes = 0;
+    NextEntry entry = new NextEntry(open);
     Batch lacksMemory = null;
     long nowMs = context.timeMs();
     if (firstStep) {
@@ -168,24 +168,16 @@ final class BatchSaver {
         }
         if (added != null) {
           sealer.noteArrival(batch, open, nowMs);
-          fresh.add(added);
-          freshBytes += Columns.bytesOf(added);
-        } else {
+          entry.add(added);
+        } else if (!batch.spans().beginsWith(SpanIds.Use.NAMELESS)) {
           sealer.noteRepeat(batch);
         }
       } catch (Refusal refusal) {
         lacksMemory = refusal.reason() == Reason.MEMORY_FULL ? batch : lacksMemory;
         answers.add(() -> letter.answer().completeExceptionally(refusal));
       }
-      if (freshBytes >= GroupEntry.FULL_BYTES) {
-        append(fresh, open);
-        fresh = new ArrayList<>();
-        freshBytes = 0;
-      }
     }
-    if (!fresh.isEmpty()) {
-      append(fresh, open);
-    }
+    entry.finish();
     checkState(answers.size() == letters.size(), "each batch gets one answer");
     // Retries wait too: the entry that holds their first try may not be durable yet.
     term.afterAppends(
@@ -279,6 +271,54 @@ final class BatchSaver {
             ? () -> letter.answer().complete(OpenWindows.ALL)
             : () -> letter.answer().completeExceptionally(rejection));
     return batch;
+  }
+
+  /** Those for which disk or memory has no room stay held, and are redated like refused ones. */
+  void countHeldSpansBelow(long window) {
+    if (!sealer.hasRoomForEvents() || state.lostBelow() > state.oldestOpen()) {
+      return;
+    }
+    OpenWindows open = state.openWindows();
+    NextEntry entry = new NextEntry(open);
+    for (Batch batch : state.sessions().heldSpansBelow(window, open)) {
+      try {
+        admission.admit(batch, open);
+      } catch (Refusal lacksMemory) {
+        sealer.noteRepeat(batch);
+        continue;
+      }
+      state.sessions().add(batch, open, term.nextIndex());
+      lookups.noteLogged(batch);
+      entry.add(batch);
+    }
+    entry.finish();
+  }
+
+  /** Collects batches that were added to the sessions, and appends them when an entry is full. */
+  private final class NextEntry {
+    private final OpenWindows open;
+    private List<Batch> batches = new ArrayList<>();
+    private int bytes;
+
+    NextEntry(OpenWindows open) {
+      this.open = open;
+    }
+
+    void add(Batch batch) {
+      batches.add(batch);
+      bytes += Columns.bytesOf(batch);
+      if (bytes >= GroupEntry.FULL_BYTES) {
+        finish();
+      }
+    }
+
+    void finish() {
+      if (!batches.isEmpty()) {
+        append(batches, open);
+        batches = new ArrayList<>();
+        bytes = 0;
+      }
+    }
   }
 
   CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch) {

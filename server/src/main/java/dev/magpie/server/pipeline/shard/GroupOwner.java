@@ -335,7 +335,8 @@ final class GroupOwner {
               announced,
               rollCall,
               published,
-              marksAreUsed);
+              marksAreUsed,
+              this::countHeldSpansBelow);
       this.saver =
           new BatchSaver(
               context,
@@ -358,6 +359,10 @@ final class GroupOwner {
       serving.complete(this);
       saver.saveWaiting();
       tick();
+    }
+
+    private void countHeldSpansBelow(long window) {
+      saver.countHeldSpansBelow(window);
     }
 
     private void tick() {

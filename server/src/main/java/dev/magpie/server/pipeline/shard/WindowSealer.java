@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -41,6 +42,7 @@ final class WindowSealer {
   private final SealedParts parts;
   private final Admission admission;
   private final LongSupplier published;
+  private final LongConsumer beforeSealBelow;
   private final ClosingRule rule;
   private final TroubleWatch trouble;
   private final WindowJudge judge;
@@ -66,7 +68,9 @@ final class WindowSealer {
       AnnouncedBatches announced,
       RollCall rollCall,
       LongSupplier published,
-      BooleanSupplier marksAreUsed) {
+      BooleanSupplier marksAreUsed,
+      LongConsumer beforeSealBelow) {
+    this.beforeSealBelow = beforeSealBelow;
     this.context = context;
     this.layout = context.layout();
     this.term = term;
@@ -240,6 +244,7 @@ final class WindowSealer {
 
   private void sealBelow(long window) {
     stamp();
+    beforeSealBelow.accept(window);
     shortfalls.look(hasRoomForEvents());
     Stamp stamp = state.stamp();
     Deque<GroupEntry> entries =

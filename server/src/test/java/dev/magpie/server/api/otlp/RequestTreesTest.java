@@ -3,6 +3,7 @@ package dev.magpie.server.api.otlp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.EventFlags;
 import dev.magpie.server.api.otlp.SpanGroups.Saved;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,9 +53,19 @@ class RequestTreesTest {
   @ParameterizedTest
   @EnumSource
   void eachRequestCountsAndAnySecondCountIsInDoubt(Shape shape) {
+    tryAll(seed -> new Trial(shape, seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whileItsWindowIsOpenTheOuterSpanTakesAnInnerOnesPlace(Shape shape) {
+    tryAll(seed -> new Trial(shape, seed).inOneWindow(seed % 2 == 0));
+  }
+
+  private static void tryAll(IntFunction<Trial> trials) {
     Map<String, List<Integer>> seedsByFault = new TreeMap<>();
     for (int seed = 0; seed < SEEDS; seed++) {
-      for (String fault : new Trial(shape, seed).run()) {
+      for (String fault : trials.apply(seed).run()) {
         seedsByFault.computeIfAbsent(fault, first -> new ArrayList<>()).add(seed);
       }
     }
@@ -77,6 +89,7 @@ class RequestTreesTest {
     private final SpanGroups groups = new SpanGroups(NOW_MS, 20 << 20);
     private int ids;
     private int minutes;
+    private boolean outerSpansBorrow;
 
     Trial(Shape shape, int seed) {
       this.shape = shape;
@@ -89,6 +102,13 @@ class RequestTreesTest {
       order = pick(Order.values());
     }
 
+    Trial inOneWindow(boolean onlyInnerSpansHaveMerchants) {
+      groups.keepsHolding = true;
+      minutes = 5;
+      outerSpansBorrow = onlyInnerSpansHaveMerchants;
+      return this;
+    }
+
     List<String> run() {
       grow();
       spans.removeIf(span -> filtered && span.kind != Span.SERVER);
@@ -99,11 +119,12 @@ class RequestTreesTest {
         spans.sort(Comparator.comparing(span -> span.kind == Span.SERVER));
       }
       send(order == Order.ONE_EXPORT ? 0 : 1 + random.nextInt(8));
-      int firstCount = groups.saved.size();
+      int firstCount = groups.saved.size() + groups.held();
       for (int retry = random.nextInt(3); retry > 0; retry--) {
         Collections.shuffle(spans, random);
         send(random.nextInt(6));
       }
+      groups.countHeld();
       List<String> faults = new ArrayList<>();
       if (groups.saved.size() > firstCount) {
         faults.add("a retry counted");
@@ -124,11 +145,18 @@ class RequestTreesTest {
         faults.add("counted twice despite proof");
       } else if (leavesNoDoubt() && sure == 0) {
         faults.add("doubted without cause");
-      } else if (isProvedOnArrival()
-          && order == Order.ONE_EXPORT
+      } else if (outerSpanIsInTime()
           && events.get(0).event().latencyUs() != 1000 * (request.endMs - request.startMs)) {
         faults.add("has an inner span's latency");
+      } else if (outerSpanIsInTime() && (events.get(0).flags() & EventFlags.FAILED) == 0) {
+        faults.add("has an inner span's status");
       }
+    }
+
+    private boolean outerSpanIsInTime() {
+      return isProvedOnArrival()
+          && (order == Order.ONE_EXPORT
+              || (groups.keepsHolding && statesFlags && order == Order.AS_THEY_END));
     }
 
     /** Whether the ids have joined each server span to the earlier ones of its request. */
@@ -255,8 +283,8 @@ class RequestTreesTest {
     private String jsonOf(Made span) {
       return """
           {"traceId": "01", "spanId": "%016x", "parentSpanId": "%016x", "kind": %d, "flags": %d,
-           "startTimeUnixNano": %d000000, "endTimeUnixNano": %d000000,
-           "attributes": [{"key": "merchant.id", "value": {"stringValue": "%s"}}]}"""
+           "startTimeUnixNano": %d000000, "endTimeUnixNano": %d000000, "status": {"code": %d},
+           "attributes": [{"key": "%s", "value": {"stringValue": "%s"}}]}"""
           .formatted(
               span.id,
               span.parent,
@@ -264,7 +292,15 @@ class RequestTreesTest {
               !statesFlags ? 0 : span.remote ? 0x301 : 0x101,
               clockMs + span.startMs,
               clockMs + span.endMs,
+              requests.contains(span) ? 2 : 0,
+              borrows(span) ? "other" : "merchant.id",
               span.merchant);
+    }
+
+    private boolean borrows(Made span) {
+      return outerSpansBorrow
+          && requests.contains(span)
+          && spans.stream().filter(other -> other.merchant.equals(span.merchant)).count() > 1;
     }
 
     @SafeVarargs

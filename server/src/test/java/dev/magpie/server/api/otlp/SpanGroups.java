@@ -10,6 +10,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.SpanLog;
+import dev.magpie.server.pipeline.shard.session.Laggard;
 import dev.magpie.server.pipeline.shard.session.NewSpans;
 import dev.magpie.server.pipeline.shard.session.Sessions;
 import java.util.ArrayList;
@@ -24,7 +25,11 @@ public final class SpanGroups {
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 3_600_000);
 
-  record Saved(Event event, boolean doubtful) {}
+  record Saved(Event event, int flags) {
+    boolean doubtful() {
+      return (flags & EventFlags.DOUBTFUL) != 0;
+    }
+  }
 
   final List<Saved> saved = new ArrayList<>();
 
@@ -35,6 +40,9 @@ public final class SpanGroups {
   private final long budgetBytes;
   private long window;
   boolean logsDetails = true;
+
+  /** Otherwise each export's held spans count at once, as if their window closed after it. */
+  public boolean keepsHolding;
 
   public SpanGroups(long nowMs, long budgetBytes) {
     this(nowMs, budgetBytes, 1);
@@ -58,22 +66,57 @@ public final class SpanGroups {
     List<String> merchants = new ArrayList<>();
     for (Batch batch : batches) {
       Sessions group = groups[LAYOUT.groupOf(LAYOUT.rowStartOf(batch.id().source()))];
-      NewSpans judged = log.newSpansOf(group, batch, open);
+      NewSpans judged =
+          logsDetails ? log.newSpansOf(group, batch, open) : log.newSpansOf(group, batch, open, 9);
       Batch added = judged.batch();
       if (added != null) {
-        log.add(group, logsDetails ? added : withoutDetails(added), open);
-        List<Event> events = added.events();
-        for (int i = 0; i < events.size(); i++) {
-          merchants.add(events.get(i).merchant());
-          saved.add(new Saved(events.get(i), (added.flagsOf(i) & EventFlags.DOUBTFUL) != 0));
-        }
+        merchants.addAll(append(group, added, open));
       }
       Refusal rejection = judged.rejection();
       if (rejection != null) {
         leftOut.merge(Omission.of(rejection), batch.size() - rejection.savedEvents(), Integer::sum);
       }
     }
+    if (!keepsHolding) {
+      merchants.addAll(countHeld());
+    }
     return merchants;
+  }
+
+  public List<String> awaitedSources() {
+    return Arrays.stream(groups)
+        .flatMap(group -> group.laggardsAt(window).stream())
+        .map(Laggard::source)
+        .toList();
+  }
+
+  int held() {
+    return Arrays.stream(groups)
+        .flatMap(
+            group ->
+                group.heldSpansBelow(Long.MAX_VALUE, new OpenWindows(window, window + 1)).stream())
+        .mapToInt(Batch::size)
+        .sum();
+  }
+
+  public List<String> countHeld() {
+    OpenWindows open = new OpenWindows(window, window + 1);
+    List<String> merchants = new ArrayList<>();
+    for (Sessions group : groups) {
+      group
+          .heldSpansBelow(Long.MAX_VALUE, open)
+          .forEach(batch -> merchants.addAll(append(group, batch, open)));
+    }
+    return merchants;
+  }
+
+  private List<String> append(Sessions group, Batch added, OpenWindows open) {
+    log.add(group, logsDetails ? added : withoutDetails(added), open);
+    List<Event> events = added.events();
+    for (int i = 0; i < events.size(); i++) {
+      saved.add(new Saved(events.get(i), added.flagsOf(i)));
+    }
+    return events.stream().map(Event::merchant).toList();
   }
 
   private static Batch withoutDetails(Batch batch) {
@@ -94,12 +137,16 @@ public final class SpanGroups {
   public void passMinutes(int minutes) {
     for (long end = window + minutes; window < end; ) {
       window++;
-      for (int i = 0; i < groups.length; i++) {
-        groups[i].age(window);
-        List<byte[]> checkpoint = groups[i].checkpoint();
-        groups[i] = new Sessions(SETTINGS, budgetBytes);
-        checkpoint.forEach(groups[i]::load);
-      }
+      Arrays.stream(groups).forEach(group -> group.age(window));
+      takeOver();
+    }
+  }
+
+  void takeOver() {
+    for (int i = 0; i < groups.length; i++) {
+      List<byte[]> checkpoint = groups[i].checkpoint();
+      groups[i] = new Sessions(SETTINGS, budgetBytes);
+      checkpoint.forEach(groups[i]::load);
     }
   }
 }

@@ -135,6 +135,10 @@ class SpansWithoutASourceTest {
         counted += added.size();
       }
     }
+    for (Batch held : group.heldSpansBelow(Long.MAX_VALUE, open)) {
+      log.add(group, held, open);
+      counted += held.size();
+    }
     return counted;
   }
 

@@ -3,7 +3,6 @@ package dev.magpie.server.pipeline.shard.session;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.ByteSink;
-import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
@@ -68,17 +67,14 @@ public final class Arbitration extends SpanJudgement {
   }
 
   private byte @Nullable [] winnerOf(Lineage span) {
-    byte[] key = span.ids().keyOf(span.from());
+    byte[] key = span.fingerprint();
     key = span.ids().useOf(span.from()) == Use.ARBITRATED ? disguised(key) : key;
     return newWinners.containsKey(key) ? newWinners.get(key) : winners.find(key);
   }
 
   @Override
   void count(int span, int flags) {
-    Event event = events.get(span);
-    ByteSink out = new ByteSink(64).unsigned(event.timeMs()).text(event.merchant());
-    out.text(event.region()).unsigned(event.latencyUs()).unsigned(flags);
-    settle(span, out.sized(batch.spans().fingerprint(span)).toBytes());
+    settle(span, new SpanEvent(events.get(span), flags, batch.spans().fingerprint(span)).toBytes());
     name(span);
   }
 
@@ -103,11 +99,7 @@ public final class Arbitration extends SpanJudgement {
   }
 
   private void save(int span, byte[] winner) {
-    ByteSource in = new ByteSource(winner);
-    Event event = new Event(in.unsigned(), in.text(), in.text(), in.unsigned());
-    toSave.add(event);
-    toSave.flagLast((int) in.unsigned());
-    SpanIds.write(idsToSave, event.timeMs(), in.sized());
+    SpanEvent.fromBytes(winner).addTo(toSave, idsToSave);
     int alias = batch.spans().aliasOf(span);
     if (alias >= 0) {
       idsToSave.raw(batch.spans().bytes(), alias * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);

@@ -42,7 +42,8 @@ final class Checkpoint {
     TRACE_ENTRIES,
     KEY_PAGE,
     KEY_BUFFER,
-    ROSTER
+    ROSTER,
+    HELD_SPAN
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

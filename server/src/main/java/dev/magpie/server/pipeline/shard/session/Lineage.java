@@ -38,13 +38,26 @@ public record Lineage(SpanIds ids, int from, int to, long trace, int traits, Spa
   /** Without a source, these bits are a hash of its service's name. */
   public static final int SERVICE = 0xFFE0;
 
+  /** It or a span within it names a merchant, which comes before that of any resource. */
+  public static final int OWN_MERCHANT = 1 << 16;
+
+  public static final int OWN_REGION = 1 << 17;
+
+  /** Its event's own flags lie from this bit on. */
+  public static final int FLAGS_SHIFT = 18;
+
+  /** The traits from bit 16 on lie above the end's microseconds. */
+  private static final int MICROS_BITS = 10;
+
   private static final int LINK_RECORDS = 6;
 
   public static void writeDetails(ByteSink out, long trace, int traits, SpanTimes times) {
     ByteBuffer key = ByteBuffer.allocate(Fingerprint.BYTES);
     key.putLong(trace).putShort((short) traits);
     new Mark(Use.DETAIL, times.endUs() / 1000, key.array()).writeTo(out);
-    key.clear().putLong(times.endUs() - times.startUs()).putShort((short) (times.endUs() % 1000));
+    key.clear().putLong(times.endUs() - times.startUs());
+    key.putShort(
+        (short) (((long) (traits >>> Short.SIZE) << MICROS_BITS) | (times.endUs() % 1000)));
     new Mark(Use.DETAIL, 0, key.array()).writeTo(out);
   }
 
@@ -64,7 +77,9 @@ public record Lineage(SpanIds ids, int from, int to, long trace, int traits, Spa
 
   private static boolean namesSpan(SpanIds ids, int record) {
     Use use = ids.useOf(record);
-    return use == null || use == (ids.timeOf(record) > 0 ? Use.KEEP : Use.ARBITRATED);
+    return use == null
+        || use == Use.NAMELESS
+        || use == (ids.timeOf(record) > 0 ? Use.KEEP : Use.ARBITRATED);
   }
 
   private static Lineage read(SpanIds ids, int from, int to) {
@@ -74,15 +89,21 @@ public record Lineage(SpanIds ids, int from, int to, long trace, int traits, Spa
     for (int at = from; at < to; at++) {
       Use use = ids.useOf(at);
       if (use == Use.DETAIL && (at == from || ids.useOf(at - 1) != Use.RETIRED)) {
-        long endUs = 1000 * ids.timeOf(at) + ids.tailOf(at + 1);
+        int tail = ids.tailOf(at + 1);
+        long endUs = 1000 * ids.timeOf(at) + tail % (1 << MICROS_BITS);
         SpanTimes times = new SpanTimes(endUs - ids.longOf(at + 1), endUs);
-        return new Lineage(ids, from, to, ids.longOf(at), ids.tailOf(at), times);
+        traits = ((tail >>> MICROS_BITS) << Short.SIZE) | ids.tailOf(at);
+        return new Lineage(ids, from, to, ids.longOf(at), traits, times);
       }
       startUs = use == Use.SEEK_INNER ? 1000 * (ids.timeOf(at) + 100) : startUs;
       traits = use == Use.KEEP ? LOCAL : use == Use.KEEP_UNSTATED ? 0 : traits;
     }
     return new Lineage(
         ids, from, to, 0, traits, new SpanTimes(startUs, 1000 * ids.timeOf(from) + 999));
+  }
+
+  byte[] fingerprint() {
+    return ids.keyOf(from);
   }
 
   boolean is(int trait) {

@@ -16,7 +16,7 @@ public record NewSpans(@Nullable Batch batch, @Nullable Refusal rejection) {
   /** Tells that spans are left out though nothing is lost. */
   public static Refusal nested() {
     return new Refusal(
-        Refusal.TOO_OLD, NESTED, "another server span of the same request came first, and counts");
+        Refusal.TOO_OLD, NESTED, "another server span of the same request came first");
   }
 
   public static boolean isNested(Refusal rejection) {

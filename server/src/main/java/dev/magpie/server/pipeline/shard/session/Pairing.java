@@ -91,8 +91,14 @@ final class Pairing {
     List<Lineage> partners = new ArrayList<>();
     if (!byMark.isEmpty()) {
       follow(span, Use.SEEK_OUTER, span::liesWithin, partners);
-      follow(span, Use.SEEK_INNER, inner -> inner.liesWithin(span), partners);
+      partners.addAll(partnersWithin(span));
     }
+    return partners;
+  }
+
+  List<Lineage> partnersWithin(Lineage span) {
+    List<Lineage> partners = new ArrayList<>();
+    follow(span, Use.SEEK_INNER, inner -> inner.liesWithin(span), partners);
     return partners;
   }
 

@@ -13,6 +13,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -203,7 +204,12 @@ public final class Sessions {
         presentMs,
         lostBelowMs,
         farAheadMs(open),
-        EventFlags.ofDoubtIn(format));
+        format);
+  }
+
+  /** The batches that count the held spans of the open windows below this one. Changes nothing. */
+  public List<Batch> heldSpansBelow(long window, OpenWindows open) {
+    return spanMemory.held().releasesOf(timeMs -> open.place(layout.windowOf(timeMs)) < window);
   }
 
   /** For the arbiter of the batch's source. Changes nothing. */
@@ -304,8 +310,11 @@ public final class Sessions {
     }
     Account account = accounts.accountOf(batch.label().token());
     spanMemory.add(batch.id(), batch.spans(), entry, account, layout.endOf(open.newest()));
-    live.noteUntracked(open.newest() - 1);
-    spanMemory.noteLive(batch.id().source(), open.newest() - 1, account);
+    // A process that serves no requests may export links too.
+    if (!batch.spans().beginsWith(SpanIds.Use.DETAIL)) {
+      live.noteUntracked(open.newest() - 1);
+      spanMemory.noteLive(batch.id().source(), open.newest() - 1, account);
+    }
     fitIntoBudget();
     return OpenWindows.ALL;
   }

@@ -180,7 +180,7 @@ final class SpanIndex {
   /** Tells the search each entry that may hold something that it seeks. */
   void direct(SpanSearch search) {
     List<Run> runs = bySource.get(search.source());
-    if (runs == null || search.spans().size() == 0) {
+    if (runs == null) {
       return;
     }
     boolean byTime = !Fingerprint.isSharedSource(search.sourceName());

@@ -27,7 +27,7 @@ abstract class SpanJudgement {
   final ByteSink logged = new ByteSink(256);
   private final Pairing pairing;
   private final Reach reach;
-  private final long latestMs;
+  final long latestMs;
   private final int flagOfDoubt;
   // A later span of the batch can raise or settle a doubt, so nothing is written before the last.
   private final List<Runnable> writes = new ArrayList<>();
@@ -82,12 +82,17 @@ abstract class SpanJudgement {
       return () -> countWithDoubt(span, own);
     }
     nested++;
+    Lineage settled = joined(own, partners);
+    return () -> leaveOut(span, settled, partners.get(0));
+  }
+
+  final Lineage joined(Lineage own, List<Lineage> partners) {
     boolean ofFirst = partners.stream().anyMatch(partner -> partner.is(Lineage.FIRST));
     Lineage settled = own.with(ofFirst ? Lineage.FIRST : 0);
     if (ofFirst) {
       pairing.note(own.trace(), settled.traits());
     }
-    return () -> leaveOut(span, settled, partners.get(0));
+    return settled;
   }
 
   private void countWithDoubt(int span, Lineage own) {
@@ -114,10 +119,10 @@ abstract class SpanJudgement {
     }
   }
 
-  /** Follows the last span. A batch without any has only links, which need no judgement. */
+  /** Follows the last span. Links need no judgement. */
   final void finish() {
     writes.forEach(Runnable::run);
-    if (batch.size() == 0) {
+    if (batch.spans().beginsWith(Use.DETAIL)) {
       logged.raw(batch.spans().bytes(), 0, batch.spans().bytes().length);
     }
   }

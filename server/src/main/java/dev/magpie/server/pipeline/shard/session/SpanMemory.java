@@ -1,11 +1,10 @@
 package dev.magpie.server.pipeline.shard.session;
 
 import dev.magpie.protocol.Batch;
-import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
-import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a group remembers of OpenTelemetry's spans, so that each request counts once: the spans
@@ -36,6 +34,11 @@ final class SpanMemory {
   /** Of the budget. With more spans, the filter would reach no further back than the tables do. */
   private static final double FILTER_UP_TO = 0.38;
 
+  /** Of the budget. Holding must not bring the spans near their room, where exports are refused. */
+  private static final double HOLD_UP_TO = 0.5;
+
+  private static final double HELD_SHARE = 1.0 / 16;
+
   private static final int EMPTY_INDEXES_BYTES = 1536;
 
   private final SpanIndex index;
@@ -46,6 +49,7 @@ final class SpanMemory {
   private final Fingerprints briefMarks;
   private final SpanFilter withoutSource;
   private final Winners winners;
+  private final HeldSpans held = new HeldSpans();
   // All tables have the same kinds of items in a checkpoint.
   private Fingerprints loading;
   private boolean loadsTraces;
@@ -62,8 +66,14 @@ final class SpanMemory {
   }
 
   void direct(SpanSearch search) {
-    index.direct(search);
-    traces.direct(search);
+    if (search.spans().size() > 0 || (!search.requests().isEmpty() && held.bytes() > 0)) {
+      index.direct(search);
+      traces.direct(search);
+    }
+  }
+
+  HeldSpans held() {
+    return held;
   }
 
   /** Whether all of its spans are known as saved. */
@@ -101,16 +111,23 @@ final class SpanMemory {
       long presentMs,
       long lostBelowMs,
       long latestMs,
-      int flagOfDoubt) {
+      int format) {
     int[] unknown = unknownAmong(search);
-    Judgement judgement =
-        new Judgement(
+    long byTraceBelowMs =
+        bytes() - held.bytes() < BY_TRACE_FROM * budgetBytes
+            ? 0
+            : presentMs + Fingerprints.EARLY_MS;
+    boolean mayHold = format >= HeldSpans.SINCE_FORMAT && bytes() < HOLD_UP_TO * budgetBytes;
+    OwnerJudgement judgement =
+        new OwnerJudgement(
             batch,
             search,
             reachOf(search, lostBelowMs),
             latestWithRoom(batch, unknown, account, presentMs, latestMs),
-            flagOfDoubt,
-            bytes() < BY_TRACE_FROM * budgetBytes ? 0 : presentMs + Fingerprints.EARLY_MS);
+            EventFlags.ofDoubtIn(format),
+            (trace, timeMs) ->
+                timeMs < byTraceBelowMs && traces.takesMoreOf(search.sourceName(), trace),
+            held.changesBy(batch, mayHold ? (long) (HELD_SHARE * budgetBytes) : 0));
     // Both tries of a span can be in one batch.
     FingerprintSet taken = new FingerprintSet();
     for (int span = 0; span < batch.size(); span++) {
@@ -124,6 +141,7 @@ final class SpanMemory {
         taken.add(fingerprint, (byte) 0);
       }
     }
+    judgement.judgeNameless();
     judgement.finish();
     return new NewSpans(judgement.toLog(), judgement.rejection());
   }
@@ -212,60 +230,6 @@ final class SpanMemory {
     return saved.hasRoomForDistant(batch, account, source, distantTimesMs) ? latestMs : distantMs;
   }
 
-  /** By the group that saves the spans. */
-  private final class Judgement extends SpanJudgement {
-    private final long byTraceBelowMs;
-    // The flags of each span's event, or -1 if it does not count.
-    private final int[] counted;
-
-    Judgement(
-        Batch batch,
-        SpanSearch search,
-        Reach reach,
-        long latestMs,
-        int flagOfDoubt,
-        long byTraceBelowMs) {
-      super(batch, search, reach, latestMs, flagOfDoubt);
-      this.byTraceBelowMs = byTraceBelowMs;
-      counted = new int[batch.size()];
-      Arrays.fill(counted, -1);
-    }
-
-    @Override
-    void count(int span, int flags) {
-      counted[span] = flags;
-      SpanIds.write(logged, batch.spans().timeMs(span), batch.spans().fingerprint(span));
-      byte[] trace = batch.spans().traceOf(span);
-      if (trace != null
-          && batch.spans().timeMs(span) < byTraceBelowMs
-          && traces.takesMoreOf(search.sourceName(), trace)) {
-        new Mark(Use.TRACE, 0, trace).writeTo(logged);
-      }
-    }
-
-    @Override
-    void ignore(int span, @Nullable Lineage partner) {
-      markOfRetry(span).writeTo(logged);
-    }
-
-    /** A piece that came without spans is kept, since it tells that its source is live. */
-    @Nullable Batch toLog() {
-      SpanIds ids = new SpanIds(logged.toBytes());
-      if (IntStream.range(0, counted.length).allMatch(i -> counted[i] == batch.flagsOf(i))) {
-        return batch.withSpans(ids);
-      }
-      List<Event> all = batch.events();
-      BatchBuilder events = new BatchBuilder();
-      for (int span = 0; span < counted.length; span++) {
-        if (counted[span] >= 0) {
-          events.add(all.get(span));
-          events.flagLast(counted[span]);
-        }
-      }
-      return ids.records() == 0 ? null : batchOf(events, ids);
-    }
-  }
-
   private static boolean isIndexed(BatchId id, SpanIds spans, long presentMs) {
     return !Fingerprint.isSharedSource(id.source())
         && spans.records() > 0
@@ -310,6 +274,7 @@ final class SpanMemory {
   /** Notes what {@link #judge} gave to be logged, and in which entry it is. */
   void add(BatchId id, SpanIds spans, long entry, Account account, long presentMs) {
     long source = ForgottenTimes.hashOf(id.source());
+    held.apply(id.source(), account.token, spans);
     boolean indexed = isIndexed(id, spans, presentMs);
     if (indexed || spans.records() > spans.size()) {
       index.add(source, account, spans, entry, presentMs);
@@ -379,7 +344,8 @@ final class SpanMemory {
         + briefMarks.bytes()
         + briefMarks.forgottenBytes()
         + withoutSource.bytes()
-        + winners.bytes();
+        + winners.bytes()
+        + held.bytes();
   }
 
   /** It does not count against the room for spans, since it gives way to all else. */
@@ -404,6 +370,7 @@ final class SpanMemory {
     withoutSource.writeTo(checkpoint);
     index.writeTo(checkpoint);
     winners.writeTo(checkpoint);
+    held.writeTo(checkpoint);
     traces.writeTo(checkpoint);
     if (!briefMarks.isEmpty()) {
       checkpoint.begin(Checkpoint.Item.BRIEF_MARKS);
@@ -422,6 +389,7 @@ final class SpanMemory {
       case SPAN_FILTER -> withoutSource.loadPage(in);
       case SPAN_RUNS -> index.load(in, accounts);
       case WINNER -> winners.load(in, accounts);
+      case HELD_SPAN -> held.load(in);
       case FORGOTTEN_WINNERS -> briefMarks.loadForgotten(in);
       case TRACES -> loading = traces.load(in);
       case BRIEF_MARKS -> loading = briefMarks;

@@ -55,7 +55,7 @@ public final class SpanSearch {
       }
       seeksOuter |= use == Use.SEEK_OUTER;
     }
-    if (spans.size() > 0) {
+    if (spans.size() > 0 || spans.beginsWith(Use.NAMELESS)) {
       Lineage.forEachIn(spans, requests::add);
     }
     for (Lineage span : requests) {
