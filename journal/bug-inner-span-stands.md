@@ -1,30 +1,56 @@
-# An inner span's latency and status stand for its request
+# An inner span's latency and status stood for its request
 
-Status: open. Found by a review of the known bugs.
+Status: fixed while the inner span's window is open. Found by a review of the known bugs.
 
-## How it shows
+## How it showed
 
-If an export ends between two nested server spans, the inner one counts, and the outer one is ignored. The request counts once, but with the inner span's latency, status and names. So percentiles are a little too low, and no bound allows for it.
-With exports of 512 spans that is one request for each export, and those that are under way. With an export for each span it is every nested request.
+If an export ended between two nested server spans, the inner one counted, and the outer one was ignored. The request counted once, but with the inner span's latency, status and names. So percentiles were a little too low, and failures that only the web server saw were missed.
+With exports of 512 spans that was one request for each export, and those that were under way. With an export for each span it was every nested request.
 
 ## Cause
 
-An event goes into its window's summaries when it is logged. Neither the counter table nor the rank summary can take one out.
+An event went into its window's summaries when it was logged. Neither the counter table nor the rank summary can take one out.
 
 ## Options
-
-None of these was built.
 
 | Option | Finding |
 |---|---|
 | Answer the export only when the outer span has come | An SDK sends its next export only after that answer. |
-| Log a correction | It needs summaries that can delete, or a second reading of the window's log at the seal. |
+| Log the event, and a correction later | Each reader of the log, so also each replay and query, would have to keep such events back until it reaches the seal. |
 | Count the outer span too, as doubtful | The bounds would hold, but `count` would double where ids prove one request. |
-| Log the inner span as held, and count it just before its window's seal unless the outer one has come | It would work whenever both come within the grace. It would also end the doubts of a trace that is fanned out and cut. |
+| Log the inner span unjudged, and judge it at the seal | It would also end the doubts of a trace that is fanned out and cut. But judging may need reads of the log, which a seal cannot wait for, and may reject a span that already got 200. |
+| Judge it at once, and hold its event until the seal | Chosen, and the only one built. |
 
-The last is the fix to try. It needs held events in the checkpoint, a new format, and a step before each kind of seal. That step must succeed even when storage or memory is full, since the span already got 200.
-Once the window is published, no fix exists.
+## Fix
+
+A span whose `flags` state a local parent that its export lacks is logged as *held* (`HeldSpans`). Its event lies behind the batch's ids, and in each checkpoint. Just before any seal, the owner logs the held events of the closing windows as ordinary batches.
+
+An outer span that is proved to surround a held one replaces it. That is one event for another, with the same doubt, so the proof in [pairing by proof](pairing-by-proof.md) is untouched.
+If it surrounds several, only one without doubt is replaced. Otherwise the end of a connection's span would give some request the connection's hours.
+
+Most often only the framework's span has the merchant, and the outer one was rejected before it reached any group. It now travels without an event, and is logged only if it finds a held span.
+
+My first rule for names took the inner span's whenever the outer had none of its own. The simulation, whose two spans have different resources, showed that this differs from one export. A held event now notes whether its names were its own.
+
+## Cost
+
+- About 300 lines, in a part that was meant to shrink.
+- A held event is written twice, and takes about 360 bytes of heap until its window closes. A group gives them a sixteenth of its memory for sessions.
+- A server span without a merchant now goes to its group, so its export needs that group to be up.
+- Held spans belong to format 10. None of this was timed.
+
+## What remains
+
+The inner span still stands in these cases:
+
+- Its window closes first. No fix exists, since the published result cannot change, and to hold the span longer would take it out of its window.
+- The SDK sets no `flags`. Each request with a caller's trace then looks like an inner span, and all would be held.
+- The group has no room to hold it.
+- The source's shards lie in several groups. Its arbiter cannot write to the group that would count it.
+
+If disk or memory is full at the seal, held spans stay held, and count in a later window.
 
 ## Test
 
-`TracesTest.theOuterSpanStandsForItsRequestThoughTheInnerOneCameFirst` is expected to fail.
+`RequestTreesTest.whileItsWindowIsOpenTheOuterSpanTakesAnInnerOnesPlace` failed in five shapes without holding, for 24 to 35 of 400 seeds each. `TracesTest.theOuterSpanStandsForItsRequestThoughTheInnerOneCameFirst` failed too.
+So did `NestedSpanScenariosTest.anOuterSpanTakesItsInnerOnesPlaceUntilTheWindowCloses`, in which all nodes crash twice while spans are held.

@@ -478,6 +478,21 @@ class TracesTest extends ServedApi {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Without flags, each request with a caller's trace would have to be held",
+      withExceptions = AssertionError.class)
+  void theOuterSpanStandsWithoutFlagsToo() {
+    Span.Builder outer = span(1, "outer");
+    SpanGroups groups = new SpanGroups(START_NANOS / 1_000_000, 20 << 20);
+    groups.keepsHolding = true;
+
+    groups.save(
+        read(export(resource("api-1", "eu", span(2, "inner").setParentSpanId(outer.getSpanId())))));
+
+    assertThat(groups.save(read(export(resource("api-1", "eu", outer))))).containsExactly("outer");
+  }
+
+  @Test
   void aProcessThatServesNoRequestsIsNotAwaited() {
     Span.Builder step = span(2, "m").setKindValue(1).setParentSpanId(span(1, "").getSpanId());
     Span.Builder healthCheck = span(3, "").clearAttributes().setFlags(0x101);
