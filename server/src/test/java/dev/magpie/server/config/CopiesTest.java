@@ -22,13 +22,13 @@ class CopiesTest {
     "8, 4, 1, 4, false",
     "6, 6, 2, 4, false",
     "3, 3, 3, 3, false",
-    "4, 4, 3, 3, false",
+    "4, 4, 3, 3, true",
     "6, 3, 3, 3, false",
     "5, 5, 3, 3, true",
     "6, 6, 3, 3, true",
     "8, 8, 4, 4, false"
   })
-  void aReceiptTakesThreeCopiesWhereverTheLogsCanThenDoWithoutAMachineOrOneOfThreeZones(
+  void aReceiptTakesThreeCopiesWhereverTheLogsCanThenDoWithoutAMachine(
       int nodes, int machines, int zones, int copies, boolean allThree) {
     List<Member> members =
         IntStream.range(0, nodes)

@@ -60,7 +60,7 @@ final class SimulatedBookie {
 
   /** It keeps no tails. */
   Bookies.Extent extent(long ledger) {
-    return new Bookies.Extent(disk.lastEntryOf(ledger) + 1, 0);
+    return new Bookies.Extent(disk.lastEntryOf(ledger) + 1, 0, !guard.isWhole(ledger));
   }
 
   /** Whether the sender knows of no later run. */

@@ -1,10 +1,7 @@
 package dev.magpie.server.contracts.cluster;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * On how many machines a new segment of a log is stored. docs/design/storage.md has the reasons.
@@ -23,7 +20,8 @@ public final class Copies {
   /**
    * What a new segment gets.
    *
-   * @param allThree a receipt needs all of its three copies, and not only two
+   * @param allThree a receipt needs all of its three copies, unless a lost zone has left only two
+   *     machines
    */
   public record Choice(int copies, boolean allThree) {}
 
@@ -46,11 +44,12 @@ public final class Copies {
   }
 
   /**
-   * On how many machines storage must be up after a drain. Of four, one may be down, or two of five
-   * that are lost could not be drained one after the other.
+   * On how many machines storage must be up after a node's drain. If that node is down, one of four
+   * others may be too, or two lost machines of five could not be drained one after the other.
    */
-  public static int machinesNeeded(ClusterView view, Guidance after, int own) {
-    return among(staying(view, after), settingIn(view, own), 5).copies();
+  public static int machinesNeeded(ClusterView view, Guidance after, String node, int own) {
+    int machinesForFour = view.present().contains(node) ? 4 : 5;
+    return among(staying(view, after), settingIn(view, own), machinesForFour).copies();
   }
 
   private static Choice among(Collection<Member> nodes, int setting, int machinesForFour) {
@@ -58,12 +57,9 @@ public final class Copies {
       return new Choice(setting, false);
     }
     List<Member> storing = nodes.stream().filter(node -> node.has(Role.STORAGE)).toList();
-    Collection<List<Member>> zones =
-        storing.stream().collect(groupingBy(node -> Optional.ofNullable(node.zone()))).values();
-    long machines = machinesOf(storing);
-    if (zones.size() == ZONES_FOR_THREE) {
-      // The logs must find three members without any one zone.
-      return new Choice(3, zones.stream().allMatch(zone -> machines - machinesOf(zone) >= 3));
+    long machines = storing.stream().map(Member::machine).distinct().count();
+    if (storing.stream().map(Member::zone).distinct().count() == ZONES_FOR_THREE) {
+      return new Choice(3, machines > 3);
     }
     return new Choice(machines >= machinesForFour ? 4 : 3, false);
   }
@@ -76,10 +72,6 @@ public final class Copies {
 
   private static int settingIn(ClusterView view, int own) {
     return SharedSettings.usual(view, SharedSettings::copies).orElse(own);
-  }
-
-  private static long machinesOf(List<Member> nodes) {
-    return nodes.stream().map(Member::machine).distinct().count();
   }
 
   /** A setting as its file has it. */

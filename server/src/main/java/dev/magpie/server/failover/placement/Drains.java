@@ -49,10 +49,11 @@ public final class Drains {
               .map(Member::machine)
               .distinct()
               .count();
-      int needed = role == Role.STORAGE ? Copies.machinesNeeded(view, after, copies) : 1;
+      int needed = role == Role.STORAGE ? Copies.machinesNeeded(view, after, node, copies) : 1;
       if (member.has(role) && machines < needed) {
         throw Refusal.conflict(
-            "without %s, the role %s would be up on %d machines, and it needs %d; add a node first"
+            ("without %s, the role %s would be up on %d machines, and it needs %d; add a node first,"
+                    + " or start or drain those that are down")
                 .formatted(node, role.label(), machines, needed));
       }
     }

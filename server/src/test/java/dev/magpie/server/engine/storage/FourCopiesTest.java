@@ -198,6 +198,62 @@ class FourCopiesTest extends FourCopiesFixture {
   }
 
   @Test
+  void aFourthMemberStaysUntilTheOtherThreeAreWhole() throws Exception {
+    cluster.stop("c");
+    written.append(writer, 10);
+    copies = 3;
+    Client client = cluster.client();
+    cluster.guidance = cluster.guidance.withDrainOf("a");
+    client.takeOver(LOG, 2);
+
+    awaitTheEndOrAStallOfTheDrainOfA(client, "c");
+    assertThat(client.manifest(LOG).segments().get(0).members()).contains("a");
+
+    cluster.start("c");
+    await(() -> client.manifest(LOG).segmentsOn("a") == 0);
+    cluster.stop("a", "b", "d");
+    checkHeldBy("c", written);
+  }
+
+  @Test
+  void aDrainNamesTheHeirThatItWaitsFor() throws Exception {
+    Client client = cluster.client();
+    cluster.guidance = cluster.guidance.withDrainOf("a");
+    client.takeOver(LOG, 2);
+
+    awaitTheEndOrAStallOfTheDrainOfA(client, "e");
+    assertThat(client.manifest(LOG).segments().get(0).members()).contains("a");
+
+    cluster.start("e");
+    await(() -> client.manifest(LOG).segmentsOn("a") == 0);
+    await(() -> cluster.node("b").storage().waitingFor().isEmpty());
+  }
+
+  @Test
+  void twoLostMachinesOfFiveCanBeDrained() throws Exception {
+    Client client = cluster.client();
+    client.takeOver(LOG, 2);
+    cluster.node("c").awaitRepair();
+    cluster.stop("a", "b");
+    cluster.start("e");
+    client.store.declareLost("a").join();
+    copies = 3;
+    cluster.guidance = cluster.guidance.withDrainOf("a").withDrainOf("b");
+    client.takeOver(LOG, 3);
+
+    await(() -> client.manifest(LOG).segmentsOn("a") + client.manifest(LOG).segmentsOn("b") == 0);
+    checkHeldBy("e", written);
+  }
+
+  private void awaitTheEndOrAStallOfTheDrainOfA(Client client, String awaited) throws Exception {
+    String reason = "storage on b cannot end the drain of a: waiting for storage node " + awaited;
+    await(
+        () ->
+            !client.manifest(LOG).segments().get(0).members().contains("a")
+                || cluster.node("b").storage().waitingFor().contains(reason));
+  }
+
+  @Test
   void aClosedSegmentIsReadFromAnyOneMember() throws Exception {
     cluster.client().takeOver(LOG, 2);
 

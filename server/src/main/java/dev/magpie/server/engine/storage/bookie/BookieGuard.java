@@ -52,6 +52,7 @@ public final class BookieGuard {
   private final Map<Integer, Long> closedBelow = new ConcurrentHashMap<>();
   private final Map<Long, Long> foundWanting = new ConcurrentHashMap<>();
   private volatile long trustedFrom = Long.MAX_VALUE;
+  private volatile Set<Long> whole = Set.of();
   private volatile long run;
   private volatile boolean superseded;
 
@@ -195,6 +196,15 @@ public final class BookieGuard {
     Map<Long, Long> found = Map.copyOf(foundWanting);
     found.forEach(foundWanting::remove);
     return found;
+  }
+
+  /** Takes note of the closed segments that repair has found whole. */
+  void vouchFor(Set<Long> ledgers) {
+    whole = ledgers;
+  }
+
+  public boolean isWhole(long ledger) {
+    return whole.contains(ledger);
   }
 
   /** Gives up the ledgers below this later boundary. */

@@ -192,7 +192,7 @@ final class GuardedBookie implements LocalStore {
     store.checkRunning();
     long taken = guard.takenBelow(ledger);
     long entries = guard.isTrusted(ledger) ? taken : store.lastId(ledger) + 1;
-    return new Extent(entries, tails.openLedgerOf(tailKey));
+    return new Extent(entries, tails.openLedgerOf(tailKey), !guard.isWhole(ledger));
   }
 
   /** Throws if it cannot tell just now. */

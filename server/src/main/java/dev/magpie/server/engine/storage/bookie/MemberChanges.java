@@ -1,5 +1,7 @@
 package dev.magpie.server.engine.storage.bookie;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.engine.storage.LedgerLogStore;
 import dev.magpie.server.engine.storage.fleet.Fleet.Site;
@@ -28,16 +30,45 @@ final class MemberChanges {
     this.full = new FullMembers(fleet);
   }
 
-  /** Once the cluster keeps three copies, a fourth member leaves without an heir. */
+  /**
+   * Once the cluster keeps three copies, a fourth member leaves without an heir, when each of the
+   * others says that its own copy is whole.
+   */
   CompletableFuture<Void> shrink(List<ClosedSegment> mine, Replicas replicas) {
     Map<ClosedSegment, List<String>> newMembers = new LinkedHashMap<>();
+    Map<ClosedSegment, CompletableFuture<Boolean>> whole = new LinkedHashMap<>();
     for (ClosedSegment segment : mine) {
       replicas
           .toBeLeft(segment.segment())
           .filter(staying -> staying.contains(fleet.self()) && copies.isWhole(segment))
-          .ifPresent(staying -> newMembers.put(segment, staying));
+          .filter(staying -> staying.stream().allMatch(node -> store.health().of(node).isUp()))
+          .ifPresent(
+              staying -> {
+                newMembers.put(segment, staying);
+                whole.put(segment, isWholeOn(staying, segment));
+              });
     }
-    return record(newMembers);
+    if (whole.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return threads.then(
+        Futures.all(List.copyOf(whole.values())),
+        answered -> {
+          newMembers.keySet().removeIf(segment -> !requireNonNull(whole.get(segment)).join());
+          return record(newMembers);
+        });
+  }
+
+  private CompletableFuture<Boolean> isWholeOn(List<String> nodes, ClosedSegment segment) {
+    return Futures.valuesOf(
+            nodes.stream()
+                .map(node -> fleet.bookies().extent(node, segment.log(), segment.ledger()))
+                .toList())
+        .handle(
+            (extents, silence) ->
+                silence == null
+                    && extents.stream()
+                        .allMatch(its -> !its.unchecked() && its.entries() >= segment.entries()));
   }
 
   private CompletableFuture<Void> record(Map<ClosedSegment, List<String>> newMembers) {

@@ -336,6 +336,7 @@ final class OwnCopies {
   CompletableFuture<Void> scrub(List<ClosedSegment> mine, List<Long> openLedgers) {
     NavigableMap<Long, Long> whole = new TreeMap<>();
     mine.stream().filter(this::isWhole).forEach(copy -> whole.put(copy.ledger(), copy.entries()));
+    guard.vouchFor(Set.copyOf(whole.keySet()));
     openLedgers.forEach(ledger -> whole.put(ledger, guard.takenInARow(ledger)));
     whole.values().removeIf(entries -> entries == 0);
     return threads

@@ -179,8 +179,18 @@ public final class Repair {
                 copies.scrub(mine, manifests.stream().map(Manifest::openLedger).toList()),
                 scrubbed -> {
                   underReplicated = countUnderReplicated(manifests, mine, replicas);
+                  problems = problemsWith(manifests, replicas);
                   return report(manifests, copies.notWhole(mine).size() + orphans);
                 }));
+  }
+
+  private List<String> problemsWith(List<Manifest> manifests, Replicas replicas) {
+    Stream<String> drains =
+        manifests.stream()
+            .flatMap(log -> log.segments().stream())
+            .filter(this::isMine)
+            .flatMap(replicas::stalledDrainsOf);
+    return Stream.concat(copies.problems().stream(), drains.distinct()).toList();
   }
 
   private int countUnderReplicated(
@@ -197,7 +207,6 @@ public final class Repair {
     shortSegments =
         closedAndShort
             + (int) manifests.stream().map(Manifest::open).filter(this::isOpenAndDoubtful).count();
-    problems = copies.problems();
     return shortSegments > 0 ? completedFuture(null) : threads.runOnDisk(disk::discardSetAside);
   }
 

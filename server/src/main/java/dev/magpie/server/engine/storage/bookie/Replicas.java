@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Judges where segments' copies lie, by the cluster as it is now. Members were on different
  * machines when they were chosen, but a node may return on another machine or with other roles.
  */
 final class Replicas {
+  private static final String STALLED = "cannot end the drain of %s: waiting for storage node %s";
+
   private final OwnFleet fleet;
   private final Health health;
   private final int copies;
@@ -53,9 +56,11 @@ final class Replicas {
     return Math.min(copies, Math.max(3, segment.members().size()));
   }
 
-  /** The members that are enough, if the segment has one too many and that one is leaving. */
+  /** The members that are enough, if the segment has one too many and only that one is leaving. */
   Optional<List<String>> toBeLeft(Segment segment) {
-    return segment.members().size() > copies ? withoutLeaver(segment.members()) : Optional.empty();
+    return segment.members().size() > copies
+        ? withoutLeaver(segment.members()).filter(rest -> withoutLeaver(rest).isEmpty())
+        : Optional.empty();
   }
 
   /** The members that a further node should join, or nothing if the segment needs none. */
@@ -64,7 +69,32 @@ final class Replicas {
     if (members.size() < wantedOf(segment)) {
       return Optional.of(members);
     }
-    return members.size() > copies ? Optional.empty() : withoutLeaver(members);
+    return toBeLeft(segment).isPresent() ? Optional.empty() : withoutLeaver(members);
+  }
+
+  /**
+   * Why the segment's draining members cannot leave, if that is for nodes that are down or full.
+   */
+  Stream<String> stalledDrainsOf(Segment segment) {
+    return segment.members().stream()
+        .filter(node -> health.of(node).isDraining())
+        .flatMap(
+            node ->
+                Stream.of(String.join(" or ", awaitedBy(segment)))
+                    .filter(awaited -> !awaited.isEmpty())
+                    .map(awaited -> STALLED.formatted(node, awaited)));
+  }
+
+  private List<String> awaitedBy(Segment segment) {
+    Predicate<String> takesCopies = node -> health.of(node).isUp() && !health.of(node).isFull();
+    Optional<List<String>> enough = toBeLeft(segment);
+    List<String> staying =
+        enough.orElseGet(
+            () ->
+                health.sites().stream().filter(site -> !site.draining()).map(Site::node).toList());
+    return staying.stream().filter(takesCopies).map(this::machineOf).distinct().count() >= copies
+        ? List.of()
+        : staying.stream().filter(takesCopies.negate()).sorted().toList();
   }
 
   private Optional<List<String>> withoutLeaver(List<String> members) {

@@ -48,8 +48,9 @@ public interface Bookies extends AutoCloseable {
    *
    * @param entries it has no entry of the ledger in question from this id on
    * @param openLedger that of the log's newest tail which it has synced, or 0
+   * @param unchecked its repair has not made sure that the ledger is closed and whole there
    */
-  record Extent(long entries, long openLedger) {}
+  record Extent(long entries, long openLedger, boolean unchecked) {}
 
   CompletableFuture<Added> append(String node, LedgerEntry entry);
 
