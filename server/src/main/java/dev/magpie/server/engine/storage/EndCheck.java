@@ -2,6 +2,7 @@ package dev.magpie.server.engine.storage;
 
 import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.engine.storage.fleet.Bookies.Extent;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +26,7 @@ final class EndCheck {
   private final Set<String> awaited;
   private final Set<String> silent = new TreeSet<>();
   private final CompletableFuture<Boolean> verdict = new CompletableFuture<>();
-  private int agreeing;
+  private final Set<String> agreeing = new TreeSet<>();
   private int knowingLaterSegments;
 
   /**
@@ -58,7 +59,12 @@ final class EndCheck {
    * all but one were told of it, and only one can have gone back.
    */
   boolean isConclusive() {
-    return agreeing >= Math.min(3, ledger.members().size());
+    return agreeing.size() >= Math.min(3, ledger.members().size());
+  }
+
+  /** The members that have not agreed. */
+  List<String> unheard() {
+    return ledger.members().stream().filter(node -> !agreeing.contains(node)).toList();
   }
 
   private void weigh(String node, Extent extent) {
@@ -80,7 +86,7 @@ final class EndCheck {
 
   private void compared(String node, boolean same) {
     if (same) {
-      agreeing++;
+      agreeing.add(node);
       heardFrom(node);
     } else {
       verdict.complete(false);
@@ -96,7 +102,7 @@ final class EndCheck {
     awaited.remove(node);
     if (knowingLaterSegments > ledger.members().size() - needed) {
       verdict.complete(false);
-    } else if (agreeing < needed) {
+    } else if (agreeing.size() < needed) {
       if (awaited.isEmpty()) {
         verdict.completeExceptionally(
             new LogException("waiting for storage node " + String.join(" or ", silent)));

@@ -37,7 +37,7 @@ final class LedgerOpener {
       // The first has no vote between two versions of an entry.
       members.sort(Comparator.comparing(node -> !fleet.isOnThisMachine(node)));
     }
-    int quorum = settings.quorumOf(copies);
+    int quorum = quorumOf(copies);
     String obstacle = health.obstacle(members, copies, quorum);
     if (obstacle != null) {
       return LogException.failed(obstacle);
@@ -51,7 +51,7 @@ final class LedgerOpener {
   /** Whether a new ledger would be better off than this one. */
   boolean canImprove(LedgerWriter ledger) {
     int copies = settings.copies();
-    int quorum = settings.quorumOf(copies);
+    int quorum = quorumOf(copies);
     boolean resize = ledger.members().size() != copies || ledger.quorum() != quorum;
     if (!resize && ledger.fitMembers() == copies) {
       return health.canSpread(ledger.members());
@@ -62,6 +62,13 @@ final class LedgerOpener {
         || ledger.liveMembers() < ledger.quorum()
         || fit > ledger.fitMembers()
         || (resize && fit >= quorum);
+  }
+
+  /** How many members of a new ledger must have an entry before it is acknowledged. */
+  private int quorumOf(int members) {
+    return members == 3 && settings.allThreeNow().getAsBoolean() && !health.isDownToTwoByALostZone()
+        ? 3
+        : Segment.quorumOf(members);
   }
 
   private CompletableFuture<LedgerWriter> await(LedgerWriter ledger) {

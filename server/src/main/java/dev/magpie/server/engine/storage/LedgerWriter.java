@@ -62,7 +62,11 @@ final class LedgerWriter {
     int entriesInFlight;
     long bytesInFlight;
     boolean failed;
+    // It may have turned away any entry below this.
+    long failedBelow;
     boolean dropped;
+    // Up to this time, it has never been silent for long.
+    long inTouchMs;
     // The marker has stood in for the entries below these: it was sent to it, and was synced.
     long standInSent;
     long standInSynced;
@@ -98,6 +102,8 @@ final class LedgerWriter {
   private final List<Copy> copies;
   private final List<String> members;
   private final int quorum;
+  // Two quorums may share only a resumed machine, so a member that may have missed news is dropped.
+  private final boolean wary;
   private final long createdMs;
   private final TreeMap<Long, LedgerEntry> kept = new TreeMap<>();
   // When each entry was added that no member has answered for yet.
@@ -146,6 +152,8 @@ final class LedgerWriter {
             .map(node -> new Copy(node, health.of(node), holdBack && !first.contains(node)))
             .toList();
     verify(Set.copyOf(members).size() == members.size(), "one node would count as two copies");
+    copies.forEach(copy -> copy.inTouchMs = createdMs);
+    this.wary = quorum == 2 && members.size() == 3 && fleet.takesAnnouncements();
     this.members = List.copyOf(members);
     this.quorum = quorum;
     this.alwaysSpent = isSpent();
@@ -229,13 +237,16 @@ final class LedgerWriter {
   }
 
   /**
-   * Tells the members that are up, but are not being fed, that the log has gone on without them. So
-   * they refuse this writer if it forgets that. It cannot count up to them again, since each step
-   * needs another entry to have become durable.
+   * Tells the members that are up, but have not been given all that is durable, that the log has
+   * gone on without them. So they refuse this writer if it forgets that. It cannot count up to them
+   * again, since each step needs another entry to have become durable.
    */
   void announceWithheldEntries() {
-    Predicate<Copy> isLeftOut = copy -> copy.health.isUp() && !isFed(copy);
-    if (!outvotesAResume() && durable > durableAtLastNotice && count(isLeftOut) > 0) {
+    Predicate<Copy> isLeftOut =
+        copy ->
+            copy.health.isUp()
+                && (!isFed(copy) || copy.sentBelow < durable || copy.synced < copy.failedBelow);
+    if (wary && durable > durableAtLastNotice && count(isLeftOut) > 0) {
       durableAtLastNotice = durable;
       rollOvers++;
       copies.stream()
@@ -359,9 +370,20 @@ final class LedgerWriter {
    * Whether a member has more entries than this writer remembers sending it.
    *
    * @param synced by member, how many it is known to have synced
+   * @param unheard the members whose entries could not be compared. What they have beyond the
+   *     durable ones may be forgotten entries, under the ids of newer ones.
    */
-  boolean hasForgotten(Map<String, Long> synced) {
-    return count(copy -> synced.getOrDefault(copy.node, 0L) > copy.sentBelow) > 0;
+  boolean hasForgotten(Map<String, Long> synced, List<String> unheard) {
+    for (Copy copy : copies) {
+      long known =
+          wary && unheard.contains(copy.node)
+              ? Math.min(copy.sentBelow, Math.max(copy.synced, durable))
+              : copy.sentBelow;
+      if (synced.getOrDefault(copy.node, 0L) > known) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -429,7 +451,7 @@ final class LedgerWriter {
       copy.health.noteAwaited(copy.isLive() ? copy.ticksAwaited * Writers.TICK_MS : 0);
       health.use(copy.node);
       copy.dropped |= copy.health.refuses(ledger);
-      // One that has never heard of the ledger cannot tell for how long it was out of touch.
+      // One that has taken nothing of the ledger cannot tell for how long it was out of touch.
       copy.dropped |= copy.synced == 0 && loop.nowMs() - createdMs > Bookies.OUT_OF_TOUCH_MS;
       if (copy.failed && copy.entriesInFlight == 0) {
         copy.failed = false;
@@ -501,7 +523,20 @@ final class LedgerWriter {
         && !(copy.health.isSpent() && hasUnspentQuorum());
   }
 
+  /**
+   * After a long silence, the member may have been fenced and then resumed. And one that has never
+   * heard of the ledger could not tell that this writer was.
+   */
+  private boolean isOutOfTouch(Copy copy) {
+    if (loop.nowMs() - copy.inTouchMs > Bookies.OUT_OF_TOUCH_MS) {
+      return true;
+    }
+    copy.inTouchMs = Math.max(copy.inTouchMs, copy.health.heardAtMs());
+    return copy.synced == 0 && !copy.health.isUp();
+  }
+
   private void feed(Copy copy) {
+    copy.dropped |= wary && isOutOfTouch(copy);
     while (copy.next < (copy.comesSecond ? syncedElsewhere : added)
         && copy.bytesInFlight < IN_FLIGHT_BYTES
         && copy.entriesInFlight < IN_FLIGHT_ENTRIES
@@ -531,7 +566,7 @@ final class LedgerWriter {
     copy.entriesInFlight--;
     copy.bytesInFlight -= size;
     verify(copy.entriesInFlight >= 0 && copy.bytesInFlight >= 0, "an append was answered twice");
-    switch (answer) {
+    switch (answer == Added.SYNCED && wary && isOutOfTouch(copy) ? Added.REFUSED : answer) {
       case SYNCED -> {
         copy.health.noteSynced();
         copy.syncedOutOfOrder.add(id);

@@ -1,6 +1,5 @@
 package dev.magpie.server.engine.storage;
 
-import dev.magpie.server.engine.storage.manifest.Segment;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -32,10 +31,5 @@ public record LogSettings(
 
   public int copies() {
     return copiesNow.getAsInt();
-  }
-
-  /** How many members of a new segment must have an entry before it is acknowledged. */
-  int quorumOf(int members) {
-    return members == 3 && allThreeNow.getAsBoolean() ? 3 : Segment.quorumOf(members);
   }
 }

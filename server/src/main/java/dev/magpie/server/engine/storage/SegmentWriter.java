@@ -49,8 +49,7 @@ final class SegmentWriter implements LogWriter {
   private static final int TICKS_BETWEEN_ROLLS = 4;
   // A member that is silent for longer must not keep the log from moving away from it.
   private static final long ANNOUNCEMENT_MS = 200;
-  // Members that outvote a resume are never left unasked. After this, the roll-over is dropped and
-  // tried anew.
+  // If too few members have answered after this, the roll-over is dropped and tried anew.
   private static final long FULL_ANNOUNCEMENT_MS = 3000;
 
   /** What all writers of a store share. */
@@ -183,7 +182,7 @@ final class SegmentWriter implements LogWriter {
         .thenCompose(
             agreed ->
                 agreed && !check.isConclusive()
-                    ? fitsMetadata(open, newest, shared.manifests()::readLatest)
+                    ? fitsMetadata(open, newest, check.unheard(), shared.manifests()::readLatest)
                     : CompletableFuture.completedFuture(agreed));
   }
 
@@ -192,7 +191,10 @@ final class SegmentWriter implements LogWriter {
    * entry that it does not remember sending.
    */
   private CompletableFuture<Boolean> fitsMetadata(
-      Open open, long newest, Function<String, CompletableFuture<Manifests.Versioned>> read) {
+      Open open,
+      long newest,
+      List<String> unheard,
+      Function<String, CompletableFuture<Manifests.Versioned>> read) {
     if (!shared.fleet().takesAnnouncements()) {
       return CompletableFuture.completedFuture(true);
     }
@@ -205,7 +207,7 @@ final class SegmentWriter implements LogWriter {
                     .thenApplyAsync(
                         synced ->
                             now.manifest().openLedger() <= newest
-                                && !open.ledger().hasForgotten(synced),
+                                && !open.ledger().hasForgotten(synced, unheard),
                         shared.loop()));
   }
 
@@ -332,9 +334,7 @@ final class SegmentWriter implements LogWriter {
   void tick() {
     LedgerWriter ledger = current.ledger();
     ledger.tick();
-    if (shared.fleet().takesAnnouncements()) {
-      ledger.announceWithheldEntries();
-    }
+    ledger.announceWithheldEntries();
     awaitsTrial = ledger.awaitsTrial();
     if (trialWanted) {
       trialWanted = false;
@@ -389,7 +389,7 @@ final class SegmentWriter implements LogWriter {
    * new ledger's id, and so shows all that this node has written before.
    */
   private CompletableFuture<LedgerWriter> prepare(Open open, LedgerWriter fresh) {
-    return fitsMetadata(open, open.segment().ledger(), shared.manifests()::read)
+    return fitsMetadata(open, open.segment().ledger(), List.of(), shared.manifests()::read)
         .thenAcceptAsync(this::failUnless, shared.loop())
         .thenApply(checked -> fresh);
   }
@@ -430,15 +430,19 @@ final class SegmentWriter implements LogWriter {
    */
   private CompletableFuture<Boolean> announce(LedgerWriter successor) {
     CompletableFuture<Void> checked =
-        new EndCheck(shared, log, current.ledger(), successor.ledger())
-            .run()
+        knowsAllOf(current, successor.ledger())
             // Late answers may know of its own later segments.
             .thenAccept(agreed -> failUnless(agreed || newestLedger() > successor.ledger()));
+    CompletableFuture<Void> told =
+        CompletableFuture.allOf(current.ledger().announceRollOver(), successor.flushed());
     CompletableFuture<Void> safe =
-        CompletableFuture.allOf(current.ledger().announceRollOver(), successor.flushed(), checked);
-    boolean strict = current.ledger().outvotesAResume();
-    return Futures.doneOrAfter(safe, shared.loop(), strict ? FULL_ANNOUNCEMENT_MS : ANNOUNCEMENT_MS)
-        .thenApply(due -> (safe.isDone() && !safe.isCompletedExceptionally()) || !strict);
+        CompletableFuture.allOf(
+            checked,
+            current.ledger().outvotesAResume()
+                ? told
+                : Futures.doneOrAfter(told, shared.loop(), ANNOUNCEMENT_MS));
+    return Futures.doneOrAfter(safe, shared.loop(), FULL_ANNOUNCEMENT_MS)
+        .thenApply(due -> safe.isDone() && !safe.isCompletedExceptionally());
   }
 
   /**

@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A manifest loses its last segments, and no mark shows it. */
 @Tag("slow")
@@ -161,14 +160,25 @@ class ManifestTailTest extends OldMetadataFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a, b and c are as they would be had d and e taken a segment that the metadata lost",
-      withExceptions = AssertionError.class)
   void aNewLogDoesNotWaitForTwoOtherMachines() throws Exception {
     cluster.start("a", "b", "c", "d", "e");
     cluster.stop("d", "e");
 
     assertThatCode(cluster.client().store.takeOver(LOG, 1)::join).doesNotThrowAnyException();
+  }
+
+  /** Of those that were told of it, only c answers. */
+  @Test
+  void aFirstSegmentThatBeganWithoutTwoMachinesIsKeptWithoutTwoOthers() throws Exception {
+    cluster.start("a", "b", "c", "d", "e");
+    cluster.stop("a", "b");
+    write(1);
+    stopAllAndPutBack(Document.NONE);
+
+    cluster.start(ALL);
+    assertNoTakeover();
+    cluster.start("d", "e");
+    assertNothingIsLost();
   }
 
   /** A writer leaves its segment as each member returns, so two have always run since it began. */

@@ -12,6 +12,7 @@ import dev.magpie.server.contracts.cluster.Crowd;
 import dev.magpie.server.contracts.cluster.Documents.Document;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LogWriter;
+import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.ThreadLoop;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
 import dev.magpie.server.engine.storage.fleet.Bookies;
@@ -29,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -124,6 +126,104 @@ class ResumedWriterTest extends OldMetadataFixture {
     await(() -> sendMarker(client.store, writer.mark().segment(), "c") == Added.FENCED);
     cluster.stop("b");
     written.append(writer, 10);
+  }
+
+  /** Member c syncs nothing, so it is sent only so many entries. It hears the probes throughout. */
+  @Test
+  void aMemberThatLagsRefusesAWriterThatHasForgottenWhatItWasNotSent() throws Exception {
+    Client client = cluster.client();
+    try (ThreadLoop loop = new ThreadLoop("lagging", ThreadLoop.HALT)) {
+      LogWriter writer =
+          writerWhoseRequestsHang(
+              client,
+              loop,
+              (method, arguments) ->
+                  method.equals("append")
+                      && arguments[0].equals("c")
+                      && Arrays.equals(((LedgerEntry) arguments[1]).payload(), FORGOTTEN));
+      Futures.all(Stream.generate(() -> writer.append(FORGOTTEN)).limit(1100).toList()).join();
+
+      await(() -> sendMarker(client.store, writer.mark().segment(), "c") == Added.FENCED);
+    }
+  }
+
+  /** Its senders' retries go out to b before it sees that b is silent. */
+  @Test
+  void itsNewEntriesDoNotPassForThoseThatASilentMemberHasRecorded() throws Exception {
+    Client client = cluster.client("a");
+    LogWriter writer = writeTen(client);
+    send(client, FORGOTTEN, 5, "b");
+    await(() -> recordedBy("b") == 16);
+    cluster.stop("c");
+    client.to("b").pause();
+    List<CompletableFuture<Void>> retries =
+        Stream.generate(() -> writer.append(AFTER_THE_RESUME)).limit(5).toList();
+    cluster.start("c");
+    client.documents.out = false;
+
+    assertThatThrownBy(retries.get(0)::join).hasMessageContaining("put back");
+  }
+
+  /** The writer's machine holds no copy, and no mark shows the entries. */
+  @Test
+  void itClosesNoSegmentBeforeTwoMembersHaveSaidWhereItEnds() throws Exception {
+    cluster.segmentBytes(1);
+    Client client = cluster.client();
+    AtomicLong asked = new AtomicLong();
+    try (ThreadLoop loop = new ThreadLoop("unanswered", ThreadLoop.HALT)) {
+      LogWriter writer =
+          writerWhoseRequestsHang(
+              client,
+              loop,
+              (method, arguments) -> method.equals("extent") && asked.incrementAndGet() <= 3);
+      Stream.of(ALL).forEach(node -> cluster.node(node).documents().out = true);
+      client.manifest(LOG);
+      client.documents.out = true;
+      written.append(writer, 10);
+      send(client, FORGOTTEN, 5, "b", "c");
+      client.documents.out = false;
+
+      await(() -> writer.hasFailed() || writer.mark().segment() != writer.mark().writer());
+      assertTheForgottenEntriesAreKept(cluster.client());
+    }
+  }
+
+  /** A writer that is resumed to this moment cannot know how long c has been left out. */
+  @Test
+  void aMemberThatMissedTheStartOfASegmentGetsNoneOfIt() throws Exception {
+    Client client = cluster.client();
+    client.to("c").reset(1);
+    await(() -> !client.store.health().of("c").isUp());
+    LogWriter writer = client.takeOver(LOG, 1);
+    client.documents.out = true;
+    written.append(writer, 10);
+    send(client, FORGOTTEN, 5, "b");
+    client.to("b").reset(1);
+    client.to("c").reset(cluster.node("c").port);
+
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("waiting for");
+  }
+
+  /**
+   * The others have taken the log from its writer on c. Member a stands for one that is then
+   * resumed, and so knows neither of that nor of the silence: it is kept in touch by hand.
+   */
+  @Test
+  void aWriterThatWasCutOffAcknowledgesNothingThroughAResumedMember() throws Exception {
+    Client own = cluster.node("c").client();
+    LogWriter writer = writeToThree(own, 1);
+    written.append(writer, 10);
+    awaitTenOnAll();
+    own.documents.out = true;
+    own.to("a").reset(1);
+    own.to("b").reset(1);
+    assertThat(sendMarker(cluster.client().store, writer.mark().segment(), "a"))
+        .isEqualTo(Added.SYNCED);
+    // The length of the cut is the fault.
+    Thread.sleep(6000);
+    own.to("a").reset(cluster.node("a").port);
+
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("waiting for");
   }
 
   @Test
@@ -223,35 +323,23 @@ class ResumedWriterTest extends OldMetadataFixture {
   void aRollOverWaitsForItsPendingEntriesToReachTheNewLedger() throws Exception {
     cluster.segmentBytes(1);
     Client client = cluster.client();
-    await(() -> Stream.of(ALL).allMatch(node -> client.store.health().of(node).isFit()));
-    Fleet fleet = client.store.fleet();
     CompletableFuture<Long> announcedNanos = new CompletableFuture<>();
-    Bookies losingEntries =
-        proxy(
-            Bookies.class,
-            (self, method, arguments) -> {
-              if (method.getName().equals("append") && arguments[1] instanceof LedgerEntry entry) {
-                if (Arrays.equals(entry.payload(), FORGOTTEN)) {
-                  return new CompletableFuture<>();
-                }
-                if (entry.id() > 0) {
-                  announcedNanos.complete(System.nanoTime());
-                }
-              }
-              return method.invoke(fleet.bookies(), arguments);
-            });
-    Fleet lossy =
-        proxy(
-            Fleet.class,
-            (self, method, arguments) ->
-                method.getName().equals("bookies")
-                    ? losingEntries
-                    : method.invoke(fleet, arguments));
     try (ThreadLoop loop = new ThreadLoop("lossy", ThreadLoop.HALT)) {
-      LogStore store =
-          new LedgerLogStore(
-              lossy, client.store.health(), client.documents, cluster.settings, loop, () -> {});
-      LogWriter writer = StorageCluster.takeOver(store, LOG, 1);
+      LogWriter writer =
+          writerWhoseRequestsHang(
+              client,
+              loop,
+              (method, arguments) -> {
+                if (method.equals("append") && arguments[1] instanceof LedgerEntry entry) {
+                  if (Arrays.equals(entry.payload(), FORGOTTEN)) {
+                    return true;
+                  }
+                  if (entry.id() > 0) {
+                    announcedNanos.complete(System.nanoTime());
+                  }
+                }
+                return false;
+              });
       CompletableFuture<Long> recordedNanos = new CompletableFuture<>();
       client.documents.delays =
           name ->
@@ -388,7 +476,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     Client client = cluster.client();
     long ledger = writeTen(client).mark().segment();
     List.of("a", "b").forEach(node -> cluster.node("c").client().to(node).reset(1));
-    await(() -> !cluster.node("c").store().health().reachesMostMachines().join());
+    await(() -> !cluster.node("c").store().health().reachesAnotherMachine().join());
     keepFromTheMetadataForLong("c");
 
     LedgerEntry next = LedgerEntry.of(ledger, 11, 10, 0, AFTER_THE_RESUME);
@@ -428,9 +516,6 @@ class ResumedWriterTest extends OldMetadataFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The other half may only be cut off",
-      withExceptions = AssertionError.class)
   void anIdleMemberThatLacksTheVotersAndHalfOfTheMachinesWasNotAway() throws Exception {
     cluster.stop(ALL);
     cluster.start("a", "b", "c", "d");
@@ -500,13 +585,40 @@ class ResumedWriterTest extends OldMetadataFixture {
     cluster.add(more);
     cluster.start("a", "b", "c", "d");
     cluster.start(more);
-    Client client = cluster.client();
+    Client client = cluster.client("a");
     long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.SYNCED);
+    client.to("c").reset(1);
     Stream.concat(Stream.of("a", "b"), Stream.of(more))
         .forEach(node -> cluster.node("c").client().to(node).reset(1));
-    keepFromTheMetadataForLong("c");
+    cluster.node("c").documents().out = true;
+    // The length of the split is the fault.
+    Thread.sleep(6000);
 
-    assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.REFUSED);
+    assertThat(sendMarker(cluster.client("a").store, ledger, "c")).isEqualTo(Added.REFUSED);
+  }
+
+  /** Takes the log over. The requests are picked by their method in {@link Bookies}. */
+  private LogWriter writerWhoseRequestsHang(
+      Client client, ThreadLoop loop, BiPredicate<String, Object[]> hangs) throws Exception {
+    await(() -> Stream.of(ALL).allMatch(node -> client.store.health().of(node).isFit()));
+    Fleet fleet = client.store.fleet();
+    Bookies bookies =
+        proxy(
+            Bookies.class,
+            (self, method, arguments) ->
+                hangs.test(method.getName(), arguments)
+                    ? new CompletableFuture<>()
+                    : method.invoke(fleet.bookies(), arguments));
+    Fleet lossy =
+        proxy(
+            Fleet.class,
+            (self, method, arguments) ->
+                method.getName().equals("bookies") ? bookies : method.invoke(fleet, arguments));
+    LogStore store =
+        new LedgerLogStore(
+            lossy, client.store.health(), client.documents, cluster.settings, loop, () -> {});
+    return StorageCluster.takeOver(store, LOG, 1);
   }
 
   private static <T> T proxy(Class<T> type, InvocationHandler handler) {

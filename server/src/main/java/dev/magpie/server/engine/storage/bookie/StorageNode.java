@@ -45,7 +45,7 @@ public final class StorageNode implements AutoCloseable {
   private volatile String problem = "is starting";
   private long marksDue;
   // When it last probed all bookies in vain. That is too costly to repeat at once.
-  private long missedMostNanos = System.nanoTime();
+  private long missedAllNanos = System.nanoTime();
   private boolean hasRun;
 
   private StorageNode(LedgerLogStore store, OwnFleet fleet, StorageFolder folder)
@@ -253,7 +253,7 @@ public final class StorageNode implements AutoCloseable {
       if (contact.isLost()) {
         contact.regain(fleet.ids().boundary().get());
         LOG.info("Storage was out of touch, so it takes appends only for new segments");
-      } else if (contact.isFading() && (reachesMetadata() || reachesMostMachines())) {
+      } else if (contact.isFading() && (reachesMetadata() || reachesAnotherMachine())) {
         contact.note();
       }
     } catch (ExecutionException e) {
@@ -273,13 +273,13 @@ public final class StorageNode implements AutoCloseable {
   }
 
   /** Logs must go on while the voters have no quorum, however long their windows are. */
-  private boolean reachesMostMachines() throws ExecutionException, InterruptedException {
-    if (Futures.millisSince(missedMostNanos) < PROBE_ALL_PAUSE_MS) {
+  private boolean reachesAnotherMachine() throws ExecutionException, InterruptedException {
+    if (Futures.millisSince(missedAllNanos) < PROBE_ALL_PAUSE_MS) {
       return false;
     }
-    boolean reached = store.health().reachesMostMachines().get();
+    boolean reached = store.health().reachesAnotherMachine().get();
     if (!reached) {
-      missedMostNanos = System.nanoTime();
+      missedAllNanos = System.nanoTime();
     }
     return reached;
   }

@@ -109,6 +109,10 @@ public final class Health {
       return report == null && millisSince(heardAt) > time.toMillis();
     }
 
+    public long heardAtMs() {
+      return heardAt;
+    }
+
     public boolean hasJustAnswered() {
       return millisSince(heardAt) < LATE_MS;
     }
@@ -206,17 +210,17 @@ public final class Health {
   }
 
   /**
-   * Probes every bookie, and tells whether those on more than half of the storage machines answer.
+   * Probes every bookie, and tells whether those on two machines answer, or on the only one.
    * Nothing is presumed, since the sessions of a crowd seem to last while the voters are out of
    * reach. It may connect to all, so it is for when nothing cheaper can tell.
    */
-  public CompletableFuture<Boolean> reachesMostMachines() {
+  public CompletableFuture<Boolean> reachesAnotherMachine() {
     CompletableFuture<Boolean> reached = new CompletableFuture<>();
     loop.execute(() -> probeAll(reached));
     return reached;
   }
 
-  private void probeAll(CompletableFuture<Boolean> mostAnswer) {
+  private void probeAll(CompletableFuture<Boolean> reached) {
     List<Site> all = sites;
     long machines = all.stream().map(Site::machine).distinct().count();
     Set<String> answered = ConcurrentHashMap.newKeySet();
@@ -227,12 +231,12 @@ public final class Health {
               .thenRun(
                   () -> {
                     answered.add(site.machine());
-                    if (2L * answered.size() > machines) {
-                      mostAnswer.complete(true);
+                    if (answered.size() >= Math.min(2, machines)) {
+                      reached.complete(true);
                     }
                   }));
     }
-    Futures.all(probes).whenComplete((done, failure) -> mostAnswer.complete(false));
+    Futures.all(probes).whenComplete((done, failure) -> reached.complete(false));
   }
 
   /** Says that entries are under way, from this node or from one whose logs it may inherit. */
@@ -315,6 +319,25 @@ public final class Health {
     }
     long zones = zonesOf(members);
     return zones < members.size() && zonesOf(choose(members.size())) > zones;
+  }
+
+  /** Whether no machine of some zone takes entries, and the other zones have only two in all. */
+  public boolean isDownToTwoByALostZone() {
+    Set<@Nullable String> working = new HashSet<>();
+    for (Site site : sites) {
+      State node = of(site.node());
+      boolean works = !site.draining() && node.isUp() && !node.isFull() && !node.isStuck();
+      if (works && working.add(site.zone()) && working.size() > 2) {
+        return false;
+      }
+    }
+    return working.size() == 2
+        && sites.stream()
+                .filter(site -> !site.draining() && working.contains(site.zone()))
+                .map(Site::machine)
+                .distinct()
+                .count()
+            == 2;
   }
 
   private long zonesOf(List<String> members) {

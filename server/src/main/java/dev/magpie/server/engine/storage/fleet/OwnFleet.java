@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -220,7 +221,7 @@ public final class OwnFleet implements Fleet {
     TailSurvey tails = new TailSurvey(this, manifests, health, loop, log, manifest);
     CompletableFuture<End> recovered =
         open == null
-            ? tails.awaitAllButOneMachine().thenApply(heard -> End.at(0))
+            ? tails.awaitEnoughMachines().thenApply(heard -> End.at(0))
             : recover(open, attempt, tails::weigh);
     CompletableFuture<End> end =
         recovered.thenCompose(found -> finishTelling(log, manifest).thenApply(told -> found));
@@ -286,16 +287,24 @@ public final class OwnFleet implements Fleet {
         .toList();
   }
 
-  /** These nodes without those that have left, unless that leaves only one machine. */
-  List<String> beyondOneMachine(List<String> nodes, WriteOffs.Listing given) {
+  /**
+   * Those of the silent nodes that must still be told of a segment, or asked for one. One machine
+   * may be left out, or two of five or more, so any that tell and any that ask meet on one.
+   */
+  List<String> awaitedAmong(List<String> nodes, Predicate<String> silent, WriteOffs.Listing given) {
     Set<String> named = Set.copyOf(nodes);
-    List<Site> left =
+    List<Site> all =
         sites().stream()
             .filter(site -> named.contains(site.node()) && !given.isGone(site.node()))
             .toList();
-    return left.stream().map(Site::machine).distinct().count() > 1
+    List<Site> left = all.stream().filter(site -> silent.test(site.node())).toList();
+    return machinesOf(left) > (machinesOf(all) >= 5 ? 2 : 1)
         ? left.stream().map(Site::node).toList()
         : List.of();
+  }
+
+  private static long machinesOf(List<Site> sites) {
+    return sites.stream().map(Site::machine).distinct().count();
   }
 
   @Override

@@ -15,9 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * Sends a manifest's tail until a quorum of its open segment's members has synced it, and all but
- * one machine of the nodes that it has yet to tell. A takeover on older metadata must hear those,
- * and so meets the tail. It is used once, and goes on until what it gives is done or cancelled.
+ * Sends a manifest's tail until a quorum of its open segment's members has synced it, and enough of
+ * the nodes that it has yet to tell. A takeover on older metadata must hear those, and so meets the
+ * tail. It is used once, and goes on until what it gives is done or cancelled.
  */
 final class TailDelivery {
   private static final long RETRY_MS = 50;
@@ -63,8 +63,7 @@ final class TailDelivery {
 
   /** The untold nodes for which it is waiting. */
   List<String> awaited() {
-    return fleet.beyondOneMachine(
-        untold.stream().filter(node -> !synced.contains(node)).toList(), given);
+    return fleet.awaitedAmong(untold, node -> !synced.contains(node), given);
   }
 
   private CompletableFuture<Void> start(List<String> nodes) {

@@ -94,11 +94,8 @@ final class TailSurvey {
                     }));
   }
 
-  /**
-   * For a log without segments, which may have begun in metadata that is gone now. All machines but
-   * one were told of that.
-   */
-  CompletableFuture<Void> awaitAllButOneMachine() {
+  /** For a log without segments, which may have begun in metadata that is gone now. */
+  CompletableFuture<Void> awaitEnoughMachines() {
     if (fleet.presentInCrowd().isPresent()) {
       // So that the connections are closed again once they are idle.
       fleet.sites().forEach(site -> health.use(site.node()));
@@ -108,17 +105,16 @@ final class TailSurvey {
         .thenCompose(runs -> fleet.writeOffs().read())
         .thenCompose(
             given ->
-                silentBeyondOneMachine(given).isEmpty()
+                awaited(given).isEmpty()
                     ? completedFuture(null)
                     : Futures.doneOrAfter(
                             Futures.all(List.copyOf(answered.values())), loop, PATIENCE_MS)
-                        .thenCompose(due -> refuseToGoOnWithout(silentBeyondOneMachine(given))));
+                        .thenCompose(due -> refuseToGoOnWithout(awaited(given))));
   }
 
-  /** The nodes that have not shown their tails, unless they are all on one machine. */
-  private List<String> silentBeyondOneMachine(WriteOffs.Listing given) {
-    return fleet.beyondOneMachine(
-        fleet.firstToAsk().stream().filter(node -> !ask(node).getNow(false)).toList(), given);
+  /** The nodes that have not shown their tails, unless enough others have. */
+  private List<String> awaited(WriteOffs.Listing given) {
+    return fleet.awaitedAmong(fleet.firstToAsk(), node -> !ask(node).getNow(false), given);
   }
 
   private static CompletableFuture<Void> refuseToGoOnWithout(List<String> nodes) {

@@ -1,0 +1,59 @@
+package dev.magpie.server.engine.storage;
+
+import static dev.magpie.server.engine.storage.StorageCluster.await;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.magpie.server.contracts.cluster.Copies;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Four machines in three zones, with the default copies. Machines a and d share a zone. */
+@Tag("slow")
+class UnevenZonesTest extends TenEntriesFixture {
+  @BeforeEach
+  void writeTenToThree() throws Exception {
+    cluster.zones.putAll(Map.of("a", "x", "b", "y", "c", "z", "d", "x"));
+    cluster.add("a", "b", "c", "d");
+    Copies.Choice choice = Copies.among(cluster.client().view().members().values(), Copies.AUTO);
+    cluster.copies(choice::copies, choice::allThree);
+    cluster.start("a", "b", "c");
+    writeTenTo(1, "a", "b", "c");
+    cluster.start("d");
+  }
+
+  @Test
+  void aResumedWriterAcknowledgesNothingBesideAMemberThatMissedAll() throws Exception {
+    put(FORGOTTEN, 5, "b");
+    cluster.stop("b");
+
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("waiting for");
+  }
+
+  @Test
+  void twoLostMachinesOfDifferentZonesDoNotLowerTheQuorum() throws Exception {
+    cluster.stop("d", "b");
+    await(() -> !own.store.health().of("d").isUp());
+    own.documents.out = false;
+
+    assertThatThrownBy(written.append(writer)::join).hasMessageContaining("waiting for");
+  }
+
+  @Test
+  void twoCopiesGiveAReceiptOnlyWhileTheLargeZoneIsAway() throws Exception {
+    own.documents.out = false;
+    cluster.stop("d", "a");
+    written.append(writer, 10);
+    long withoutTheZone = ledger();
+
+    cluster.start("d");
+    await(() -> ledger() != withoutTheZone && writer.copies() == 3);
+    written.append(writer, 10);
+    written.check(own.store, 0);
+
+    own.documents.out = true;
+    cluster.stop("b");
+    assertThatThrownBy(written.append(writer)::join).hasMessageContaining("waiting for");
+  }
+}
