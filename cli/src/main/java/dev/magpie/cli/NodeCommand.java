@@ -33,7 +33,7 @@ final class NodeCommand implements Callable<Integer> {
     LogEncoder.speakFor(settings.id());
     Node node = Node.start(settings, InstantSource.system());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
-    node.serve();
+    node.serve(configuration.firstMembers());
     return ExitCode.SOFTWARE;
   }
 

@@ -1,10 +1,13 @@
 package dev.magpie.cli.options;
 
 import dev.magpie.server.config.Environment;
+import dev.magpie.server.config.FirstMembers;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.contracts.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -28,5 +31,9 @@ public final class NodeConfigOption {
       LoggerFactory.getLogger(NodeConfig.class).warn("{} is no setting, and is ignored", name);
     }
     return config;
+  }
+
+  public List<Member> firstMembers() throws IOException {
+    return file == null ? List.of() : FirstMembers.readBeside(file);
   }
 }

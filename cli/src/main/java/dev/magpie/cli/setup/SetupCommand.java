@@ -8,6 +8,7 @@ import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Pem;
 import dev.magpie.protocol.TextFiles;
+import dev.magpie.server.config.FirstMembers;
 import dev.magpie.server.config.HostList;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
@@ -163,6 +164,9 @@ public final class SetupCommand implements Callable<Integer> {
   private void writeNode(HostList inventory, HostList.Node node, Path folder) throws IOException {
     NodeConfig config = node.config();
     Files.writeString(folder.resolve("node.toml"), config.toToml());
+    FirstMembers.writeBeside(
+        folder.resolve("node.toml"),
+        inventory.nodes().stream().map(HostList.Node::config).toList());
     Files.write(folder.resolve("jvm.options"), node.javaOptions());
     Files.writeString(
         folder.resolve("magpie-" + config.id() + ".service"),

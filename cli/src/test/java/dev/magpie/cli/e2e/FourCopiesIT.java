@@ -1,13 +1,11 @@
 package dev.magpie.cli.e2e;
 
+import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.BatchId;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
+import dev.magpie.protocol.ClusterStatus;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five nodes with the default settings need no operator where three do. */
 @EndToEnd
@@ -35,9 +33,6 @@ final class FourCopiesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The status lists only nodes that have joined",
-      withExceptions = AssertionError.class)
   void noVoterMayStopWhileAnotherHasNeverJoined() throws Exception {
     try (Rig rig = new Rig(5, 16)) {
       for (int node = 1; node <= 4; node++) {
@@ -45,21 +40,28 @@ final class FourCopiesIT {
       }
       rig.save(rig.node(1), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
 
-      HttpClient http = HttpClient.newHttpClient();
-      HttpRequest ask =
-          HttpRequest.newBuilder(rig.node(1).url().resolve("/-/safe-to-stop")).build();
-      // The time is for all other obstacles to end.
-      for (int look = 0; look < 180; look++) {
-        assertThat(http.send(ask, BodyHandlers.discarding()).statusCode()).isNotEqualTo(200);
-        Thread.sleep(500);
-      }
+      eventually(
+          () ->
+              assertThat(HungDiskIT.safeToStop(rig.node(1)).body())
+                  .contains("a voter or a storage node is down"));
+      eventually(
+          () -> {
+            ClusterStatus status = rig.node(1).api().status();
+            assertThat(status.waitingFor()).isEmpty();
+            assertThat(status.nodes()).allMatch(node -> node.shortSegments() == 0);
+            assertThat(status.nodes())
+                .filteredOn(node -> !node.up() && node.has("voter"))
+                .extracting(ClusterStatus.Node::id)
+                .containsExactly("n5");
+          });
+      assertThat(HungDiskIT.safeToStop(rig.node(1)).statusCode()).isEqualTo(503);
+
+      rig.node(5).start();
+      eventually(() -> assertThat(HungDiskIT.safeToStop(rig.node(1)).statusCode()).isEqualTo(200));
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only machines that have joined count towards the copies",
-      withExceptions = AssertionError.class)
   void aNewClusterKeepsFourCopiesThoughOneOfItsMachinesIsDown() throws Exception {
     try (Rig rig = new Rig(4, 16)) {
       for (int node = 1; node <= 3; node++) {
@@ -69,6 +71,27 @@ final class FourCopiesIT {
 
       assertThat(Cli.ok("status", "--url", rig.node(1).url()).out())
           .contains("4 copies, receipts at 3");
+
+      rig.node(4).start();
+      rig.awaitWhole();
+      rig.audit();
+    }
+  }
+
+  @Test
+  void aListedMachineThatNeverComesCanBeDrainedAndRemoved() throws Exception {
+    try (Rig rig = new Rig(4, 16)) {
+      for (int node = 1; node <= 3; node++) {
+        rig.node(node).start();
+      }
+      rig.save(rig.node(1), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
+
+      Cli.ok("drain", "n4", "--url", rig.node(1).url());
+      Cli.ok("remove", "n4", "--url", rig.node(1).url());
+
+      eventually(() -> assertThat(HungDiskIT.safeToStop(rig.node(1)).statusCode()).isEqualTo(200));
+      assertThat(rig.node(1).api().status().nodes()).hasSize(3);
+      rig.audit();
     }
   }
 }

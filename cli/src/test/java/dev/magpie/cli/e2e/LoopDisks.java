@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  * machine's own disk. Close this before the cluster.
  */
 final class LoopDisks implements AutoCloseable {
+  // On a folder that is no mount, it would freeze the machine's own disk.
+  private static final String FREEZE = "mountpoint -q \"$2\" && fsfreeze \"$1\" \"$2\"";
   // EXT4_IOC_SHUTDOWN with EXT4_GOING_FLAGS_NOLOGFLUSH: nothing more reaches the device.
   private static final String SHUT_DOWN =
       "open(my $dir, '<', $ARGV[0]) or die $!; my $how = pack('I', 2);"
@@ -74,6 +76,15 @@ final class LoopDisks implements AutoCloseable {
 
   void free(LocalNode node) throws IOException {
     Files.deleteIfExists(fillerOf(node));
+  }
+
+  /** Every write blocks until {@link #thaw}, and so does the end of the process that made it. */
+  void freeze(LocalNode node) throws IOException, InterruptedException {
+    run(FREEZE, "--freeze", folderOf(node));
+  }
+
+  void thaw(LocalNode node) throws IOException, InterruptedException {
+    run(FREEZE, "--unfreeze", folderOf(node));
   }
 
   void fillAll() throws IOException, InterruptedException {

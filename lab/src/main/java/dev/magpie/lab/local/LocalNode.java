@@ -3,6 +3,7 @@ package dev.magpie.lab.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.client.http.NodeApi;
+import dev.magpie.server.config.FirstMembers;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
 import dev.magpie.server.contracts.cluster.Role;
@@ -258,7 +259,23 @@ public final class LocalNode {
     return running;
   }
 
+  /** Only now, since the configurations may have been edited since they were made. */
+  private void listFirstMembers() throws IOException {
+    List<NodeConfig> all = new ArrayList<>();
+    for (LocalNode node : cluster.nodes()) {
+      try {
+        all.add(node.config());
+      } catch (IllegalArgumentException reportedByThatNode) {
+        return;
+      }
+    }
+    FirstMembers.writeBeside(configFile(), all);
+  }
+
   private void launch() throws IOException {
+    if (Files.notExists(logFile())) {
+      listFirstMembers();
+    }
     // Native libraries are unpacked here, and a killed JVM does not remove them.
     Path temporary = folder.resolve("tmp");
     Folders.delete(temporary);

@@ -6,6 +6,7 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.Crowd;
+import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.contracts.runtime.Loop;
@@ -135,10 +136,12 @@ public final class Node implements AutoCloseable {
   /**
    * Joins the cluster, however long that takes, and serves.
    *
+   * @param firstMembers they are entered if this node founds the cluster
    * @throws JoinRefused if the node does not belong in this cluster, at once or later. That is the
    *     only way, short of a failure, in which this returns
    */
-  public void serve() throws JoinRefused, IOException, InterruptedException, ExecutionException {
+  public void serve(List<Member> firstMembers)
+      throws JoinRefused, IOException, InterruptedException, ExecutionException {
     WarmUp.giveWayTo(api::connections, () -> 0);
     backend.waitFor("the metadata store");
     StorageFolder folder = own(Storage.folderOf(config));
@@ -152,7 +155,7 @@ public final class Node implements AutoCloseable {
                 peers,
                 seatKeeper::servers,
                 seatKeeper.seating()::seats,
-                this::currentWindow));
+                foundingWith(firstMembers)));
     peers.belongTo(member.clusterId());
     peers.speak(member::format);
     metadata = member;
@@ -208,6 +211,20 @@ public final class Node implements AutoCloseable {
     backend.begin(new NodeBackend.Joined(member, storage, clock, core, fellows));
     LOG.info("{} has joined, and listens at {}", config.id(), config.url());
     throw member.evicted().get();
+  }
+
+  private Metadata.Founding foundingWith(List<Member> firstMembers) {
+    return new Metadata.Founding() {
+      @Override
+      public long firstWindow() {
+        return currentWindow();
+      }
+
+      @Override
+      public List<Member> members() {
+        return firstMembers;
+      }
+    };
   }
 
   /** Takes part in {@code magpie migrate} in place of serving, and returns when that is done. */

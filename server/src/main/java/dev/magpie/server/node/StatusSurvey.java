@@ -5,6 +5,8 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Release;
 import dev.magpie.server.Context;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
@@ -16,6 +18,7 @@ import dev.magpie.server.engine.metadata.voter.Seating;
 import dev.magpie.server.failover.takeover.LogState;
 import dev.magpie.server.pipeline.publish.Publisher;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +156,7 @@ final class StatusSurvey {
         Math.max(0, context.timeMs() - layout.endOf(latest + 1)),
         clock,
         copies,
-        view.members().values().stream().map(this::describe).toList(),
+        membersAndVoters().stream().map(this::describe).toList(),
         groups);
   }
 
@@ -189,6 +192,26 @@ final class StatusSurvey {
         .map(Member::machine)
         .distinct()
         .count();
+  }
+
+  /** A voter that has never joined is no member, but the quorum counts on it. */
+  private Collection<Member> membersAndVoters() {
+    Map<String, Member> all = new TreeMap<>(view.members());
+    boolean secured = all.values().stream().anyMatch(node -> node.url().startsWith("https:"));
+    for (Endpoint voter : seating.holders()) {
+      all.putIfAbsent(
+          voter.id(),
+          new Member(
+              voter.id(),
+              voter.host(),
+              null,
+              Set.of(Role.VOTER),
+              (secured ? "https://" : "http://") + voter.address(voter.ports().client()),
+              voter.peerAddress(),
+              voter.storageAddress(),
+              Availability.READY));
+    }
+    return all.values();
   }
 
   private ClusterStatus.Node describe(Member node) {

@@ -7,6 +7,7 @@ import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Copies;
 import dev.magpie.server.contracts.cluster.Copies.Choice;
 import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.runtime.DiskCalls;
 import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.storage.LedgerLogStore;
 import dev.magpie.server.engine.storage.LogSettings;
@@ -110,12 +111,15 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
     return copies == null ? 0 : copies.shortSegments();
   }
 
+  /** At least 1 while a disk hangs, since repair then checks nothing. */
   int underReplicatedSegments() {
-    return copies == null ? 0 : copies.underReplicatedSegments();
+    int known = copies == null ? 0 : copies.underReplicatedSegments();
+    return DiskCalls.overdue().isEmpty() ? known : Math.max(1, known);
   }
 
   List<String> waitingFor() {
     List<String> reasons = new ArrayList<>(logs.waitingFor());
+    reasons.addAll(DiskCalls.overdue());
     if (copies != null) {
       reasons.addAll(copies.waitingFor());
     }

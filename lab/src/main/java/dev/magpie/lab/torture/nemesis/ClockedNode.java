@@ -1,6 +1,7 @@
 package dev.magpie.lab.torture.nemesis;
 
 import dev.magpie.lab.local.LocalNode;
+import dev.magpie.server.config.FirstMembers;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.node.Node;
 import java.io.IOException;
@@ -23,7 +24,7 @@ public final class ClockedNode {
     Node node = Node.start(NodeConfig.read(config), clock);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     try {
-      node.serve();
+      node.serve(FirstMembers.readBeside(config));
     } catch (Exception e) {
       System.err.println("The node ends: " + e);
     }

@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongBinaryOperator;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +67,17 @@ public final class Metadata implements AutoCloseable {
   // That of the data folder, which follows the cluster's.
   private volatile int format;
 
+  /** What a node is asked only if it founds the cluster. */
+  public interface Founding {
+    /** It may block. */
+    long firstWindow();
+
+    /** They belong to the cluster even before they join. */
+    default List<Member> members() {
+      return List.of();
+    }
+  }
+
   interface Step<T> {
     T run() throws JoinRefused, ExecutionException, InterruptedException;
   }
@@ -109,23 +119,22 @@ public final class Metadata implements AutoCloseable {
    *
    * @param voters where they are now
    * @param seats all of them, also those of voters that this node may not use
-   * @param firstWindow asked only if this node founds the cluster; it may block
    */
   public static Metadata join(
       NodeConfig config,
       Peers peers,
       Supplier<List<Endpoint>> voters,
       Supplier<List<Seat>> seats,
-      LongSupplier firstWindow)
+      Founding founding)
       throws JoinRefused, IOException, InterruptedException {
-    return join(config, peers, voters, seats, firstWindow, false);
+    return join(config, peers, voters, seats, founding, false);
   }
 
   /** The same for {@code magpie migrate}, while the logs are in an external BookKeeper. */
   public static Metadata joinToMigrate(
       NodeConfig config, Peers peers, Supplier<List<Endpoint>> voters, Supplier<List<Seat>> seats)
       throws JoinRefused, IOException, InterruptedException {
-    LongSupplier never =
+    Founding never =
         () -> {
           throw new IllegalStateException("the voters have lost the cluster");
         };
@@ -137,7 +146,7 @@ public final class Metadata implements AutoCloseable {
       Peers peers,
       Supplier<List<Endpoint>> voters,
       Supplier<List<Seat>> seats,
-      LongSupplier firstWindow,
+      Founding founding,
       boolean migrating)
       throws JoinRefused, IOException, InterruptedException {
     KeptFile identityFile = Identity.fileIn(config.dataDir());
@@ -149,7 +158,7 @@ public final class Metadata implements AutoCloseable {
     UpgradeFromFormat8 upgrade = new UpgradeFromFormat8(peers);
     Store store = new Store(new StoreSession(config, voters));
     try {
-      ClusterDefinition found = persist(() -> definition(store, config, identity, firstWindow));
+      ClusterDefinition found = persist(() -> definition(store, config, identity, founding));
       if (!migrating) {
         found.storage().requireEmbedded();
       }
@@ -254,7 +263,7 @@ public final class Metadata implements AutoCloseable {
   }
 
   private static ClusterDefinition definition(
-      Store store, NodeConfig config, Optional<Identity> identity, LongSupplier firstWindow)
+      Store store, NodeConfig config, Optional<Identity> identity, Founding founding)
       throws JoinRefused, ExecutionException, InterruptedException {
     Document stored = store.readLatest(DEFINITION).get();
     if (!stored.exists() && identity.isEmpty()) {
@@ -267,9 +276,13 @@ public final class Metadata implements AutoCloseable {
               StoredDocuments.FOLDER)) {
         store.makeFolder(folder).get();
       }
+      for (Member member : founding.members()) {
+        String path = StoredDirectory.MEMBERS + "/" + member.id();
+        store.write(path, Json.toBytes(member), Documents.ABSENT).get();
+      }
       ClusterDefinition proposal =
           ClusterDefinition.found(
-              config.settings(), StorageKind.of(config), firstWindow.getAsLong());
+              config.settings(), StorageKind.of(config), founding.firstWindow());
       store.write(DEFINITION, Json.toBytes(proposal), Documents.ABSENT).get();
       stored = store.read(DEFINITION).get();
     }

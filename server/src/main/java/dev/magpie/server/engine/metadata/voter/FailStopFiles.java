@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import dev.magpie.server.contracts.runtime.DiskCalls;
 import dev.magpie.server.contracts.runtime.ResumeGuard;
 import dev.magpie.server.engine.metadata.DurableFiles;
 import java.io.File;
@@ -52,12 +53,15 @@ final class FailStopFiles extends FileTxnSnapLog {
     if (!takesWrites()) {
       throw new IOException("the voter's files take no more writes", failure.get());
     }
+    DiskCalls.Call call = DiskCalls.begin("voter");
     try {
       ResumeGuard.haltIfResumed();
       write.run();
       ResumeGuard.haltIfResumed();
     } catch (IOException e) {
       throw fail(e);
+    } finally {
+      call.end();
     }
   }
 

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.magpie.server.contracts.log.StorageEngine;
+import dev.magpie.server.contracts.runtime.DiskCalls;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Threads;
 import dev.magpie.server.engine.storage.bookie.LedgerFiles.Appender;
@@ -90,6 +91,8 @@ final class LedgerStore implements AutoCloseable {
   private volatile long synced;
   private volatile long checkpointed;
   private boolean stopping;
+  // Times the first record that has come since the journal's last answer.
+  private final AtomicReference<DiskCalls.@Nullable Call> timed = new AtomicReference<>();
 
   // Guarded by the first: what was written since the last checkpoint began.
   private final Map<Long, Appender> appenders = new HashMap<>();
@@ -304,12 +307,16 @@ final class LedgerStore implements AutoCloseable {
     appenders.values().forEach(this::closeQuietly);
     synchronized (this) {
       pending.releaseAll();
+      stopTiming();
     }
   }
 
   /** The journal answers in the order of the records. */
   private Appended log(JournalRecord header, ByteBuf entry, Consumer<Boolean> whenDone)
       throws IOException, InterruptedException {
+    if (timed.get() == null) {
+      timed.set(DiskCalls.begin("storage"));
+    }
     Appended appended =
         journal.append(
             header,
@@ -319,11 +326,19 @@ final class LedgerStore implements AutoCloseable {
               if (ok) {
                 synced = header.number() + 1;
               }
+              stopTiming();
               whenDone.accept(ok);
             });
     // Only now, since a number that no record has would look like damage.
     records++;
     return appended;
+  }
+
+  private void stopTiming() {
+    DiskCalls.Call call = timed.getAndSet(null);
+    if (call != null) {
+      call.end();
+    }
   }
 
   /** Writes what the journal has synced, so that a ledger's file holds nothing else. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.magpie.server.contracts.runtime.DiskCalls;
 import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import dev.magpie.server.engine.storage.fleet.Witnesses;
 import dev.magpie.server.engine.storage.manifest.Histories;
@@ -237,10 +238,13 @@ final class MetadataGuard {
 
   /** A copy that lags is that of an older disk. So a full disk stops no deletion here. */
   private void save(List<String> logs, Map<String, Manifest> seen) {
+    DiskCalls.Call call = DiskCalls.begin("storage");
     try {
       copy.save(new MetadataCopy.Head(history, logs.isEmpty() ? copy.head().logs() : logs), seen);
     } catch (IOException e) {
       LOG.debug("Could not save this node's copy of the metadata", e);
+    } finally {
+      call.end();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.storage.bookie;
 
+import dev.magpie.server.contracts.runtime.DiskCalls;
 import dev.magpie.server.contracts.runtime.Loop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -37,10 +38,13 @@ record RepairThreads(Loop loop, Executor workers) {
   <T> CompletableFuture<T> onDisk(DiskCall<T> call) {
     return CompletableFuture.supplyAsync(
         () -> {
+          DiskCalls.Call timed = DiskCalls.begin("storage");
           try {
             return call.run();
           } catch (IOException e) {
             throw new CompletionException(e);
+          } finally {
+            timed.end();
           }
         },
         workers);
