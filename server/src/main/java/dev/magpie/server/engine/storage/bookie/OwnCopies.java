@@ -197,6 +197,7 @@ final class OwnCopies {
       return;
     }
     long from = intactBelow.getOrDefault(segment.ledger(), 0L);
+    long beganMs = loop.nowMs();
     loop.after(
         outvoted.contains(segment.ledger())
             ? fetch(segment, from, null)
@@ -211,7 +212,7 @@ final class OwnCopies {
                     return LogException.failed("the disk has not synced the copy yet");
                   }
                   intactBelow.put(segment.ledger(), checked.end());
-                  bytesThisRound += checked.bytes();
+                  bytesThisRound += costOf(checked, loop.nowMs() - beganMs);
                   if (checked.tombstones() > 0) {
                     return replaceTombstones(segment, checked.end(), checked.tombstones());
                   }
@@ -354,6 +355,11 @@ final class OwnCopies {
                       }
                     }),
             loop);
+  }
+
+  /** A disk that is faster than the rate may be checked as fast as one reader gets through it. */
+  private static long costOf(Checked checked, long tookMs) {
+    return Math.min(checked.bytes(), tookMs * BYTES_PER_SECOND / 1000);
   }
 
   private boolean hasTime() {
