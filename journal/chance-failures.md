@@ -50,5 +50,6 @@ The check is unchanged, and the seed passes.
 The end-to-end tests ran beside other clusters, at a load of over 100 on 32 cores.
 
 - `SpentReserveIT` failed with "storage is full". Its disks filled while it was still sending its first events, so most of those had expired before it spent the reserves, and too few were left to make room.
-  Its set-up has little slack, and each further roll-over takes about 1 MB: in one run each, it ended with 31.8 MB free under 0.4.0 and 33.0 MB now, against a reserve of about 30. The test is unchanged, and can fail so again on a slow machine.
+  Its set-up has little slack, and each further roll-over takes about 1 MB: in one run each, it ended with 31.8 MB free under 0.4.0 and 33.0 MB now, against a reserve of about 30. The test was wrong to let its own set-up race the retention.
+  It now loads with a retention of an hour, and so without roll-overs, and the nodes get the 20 s with the restart after the power cut. Its load, disks and assertions are the same.
 - `DoubtfulSpansIT` assumed that one export lands in one window. A slow start made the groups redate it into two. It now has a grace of 10 s, with the same assertions.

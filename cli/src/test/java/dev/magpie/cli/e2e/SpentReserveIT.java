@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
  */
 @EndToEnd
 class SpentReserveIT {
-  private static final long RETENTION_MS = 20_000;
+  private static final long HOUR_MS = 3_600_000;
   // The reserve of these disks is about 30 MB.
   private static final int DISK_MB = 100;
   private static final long LEFT_BYTES = 5 << 20;
@@ -35,13 +35,17 @@ class SpentReserveIT {
 
   @Test
   void theLogsAreTakenOverAndServedUntilTheirEventsExpire() throws Exception {
-    try (Rig rig = new Rig(3, 16, RETENTION_MS);
+    try (Rig rig = new Rig(3, 16, HOUR_MS);
         LoopDisks disks = new LoopDisks(rig.cluster, DISK_MB, "storage")) {
       rig.cluster.start();
       for (int batch = 0; batch < BATCHES; batch++) {
         rig.save(rig.node(1), new BatchId("bulk-" + batch, "s", 0), events(2500));
       }
       long last = rig.receipts.lastWindow();
+      // From the next start on, so that no event has expired however long the load took.
+      for (LocalNode node : rig.cluster.nodes()) {
+        Rig.edit(node, toml -> toml.replace("\nretention = \"1h\"", "\nretention = \"20s\""));
+      }
       spendReserves(rig);
       disks.cutPower(rig.cluster.nodes());
       rig.cluster.start();
