@@ -62,7 +62,7 @@ public record ClusterStatus(
       case 3 ->
           "3 copies: after a restart, logs may wait for an absent machine. Receipts are at 2, and no"
               + " machine may be resumed from a snapshot, unless the default puts them at 3, as on"
-              + " five machines spread over three zones";
+              + " four or more machines spread over three zones";
       case 2 -> "2 copies, receipts at 2: logs wait while either node is down";
       default -> "1 copy: a lost disk loses events";
     };

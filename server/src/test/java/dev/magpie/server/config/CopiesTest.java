@@ -3,12 +3,17 @@ package dev.magpie.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Copies;
+import dev.magpie.server.contracts.cluster.Guidance;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,5 +52,21 @@ class CopiesTest {
 
     assertThat(Copies.among(members, Copies.AUTO)).isEqualTo(new Copies.Choice(copies, allThree));
     assertThat(Copies.among(members, 3)).isEqualTo(new Copies.Choice(3, false));
+  }
+
+  @Test
+  void aDrainToFourMachinesNeedsThemAllUnlessItsNodeIsDown() {
+    SortedMap<String, Member> members = new TreeMap<>();
+    for (String id : List.of("a", "b", "c", "d", "down")) {
+      members.put(
+          id, new Member(id, id, null, Set.of(Role.STORAGE), "", "", "", Availability.READY));
+    }
+    ClusterView view =
+        new ClusterView(members, Set.of("a", "b", "c", "d"), new TreeMap<>(), Guidance.NONE);
+
+    assertThat(List.of("d", "down"))
+        .map(
+            node -> Copies.machinesNeeded(view, Guidance.NONE.withDrainOf(node), node, Copies.AUTO))
+        .containsExactly(4, 3);
   }
 }

@@ -164,7 +164,8 @@ public final class LogMigration {
             open.members(),
             open.lostBefore() + to - from,
             open.replaced(),
-            open.digestBefore()));
+            open.digestBefore(),
+            open.unheardBefore()));
     return with(manifest, segments);
   }
 

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stored copies leave a draining node, and are spread over zones. */
 @Tag("slow")
@@ -180,9 +179,6 @@ class DrainTest extends StorageFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "repair moves no copy for the sake of zones",
-      withExceptions = AssertionError.class)
   void whatWasWrittenWhileAZoneWasAwayGetsACopyThereToo() throws Exception {
     cluster.zones.putAll(Map.of("a", "x", "b", "x", "c", "y", "d", "z"));
     cluster.add("d");

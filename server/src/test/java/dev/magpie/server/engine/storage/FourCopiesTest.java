@@ -86,6 +86,38 @@ class FourCopiesTest extends FourCopiesFixture {
   }
 
   @Test
+  void aFourthThatComesTooLateKeepsAndReportsWhatTwoOldDisksHaveLost() throws Exception {
+    acknowledgeTenWithoutC();
+    written.append(writer, 1);
+    cluster.stop("a", "b", "d");
+    cluster.node("a").rollBack();
+    cluster.node("b").rollBack();
+    cluster.start("a", "b", "c");
+    Client next = cluster.client();
+    next.takeOver(LOG, 2);
+    next.takeOver(LOG, 3);
+
+    cluster.start("d");
+    cluster.node("d").awaitRepair();
+
+    assertThat(cluster.node("d").storage().waitingFor().toString()).contains("gone on without");
+    assertThat(cluster.node("d").files("lost-segments/" + ledger() + ".entries")).hasSize(1);
+  }
+
+  @Test
+  void aFourthThatComesLateWithEntriesThatHadNoReceiptReportsNothing() throws Exception {
+    put(AFTER_THE_RESUME, 5, "d");
+    cluster.stop(FOUR);
+    cluster.start("a", "b", "c");
+    cluster.client().takeOver(LOG, 2);
+
+    cluster.start("d");
+    cluster.node("d").awaitRepair();
+
+    assertThat(cluster.node("d").storage().waitingFor()).isEmpty();
+  }
+
+  @Test
   void aFourthThatWasAwaitedInAnEarlierTakeoverGetsItsTimeAgain() throws Exception {
     Client next = cluster.client();
     cluster.stop("a", "b");

@@ -287,13 +287,18 @@ final class GuardedBookie implements LocalStore {
       }
       for (Segment segment : tail.segments()) {
         if (manifests.get(log).hasSkipped(segment.ledger()) && store.lastId(segment.ledger()) > 0) {
-          checkMetadata();
+          keepAsLost(segment.ledger());
           LOG.error("Log {} has gone on without its ledger {}", tail.log(), segment.ledger());
-          disk.keepAsLost(segment.ledger());
         }
       }
       tails.deleteIfSuperseded(tail);
     }
+  }
+
+  @Override
+  public void keepAsLost(long ledger) throws IOException {
+    checkMetadata();
+    disk.keepAsLost(ledger);
   }
 
   @Override
@@ -313,6 +318,11 @@ final class GuardedBookie implements LocalStore {
   @Override
   public long storedBytes() {
     return disk.storedBytes();
+  }
+
+  @Override
+  public long roomBytes() {
+    return disk.roomBytes();
   }
 
   @Override

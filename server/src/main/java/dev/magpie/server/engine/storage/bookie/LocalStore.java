@@ -44,6 +44,9 @@ public interface LocalStore {
    */
   default void keepLostSegments(List<Manifest> manifests) throws IOException {}
 
+  /** Keeps a copy for the operator, who is told of it. */
+  default void keepAsLost(long ledger) throws IOException {}
+
   void delete(long ledger) throws IOException;
 
   /**
@@ -52,6 +55,11 @@ public interface LocalStore {
   void discardSetAside() throws IOException;
 
   long storedBytes();
+
+  /** What more it can hold before it refuses events. Does not block. */
+  default long roomBytes() {
+    return 0;
+  }
 
   /** Does not block. */
   boolean hasRoom();

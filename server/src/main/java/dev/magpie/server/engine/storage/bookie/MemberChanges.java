@@ -19,10 +19,17 @@ final class MemberChanges {
   private final LedgerLogStore store;
   private final OwnFleet fleet;
   private final OwnCopies copies;
+  private final ZoneMoves zoneMoves;
   private final RepairThreads threads;
   private final FullMembers full;
 
-  MemberChanges(LedgerLogStore store, OwnFleet fleet, OwnCopies copies, RepairThreads threads) {
+  MemberChanges(
+      LedgerLogStore store,
+      OwnFleet fleet,
+      OwnCopies copies,
+      LocalStore disk,
+      RepairThreads threads) {
+    this.zoneMoves = new ZoneMoves(store, disk);
     this.store = store;
     this.fleet = fleet;
     this.copies = copies;
@@ -87,12 +94,24 @@ final class MemberChanges {
   CompletableFuture<Integer> adopt(List<ClosedSegment> closed, Replicas replicas) {
     Map<ClosedSegment, List<String>> newMembers = new LinkedHashMap<>();
     full.beginRound();
+    ClosedSegment toSpread =
+        zoneMoves.pick(
+            closed,
+            one ->
+                replicas.toBeSpread(one.segment()).filter(rest -> isHeir(one, rest)).isPresent());
     for (ClosedSegment orphan : closed) {
       if (orphan.segment().members().contains(fleet.self())) {
         continue;
       }
       Optional<List<String>> staying =
-          replicas.toBeJoined(orphan.segment()).or(() -> withoutFullMember(orphan));
+          replicas
+              .toBeJoined(orphan.segment())
+              .or(() -> withoutFullMember(orphan))
+              .or(
+                  () ->
+                      orphan.equals(toSpread)
+                          ? replicas.toBeSpread(orphan.segment())
+                          : Optional.empty());
       if (staying.filter(nodes -> isHeir(orphan, nodes)).isPresent()) {
         List<String> members = new ArrayList<>(staying.orElseThrow());
         members.add(fleet.self());

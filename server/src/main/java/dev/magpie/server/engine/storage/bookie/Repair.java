@@ -73,7 +73,7 @@ public final class Repair {
     this.threads = new RepairThreads(loop, workers);
     this.sweeper = new LedgerSweeper(store, guard, disk);
     this.copies = new OwnCopies(store, fleet, guard, disk, threads);
-    this.members = new MemberChanges(store, fleet, copies, threads);
+    this.members = new MemberChanges(store, fleet, copies, disk, threads);
     loop.execute(this::round);
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges where segments' copies lie, by the cluster as it is now. Members were on different
@@ -23,6 +24,7 @@ final class Replicas {
   private final int copies;
   private final Predicate<String> isGone;
   private final Map<String, String> machines = new HashMap<>();
+  private final Map<String, @Nullable String> zones = new HashMap<>();
 
   /**
    * @param copies how many a new segment gets
@@ -35,6 +37,7 @@ final class Replicas {
     this.isGone = isGone;
     for (Site site : fleet.sites()) {
       machines.put(site.node(), site.machine());
+      zones.put(site.node(), site.zone());
     }
   }
 
@@ -83,6 +86,17 @@ final class Replicas {
                 Stream.of(String.join(" or ", awaitedBy(segment)))
                     .filter(awaited -> !awaited.isEmpty())
                     .map(awaited -> STALLED.formatted(node, awaited)));
+  }
+
+  /** The members that this node should join, if two share a zone and none is in this node's. */
+  Optional<List<String>> toBeSpread(Segment segment) {
+    List<String> members = segment.members();
+    List<@Nullable String> theirs = members.stream().<@Nullable String>map(zones::get).toList();
+    if (theirs.contains(zones.get(fleet.self())) || withoutLeaver(members).isPresent()) {
+      return Optional.empty();
+    }
+    return first(members, node -> theirs.indexOf(zones.get(node)) < members.indexOf(node))
+        .map(second -> members.stream().filter(node -> !node.equals(second)).toList());
   }
 
   private List<String> awaitedBy(Segment segment) {

@@ -118,8 +118,8 @@ public final class StorageNode implements AutoCloseable {
     List<String> reasons = new ArrayList<>(running == null ? List.of(problem) : running.problems());
     if (disk.hasLostSegments()) {
       reasons.add(
-          "holds a segment that the metadata had lost, and its log has gone on without those"
-              + " entries; see \"When the metadata does not fit a disk\" in docs/reference/recovery.md");
+          "holds a segment with acknowledged entries that its log has gone on without"
+              + "; see \"When the metadata does not fit a disk\" in docs/reference/recovery.md");
     }
     if (!disk.hasRoom()) {
       reasons.add("has no room for new events");

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     manifest because they had stayed empty, oldest first
  * @param digestBefore the checksum of the last entry of the segment before, if that had four
  *     members
+ * @param unheardBefore the member of such a segment without whom a takeover found its end, if any
  */
 public record Segment(
     long ledger,
@@ -29,7 +30,8 @@ public record Segment(
     List<String> members,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lostBefore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> replaced,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer digestBefore) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer digestBefore,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardBefore) {
   // So many of the replaced ledgers go wherever a segment must be small.
   private static final int LATELY_REPLACED = 32;
   // The first index of a stub, which no segment of a log has.
@@ -38,11 +40,12 @@ public record Segment(
   public Segment {
     members = List.copyOf(members);
     replaced = replaced == null ? List.of() : List.copyOf(replaced);
+    unheardBefore = unheardBefore == null ? List.of() : List.copyOf(unheardBefore);
   }
 
   public Segment(
       long ledger, long first, List<String> members, long lostBefore, List<Long> replaced) {
-    this(ledger, first, members, lostBefore, replaced, null);
+    this(ledger, first, members, lostBefore, replaced, null, List.of());
   }
 
   public Segment(long ledger, long first, List<String> members, long lostBefore) {
@@ -54,12 +57,17 @@ public record Segment(
   }
 
   Segment withMembers(List<String> nodes) {
-    return new Segment(ledger, first, nodes, lostBefore, replaced, digestBefore);
+    return new Segment(ledger, first, nodes, lostBefore, replaced, digestBefore, unheardBefore);
   }
 
   /** The same, behind a segment that was closed with this digest. */
   public Segment after(@Nullable Integer digest) {
-    return new Segment(ledger, first, members, lostBefore, replaced, digest);
+    return new Segment(ledger, first, members, lostBefore, replaced, digest, unheardBefore);
+  }
+
+  /** The same, behind a segment that a takeover has closed without these members. */
+  public Segment withoutHearing(List<String> unheard) {
+    return new Segment(ledger, first, members, lostBefore, replaced, digestBefore, unheard);
   }
 
   /** This one in the place of a segment that has stayed empty. */
@@ -70,7 +78,8 @@ public record Segment(
             .distinct()
             .sorted()
             .toList();
-    return new Segment(ledger, first, members, empty.lostBefore, all, empty.digestBefore);
+    return new Segment(
+        ledger, first, members, empty.lostBefore, all, empty.digestBefore, empty.unheardBefore);
   }
 
   /** The same with only the last few of the ledgers that it has replaced. */
@@ -115,7 +124,7 @@ public record Segment(
   }
 
   private Segment withReplaced(List<Long> ledgers) {
-    return new Segment(ledger, first, members, lostBefore, ledgers, digestBefore);
+    return new Segment(ledger, first, members, lostBefore, ledgers, digestBefore, unheardBefore);
   }
 
   /**
