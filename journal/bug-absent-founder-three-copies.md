@@ -1,11 +1,38 @@
-# A new cluster keeps three copies until enough of its machines have joined
+# A new cluster kept three copies until enough of its machines had joined
 
-Status: open. Found by an outside test of the operator's tools.
+Status: fixed for clusters from `setup` and `cluster start`. Found by an outside test of the operator's tools.
 
-One of five listed machines stayed down at the first start. The cluster was ready, showed no node as down, and said "3 copies, receipts at 2", in 2 of 2 runs. With all five it kept four. No loss was seen, but such segments have [the weaknesses of three copies](resumes-by-deployment.md), and by reading they never get a fourth.
+## How it showed
 
-`Copies.in` counts members, and a node is none before it has joined once. Four machines now keep four copies, which covers the case that was seen. The cause remains, and shows if one of four machines is absent.
+One of five listed machines stayed down at the first start. The cluster was ready, showed no node as down, and said "3 copies, receipts at 2", in 2 of 2 runs. With all five it kept four. No loss was seen, but such segments have [the weaknesses of three copies](resumes-by-deployment.md), and never get a fourth.
 
-No fix was tried. `setup` could write down how many storage machines to expect. [An absent voter](bug-safe-despite-absent-voter.md) is overlooked for the same reason.
+Four copies on four machines covered that case. It remained if one of four was absent, or if the voters had machines of their own.
 
-`FourCopiesIT.aNewClusterKeepsFourCopiesThoughOneOfItsMachinesIsDown` is expected to fail.
+## Cause
+
+`Copies.in` counts members, and a node was none before it had joined once. A configuration lists only the voters, so no running node knew of the absent one.
+
+## Fix
+
+`setup` and a local cluster write the storage nodes without a vote into `first-members.json`, beside each configuration. The node that founds the cluster enters them as members before it writes the cluster's definition.
+From then on such a node is like any that is down: `status` shows it, segments list it, it fetches its copies when it comes, and it can be drained and removed.
+
+There is no such file if five voters store, since a cluster needs four of them to begin.
+
+| Another way | Why not |
+|---|---|
+| `setup` writes `copies = 4` | Nothing is saved until the fourth machine comes, and the cluster can never shrink to three. |
+| A key with the number of machines | 0.4.0 refuses unknown keys, so a node could not go back. A number also cannot say who is missing. |
+| Receipts at all three until the fourth has come | A new cluster of three would look the same. |
+
+## What remains
+
+Files that are written by hand or by the chart list only the voters. Four machines of which the one without a vote has never started then cannot be told from three.
+
+## Cost
+
+A listed machine that never comes must be drained and removed before `/-/safe-to-stop` says yes.
+
+## Test
+
+`FourCopiesIT.aNewClusterKeepsFourCopiesThoughOneOfItsMachinesIsDown` had been expected to fail. `aListedMachineThatNeverComesCanBeDrainedAndRemoved` has the way out.

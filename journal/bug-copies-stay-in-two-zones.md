@@ -1,6 +1,6 @@
 # Segments that began while a zone was away stayed out of it
 
-Status: open. A fix was tried and undone.
+Status: fixed, at the second try.
 
 ## How it showed
 
@@ -15,8 +15,16 @@ Writers move to a better spread by themselves, but repair replaces a closed segm
 For a short time, repair also replaced one of two members that shared a zone, if the node that would take its place lay in a zone without a copy. The test below and the checker's case then passed.
 But that [filled a small node in a new zone](bug-zone-move-fills-new-node.md), which left new segments short of a copy. That is worse than three whole copies in two zones, so the change was undone.
 
-A later fix must leave the new member room for new segments, for instance by moving copies only while half of its space is free. That was not tried.
+## Fix
+
+Repair makes the same move again, but for one segment at a time, and only if half of the new member's space is still free afterwards (`ZoneMoves`). The segment's last entry tells its size.
+
+We first asked only whether half was free beforehand. The test's small node filled up again, since one segment can be larger than the other half.
+
+## Cost
+
+A zone that returns, or a new one, copies what it lacks at a segment every two seconds at most. Copies stay where they are while the zone's node is more than half full.
 
 ## Test
 
-`DrainTest.whatWasWrittenWhileAZoneWasAwayGetsACopyThereToo` is expected to fail.
+`DrainTest.whatWasWrittenWhileAZoneWasAwayGetsACopyThereToo` had been expected to fail. `aSmallNodeInANewZoneKeepsRoomForNewEntries` passes unchanged.

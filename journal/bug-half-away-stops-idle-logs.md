@@ -1,6 +1,6 @@
 # Idle logs stop while half of the storage and the voters' quorum are away
 
-Status: open.
+Status: fixed.
 
 Found by a tester of the fixes to storage.
 
@@ -12,23 +12,27 @@ Four real nodes had windows of 40 s. Two were killed, which were also two of the
 
 A bookie that has been idle for 30 s goes on taking appends only if it reaches the metadata, or more than half of the storage machines. Only windows of over 30 s leave a log idle for so long.
 
-## Fix
+## Why it stayed at first
 
-None. The fix that caused it stays, because the old bug could lose saved events. A bookie cannot tell a half that is silent from one that is cut off and goes on.
+The fix that caused it stayed, because the old bug could lose saved events. A bookie cannot tell a half that is silent from one that is cut off and goes on.
 Two ways were weighed and not built: to let the half with the lowest name win, which mends only half of the cases, and to count machines whose ports are closed, which mends none in which the machines are off.
 
 A third way was weighed later: an idle writer could send its members a sign of life, which would keep them in touch as short windows do. But a bookie and that writer's machine could then be the smaller side of a split, and see just the same.
-If the writer there had an entry acknowledged without this bookie and was then resumed from a snapshot, the bookie would let it write over that entry, which it refuses today. Any rule that takes the append in the first case takes it in the second, so we keep the wait.
+If the writer there had an entry acknowledged without this bookie and was then resumed from a snapshot, the bookie would let it write over that entry, which it refuses today. Any rule that takes the append in the first case takes it in the second, so we kept the wait.
+
+## Fix
+
+That argument asks the wrong question. What matters is whether the bookie has missed entries of one writer, and not on which side of a split it is.
+[Each ledger's link is now timed](bug-resumed-writer-beside-cut-link.md), at [both of its ends](bug-resume-guards-had-gaps.md), and a writer tells a member that it leaves out. Those guards take five seconds, and need no count of machines.
+
+So a bookie now stays in touch if it reaches any other machine. On three machines that is the old rule. On more, receipts take three copies by default, and do not need it.
 
 ## Cost
 
-None.
+With `copies = 3` on four or more machines, or without the large one of three zones, the 30 s no longer back up those guards if a second machine is cut off together with the member.
+That matters only for a snapshot that is taken in the first second of both a segment and the cut.
 
 ## Test
 
-`ResumedWriterTest.anIdleMemberThatLacksTheVotersAndHalfOfTheMachinesWasNotAway` is expected to fail.
-
-## With four copies
-
-[Four copies](four-copies.md) do not need the rule, but a bookie does not know how many members a ledger has, so it was left. On five machines the case cannot arise: the three members that a log needs are more than half of them.
-It remains on an even number of machines.
+`ResumedWriterTest.anIdleMemberThatLacksTheVotersAndHalfOfTheMachinesWasNotAway` had been expected to fail.
+Two tests had demanded that a member on the smaller or the equal side of a split refuses a ledger that no writer had ever sent it. No bookie can pass those and this one. They now have the ledger's writer on the other side, and demand the same refusal after six seconds.

@@ -1,6 +1,6 @@
 # After a crash of all, a log waits for a member that stays away
 
-Status: fixed with four copies, the default on five or more machines; open with three.
+Status: fixed with four copies, the default on four or more machines outside three zones; open with three.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -28,4 +28,18 @@ Someone else only read the argument, and agrees. The second run needs just one o
 ## With four copies
 
 The proof above is about three machines, and stands for three copies, as does the test that is expected to fail. [Four copies](four-copies.md) end the bug, and `FourCopiesTest.afterACrashOfAllALogGoesOnWithoutOneMemberAndWithAnOldDisk` tells the same story with them. `FourCopiesIT` does it on five real nodes.
-So the deployment that removes it is storage on five or more machines that do not lie in exactly three zones, or `copies = 4` on four or more.
+
+## In three zones
+
+The proof does not cover receipts at all three, where any two members outvote one bad disk. But let both of those disks have lost their last writes. They then look as after a plain power cut, and only the absent member has the entries.
+Such a cluster promises to bear two bad disks, and it does so by this wait. With four machines, its segment may also be one of those with receipts at two, which the manifest does not say. So the wait stays, and `status` names the member.
+
+## Three more waits
+
+Each of these stays too, since the nodes that answer are the same as in a run in which going on loses data.
+
+| The wait | The run in which going on loses | What `status` says | Test |
+|---|---|---|---|
+| Two of four members have different versions of an entry, and the third with a vote is silent. | That one and the resumed writer's member may have given a receipt for either version. | "waiting for storage node d, which may hold acknowledged entries" | `TwoVersionsTest.twoMembersOutsideTheWritersMachineDecideAndATieWaits` |
+| A power cut left garbage in the last record on two of three disks. | Those two had acknowledged the entry, and it rotted on both. Its window could be published a second time, with other figures. | that the entry "is damaged on" those nodes, and the two ways out | `DamagedCopiesTest.damageOnTheOnlyTwoCopiesFailsATakeover` |
+| A disk from a copy of the cluster knows a segment that the metadata lacks. | The disk is the cluster's own, the metadata went back, and the segment's other holder lost its disk. | "the metadata lacks a segment that is known to" that node | `ManifestTailTest.aSegmentThatOneDiskAloneKnowsStopsItsLogUntilItIsRestored` |

@@ -1,6 +1,6 @@
 # A log waits for two machines that hold nothing of it
 
-Status: fixed, except for a log that has not begun.
+Status: fixed.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -28,7 +28,7 @@ No step back could then undo its return unnoticed, so a takeover need not wait f
 
 ## Test
 
-`ManifestTailTest.aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` and `aNewLogDoesNotWaitForTwoOtherMachines` are expected to fail. `itDoesNotAfterARollingRestart` passes.
+`ManifestTailTest.aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` and `aNewLogDoesNotWaitForTwoOtherMachines` were expected to fail. `itDoesNotAfterARollingRestart` passes.
 
 ## Review
 
@@ -39,5 +39,14 @@ Someone else only read the argument. The two runs do look alike, but the second 
 The second run of the argument can no longer happen, since [a writer now waits for its former members](former-members.md). So a takeover hears only the open segment's members, and
 `aLogWhoseMembersAreAllBackDoesNotWaitForTwoOtherMachines` passes unchanged.
 
-A log without segments has no members to ask. It still waits while two storage machines that have run are away, and `aNewLogDoesNotWaitForTwoOtherMachines` is still expected to fail. Majorities would not do there,
-because the metadata may have forgotten machines too. Logs begin when the cluster is founded, so this concerns its first seconds, and no event can be lost by it.
+## A log that has not begun
+
+Such a log has no members to ask. Its first writer told all machines but one, and a takeover that found no segment asked all but one. So it still waited while two storage machines were away, even of five, where all else goes on.
+
+Now both may leave out two machines if there are five or more. Any three of five that were told and any three that are asked share a machine. That one alone cannot list the segment again, but it makes the log wait for the others.
+
+Plain majorities would not do, because metadata that has gone back may have forgotten machines too. With this rule, the two sets still meet if it knows four.
+If it knows only three, and two of those were never told and have left no mark since, and all others are silent, the segment is missed until its members return and report it. That takes the restore of most voters, which is beyond the faults that Magpie bears.
+Three absent machines still make a new log wait, and `status` names them.
+
+`ManifestTailTest.aNewLogDoesNotWaitForTwoOtherMachines` and `aFirstSegmentThatBeganWithoutTwoMachinesIsKeptWithoutTwoOthers` both failed before.

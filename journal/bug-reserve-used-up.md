@@ -60,3 +60,6 @@ By reading, one spent disk changes nothing while the two other members are up.
 
 A second reviewer read the record of the rationing in each entry, and found no state in which events stay refused or seals stay away once there is room. But [results caught up too slowly](bug-slow-catch-up-with-room.md), which is mended.
 The scenario with a retention of 150 s is tight because 150 results take about 210 KB, and its disks are spent at 240 KB. It passed on 64 seeds, and the scenario of takeovers on 13. The pinned bytes in `GroupEntryTest` gained the new byte and are as strict as before.
+
+A later reviewer tried to break the argument under "What remains". It holds for any design, once results are not empty: a disk that holds N of them can give more than N in a retention only by deleting some early, and those were confirmed.
+For empty results it holds only for this design, as it says. `status` names the cause, as "has spent its reserve, so results that need it come ever more rarely".

@@ -1,11 +1,23 @@
-# `/-/safe-to-stop` overlooks a voter that has never joined
+# `/-/safe-to-stop` overlooked a voter that had never joined
 
-Status: open. Found by an outside test of the operator's tools of 0.4.0.
+Status: fixed. Found by an outside test of the operator's tools of 0.4.0.
 
-One of three listed voters never started, and was given up. `status` showed no node as down, and `/-/safe-to-stop` gave 200. Stopping a second voter then ended the quorum, and starting it again did not help, in 2 of 2 runs. A voter is overlooked too if four of five found the cluster, or if `add-voters` names a host that never starts.
+## How it showed
 
-`StatusSurvey` lists only members, and a node becomes one by joining. `SafeToStop` goes by that list.
+One of three listed voters never started, and was given up. `status` showed no node as down, and `/-/safe-to-stop` gave 200. Stopping a second voter then ended the quorum, and starting it again did not help, in 2 of 2 runs. A voter was overlooked too if four of five founded the cluster, or if `add-voters` named a host that never started.
 
-No fix was tried. The status could list each other holder of a seat as a voter that is down.
+## Cause
 
-`FourCopiesIT.noVoterMayStopWhileAnotherHasNeverJoined` is expected to fail.
+`StatusSurvey` listed only members, and a node becomes one by joining. `SafeToStop` goes by that list.
+
+## Fix
+
+The status lists every holder of a seat. One that is no member appears as a voter that is down. Absent storage nodes without a vote [are members from the start](bug-absent-founder-three-copies.md).
+
+## Cost
+
+None.
+
+## Test
+
+`FourCopiesIT.noVoterMayStopWhileAnotherHasNeverJoined` had been expected to fail. It used to watch for 90 s, so that all other obstacles would end. Now it waits until they have, and also sees the answer turn once the voter starts.

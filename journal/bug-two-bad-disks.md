@@ -61,10 +61,20 @@ In 0.4.0, the deployment that removed it was storage on five or more machines th
 Four machines now keep four copies too, and five in three zones [need all three](resumes-by-deployment.md). In the latter a takeover waits for the third member without a limit.
 The node that gave the receipts [is a witness too](bug-fourth-member-not-awaited.md), if it survives and takes the log over again.
 
-So the loss is silent only with two of three, or with a fourth member that is silent for five seconds, and only if neither a mark nor the next owner knows of the entries. These could still break the silence, and were not built:
+A fourth member that comes too late now reports the loss. A takeover notes in the manifest which member it did not hear, since a roll-over leaves entries beyond a segment's end too. That member then looks there for an entry which calls an earlier such entry durable.
+If it finds one, it keeps the ledger in `lost-segments`, and `status` says so. That comes after the window was published. It costs a name in the manifest, which 0.4.0 ignores and may drop.
+`FourCopiesTest.aFourthThatComesTooLateKeepsAndReportsWhatTwoOldDisksHaveLost` failed before, and the test after it shows that a plain crash raises no alarm.
+
+So the loss is silent only if neither a mark nor the next owner knows of the entries, and then only with two of three, or if the fourth never returns, or if no later entry followed the lost ones, or if they were the first of their segment. These were not built:
 
 | Witness | What it would give |
 |---|---|
-| The fourth member, when it returns | An entry beyond the segment's end that calls an earlier such entry durable proves the loss. It comes after the window is published, and misses the last entry. The manifest would have to say that a takeover closed the segment, since a roll-over leaves such entries too. |
 | The other standbys, or the old owner if another takes over | What the next owner's own knowledge gives today. None survives a power cut of all. |
-| Senders that show their last receipt again | The only witness of the run in the proof. It needs a new field in every client, and no exporter has one. |
+| Senders that show their last receipt again | The only witness of the run in the proof. It needs a new field in every client, and no exporter has one. Nor would it end the silence: a sender may exit once it has its receipt, and the two runs of the proof are then the same again. |
+
+## The five seconds
+
+They are a choice, but no other time would end the loss. In one run, all power fails and d never returns. In another, a, b and d have synced an entry that c has not, all power fails, the disks of a and b go back, and d returns just after whatever time was chosen.
+The three that answer hold the same bytes in both. To wait for ever needs an operator after a plain power cut, which four copies exist to avoid. Two bad disks are beyond the faults that Magpie promises to bear, and that power cut is not.
+
+To close it, four machines must have each entry: receipts at all four, or at four of five copies. The first lets any slow disk delay every receipt, and the second needs a quarter more disk and a vote among five. Neither was built.

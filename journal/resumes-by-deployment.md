@@ -63,9 +63,18 @@ The longest that one of three light senders waited for a receipt, in seconds. Fi
 
 The torture, given three zones by a change to its harness, passed 22 faults at 3,000 events a second. Its slowest receipt was 4.1 s with one node or link at fault, and 34 s after a crash of all, beside other tests on the same cores. The cost at full load was not measured.
 
-`copies = 3` keeps the old rule. So do three zones of which one has all but two machines, since its loss would leave no three members.
+`copies = 3` keeps the old rule.
 
 A takeover still writes an entry that it has found back to two members only, and a retry can then get its receipt. Two bad disks can lose that entry before repair has made the third copy. The manifest then has its place, so the loss is reported.
+
+## Three zones, two of them with one machine
+
+The loss of the large zone leaves two machines, which must go on. For that reason such a cluster at first kept two of three at all times, and so had every weakness of three machines without any zone being lost.
+
+Now its receipts need all three too. A writer begins a segment with two of three only while no machine of the large zone takes entries, and leaves it as soon as one does. Two lost machines in different zones do not lower the quorum.
+Nothing new is stored: a takeover treats both kinds of segment alike, and a resumed writer remembers the quorum together with the segment. `models/three-zones.pml` covers the closing of a segment whatever follows it.
+
+It costs what the table above says. And a lone machine that is lost beside one of a zone of two now stops the logs, as any two of four machines do. All three cases of `UnevenZonesTest` failed before.
 
 ## Two of three
 
@@ -73,16 +82,32 @@ The proof leaves out a second member whose clock runs. That is [a bug of its own
 
 ## What remains
 
+Each case needs a second machine that has missed the entries, and a third that has them to be silent.
+
 | Where | What | Could it be fixed? |
 |---|---|---|
-| Two of three | The second member was frozen with its clocks. | Not on three machines, if the third is silent. |
-| | The snapshot is resumed within five seconds, or was taken in the first five seconds of a segment that the second member never heard of. | The time is a choice, and the voters have the same. A shorter one makes each short pause need the voters. |
-| | The third machine is silent, and no mark that the voters still have shows the entries. | Not on three machines: the two that answer look as after a plain crash. |
-| Three zones, two of which have only two machines together | All of the above, without any zone being lost. | Yes, untried: all three while three machines are up, and two only in segments that begin without them. |
+| Two of three | The second member was frozen with its clocks. | Not on three machines. |
+| | The snapshot is resumed within five seconds of being taken, or dates from the first second of both a segment and the second member's silence. | The time is a choice, and the voters have the same. A shorter one makes each short pause need the voters. |
+| | No mark that the voters still have shows the entries. | Not on three machines: the two that answer look as after a plain crash. |
+| Three zones, two of them with one machine | The same, but only for what is written while the large zone is away. | No. The two must go on alone, and so must the large zone with either of them. |
 | Four machines | They have three voters, so a resume can still [lose metadata](bug-reverted-machine-stays-proven.md). | Storage cannot. |
-| Four copies | Two bad disks, and a fourth member that is silent for five seconds. | See [that entry](bug-two-bad-disks.md#the-silence). |
+| Four copies | Two bad disks, and a fourth member that is silent for five seconds. | See [that entry](bug-two-bad-disks.md#the-five-seconds). |
 
-A tester found [one further case](bug-resumed-writer-beside-cut-link.md#review), which is fixed. Nobody but their author has yet checked the proofs.
+## Review
+
+A tester found [one further case](bug-resumed-writer-beside-cut-link.md#review). Later, someone who had written none of this tried to break each proof and each claim of safety, by reading them against the code.
+
+| Deployment | What was tried | Outcome |
+|---|---|---|
+| Three machines | To tell the two runs of each proof apart by anything that the two answering machines hold | The proofs for the writer, the bookie, the publisher and two disks hold. The bookie's needs no frozen clock: a link that is cut for less than two marks will do. |
+| | To lose entries outside the table above | [Five ways](bug-resume-guards-had-gaps.md), now fixed. |
+| Four, and five or more | A resumed writer that appends, rolls over or confirms its end beside one silent member. A resumed member that denies an entry or forgets a fence. | Each needs three members, of which one remembers. |
+| | To get below three copies by a drain | [It could](bug-leaver-struck-off-early.md), and is fixed. |
+| Five or more in three zones | The same, with the first member or the other one silent. An entry that only the first member has. | It holds. Such an entry has no receipt, and a takeover may keep or drop it. |
+| Four or more in three zones, two with one machine | Whether the rule at the top forces two of three | Only while the large zone is away. Fixed for all other times. |
+
+Three machines could use all three as well, and fall back to two through the voters. We weighed that and did not build it. The record of the fall-back lies on the same two machines as the entries, unless the second member's voter works while its storage is cut off.
+So it would close only that case, and only for entries of the last second before the third machine fails, since the marks have the rest. In return, each slow disk would delay every receipt, and each failure would stop all logs until the voters had a leader.
 
 ## On real processes
 
