@@ -174,6 +174,10 @@ public final class Node implements AutoCloseable {
     clock.whenAgreed().get();
     clock.keepFloorIn(member.documents()).get();
     timeFile.follow(clock::timeMs);
+    seatKeeper.listenForSuccessors();
+    if (member.evicted().isDone()) {
+      throw member.evicted().get();
+    }
 
     int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
     OwnProcessors processors = new OwnProcessors(threads);

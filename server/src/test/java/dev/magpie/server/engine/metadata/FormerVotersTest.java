@@ -1,5 +1,7 @@
 package dev.magpie.server.engine.metadata;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.ArrayList;
 import static dev.magpie.server.engine.metadata.Rig.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +40,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FormerVotersTest {
   private static final String[] FOUNDERS = {"v0", "v1", "v2"};
   private static final String[] HEIRS = {"heir0", "heir1", "heir2"};
+  private static final String SUPERSEDED = "from before the voters became heir0, heir1, heir2";
   private static final long OUT_OF_TOUCH_MS = 5500;
 
   @TempDir Path dir;
@@ -409,6 +412,58 @@ class FormerVotersTest {
           () -> founders.stream().allMatch(founder -> !founder.hasSeat() || founder.serves()));
       assertThat(founders).noneMatch(VoterCluster.Node::hasSeat);
     }
+  }
+
+  /** The heirs are down, and n joined after the backups, so the founders do not know it. */
+  @Test
+  void aNodeWithoutAVoteStopsRestoredFoundersAndAllThatHaveJoinedThem() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      putBackRetiredFounders(cluster, true);
+      loseTheNotes(cluster);
+      letNMeetTheHeirs(cluster);
+      cluster.start("v0", "v1", "v2", "worker");
+      List<Metadata> past = new ArrayList<>();
+      for (String node : List.of("v0", "v1", "v2", "worker")) {
+        past.add(cluster.node(node).join());
+      }
+
+      cluster.start("n");
+      await("all must stop", () -> past.stream().allMatch(node -> node.evicted().isDone()));
+
+      cluster.stopAll();
+      cluster.start(FOUNDERS);
+      cluster.awaitWaiting("v0", SUPERSEDED);
+      cluster.start(HEIRS);
+      cluster.assertNothingLost(HEIRS);
+    }
+  }
+
+  /** Here only they know an address, since n lists the heirs. */
+  @Test
+  void restoredFoundersKeepAskingTheMembersThatTheyKnow() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.start("n");
+      cluster.node("n").join();
+      putBackRetiredFounders(cluster, true);
+      loseTheNotes(cluster);
+      letNMeetTheHeirs(cluster);
+      cluster.start("v0", "v1");
+      cluster.awaitWaiting("v0", "cannot know that its disk is current");
+
+      cluster.startListing("n", HEIRS);
+
+      cluster.awaitWaiting("v0", SUPERSEDED);
+    }
+  }
+
+  private static void letNMeetTheHeirs(VoterCluster cluster) throws Exception {
+    cluster.start(HEIRS);
+    cluster.startListing("n", HEIRS).join();
+    Path note = cluster.dataDir("n").resolve("latest-voters");
+    await(
+        "n has noted the heirs and their history",
+        () -> Files.exists(note) && Files.readString(note, ISO_8859_1).contains("mark"));
+    cluster.stopAll();
   }
 
   @Test

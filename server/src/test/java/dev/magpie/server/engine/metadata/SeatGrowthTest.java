@@ -126,6 +126,22 @@ class SeatGrowthTest {
     assertThat(cluster.node("n").seatKeeper.seating().holders()).hasSize(3);
   }
 
+  /** Its old disk does not know that node, and both other voters are down. */
+  @Test
+  void aNodeWithoutAVoteThatHasKeptRunningStopsTheFirstVoter() throws Exception {
+    Path old = growToThree();
+    cluster.node("v0").join();
+    cluster.start("n");
+    cluster.node("n").join();
+    cluster.awaitNoted("n", "a");
+    await("it uses all", () -> cluster.node("n").seatKeeper.servers().size() == 3);
+    cluster.stop(THREE);
+
+    restoreFirstVoter(old);
+
+    await("the voter has stopped", () -> cluster.node("v0").waitingFor().contains(OUTGROWN));
+  }
+
   @Test
   @ExpectedToFail(
       value = "It has the files of a single voter after a power cut, and hears the same",

@@ -127,13 +127,24 @@ final class Database extends ZKDatabase {
 
   /** Where the cluster's members listen for peers, as far as this database has come. */
   List<String> memberAddresses() {
+    return members().stream().map(Member::peerAddress).toList();
+  }
+
+  List<Member> members() {
     DataNode members = getNode(Metadata.MEMBERS_PATH);
     return members == null
         ? List.of()
-        : members.getChildren().stream()
-            .map(id -> getNode(Metadata.MEMBERS_PATH + "/" + id).getData())
-            .map(entry -> Json.read(entry, Member.class).peerAddress())
+        : childrenOf(members).stream()
+            .map(id -> getNode(Metadata.MEMBERS_PATH + "/" + id))
+            .filter(Objects::nonNull)
+            .map(entry -> Json.read(entry.getData(), Member.class))
             .toList();
+  }
+
+  private static List<String> childrenOf(DataNode folder) {
+    synchronized (folder) {
+      return List.copyOf(folder.getChildren());
+    }
   }
 
   boolean hasMember(String id, String peerAddress) {

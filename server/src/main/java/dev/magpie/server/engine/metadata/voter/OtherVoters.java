@@ -338,8 +338,10 @@ final class OtherVoters {
 
   /** Even if the histories conflict, as they do once a single voter has served the past. */
   private void noteSeatCount(Standing.Ask teller) {
-    if (none() && !teller.seats().isEmpty() && history.get().hasOriginOf(teller.history())) {
-      seating.count().learn(teller.history().seats());
+    if (none()
+        && teller.seats().size() == teller.history().seats()
+        && history.get().hasOriginOf(teller.history())) {
+      seating.succession().learn(new Succession.Known(teller.seats(), teller.history()));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import java.util.concurrent.ThreadLocalRandom;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -53,12 +54,14 @@ public final class SeatKeeper implements AutoCloseable {
   private static final int TICKS_BETWEEN_SEARCHES = 10;
   private static final long RESTORE_MS = 500;
   private static final long ASK_MS = 1000;
+  private static final long LAST_WORD_MS = 250;
   private static final long CATCH_UP_PAUSE_MS = 50;
   private static final int CATCH_UP_TRIES = 20;
 
   private final NodeConfig config;
   private final Peers peers;
   private final Seating seating;
+  private final SuccessionGossip gossip;
   private final LongSupplier elapsedMs;
   private final Thread thread = Threads.daemon("seats", this::keep);
   // Apart from that thread and from the session's, since even a look at a file may wait for the
@@ -74,6 +77,9 @@ public final class SeatKeeper implements AutoCloseable {
   private volatile @Nullable Voter voter;
   private volatile @Nullable Metadata metadata;
   private volatile @Nullable String clusterId;
+  // The last that a serving voter has told this node since it joined.
+  private volatile Succession.Known served = Succession.Known.NONE;
+  private CompletableFuture<?> askingForHistory = completedFuture(null);
   private boolean noteChecked;
   private CompletableFuture<?> telling = completedFuture(null);
   // Set from giving up a seat until its next holder has served.
@@ -92,6 +98,8 @@ public final class SeatKeeper implements AutoCloseable {
     this.seating = seating;
     this.elapsedMs = elapsedMs;
     clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
+    gossip = new SuccessionGossip(peers, seating, () -> clusterId, this::history, this::members);
+    gossip.remember(config.voters());
     matchSeat();
     peers.serve(
         TakeSeat.class,
@@ -116,6 +124,18 @@ public final class SeatKeeper implements AutoCloseable {
     return now != null && now.isContradicted();
   }
 
+  /**
+   * Call after joining, and before any receipt is given. If the node has joined the past and
+   * another can tell it so, it is evicted by the time that this returns.
+   */
+  public void listenForSuccessors() throws InterruptedException {
+    Voter now = voter;
+    if (now != null) {
+      now.listenForSuccessors();
+    }
+    leaveIfInThePast();
+  }
+
   public Seating seating() {
     return seating;
   }
@@ -137,7 +157,7 @@ public final class SeatKeeper implements AutoCloseable {
 
   /** This node's own voter goes by the same count. */
   private boolean mayServeAlone(String address) {
-    return seating.count().known() > 1
+    return seating.succession().known().seats().size() > 1
         && !address.equals(config.self().peerAddress())
         && address.equals(seating.holders().get(0).peerAddress());
   }
@@ -246,22 +266,87 @@ public final class SeatKeeper implements AutoCloseable {
         } catch (IOException e) {
           LOG.debug("Cannot act on the change of voters yet", e);
         }
-        leaveIfOutgrown();
+        if (tick % TICKS_BETWEEN_SEARCHES == 0) {
+          spreadSuccession();
+        }
+        leaveIfInThePast();
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
     }
   }
 
-  /** All that the node has read since it joined is of the past, and only a new run forgets that. */
-  private void leaveIfOutgrown() {
-    Voter now = voter;
-    Metadata member = metadata;
-    if (now != null && now.isOutgrown() && member != null) {
-      member.evict(
-          "this node has served alone with a disk from before voters were added; see "
-              + WaitReason.ADDING_VOTERS);
+  private void spreadSuccession() {
+    gossip.remember(servers());
+    gossip.tellFormerVoters(metadata != null);
+    if (voter != null) {
+      gossip.callMembers();
     }
+  }
+
+  /** That of the metadata which this node has used. */
+  private History history() {
+    Voter now = voter;
+    return now != null && now.history().hasServed() ? now.history() : served.history();
+  }
+
+  private List<Member> members() {
+    Metadata member = metadata;
+    Voter now = voter;
+    if (member != null) {
+      return List.copyOf(member.directory().view().members().values());
+    }
+    return now == null ? List.of() : now.members();
+  }
+
+  /**
+   * All that the node has read since it joined is of a branch, and only a new run forgets that. One
+   * that was merely cut off while the voters changed stays.
+   */
+  private void leaveIfInThePast() {
+    Metadata member = metadata;
+    if (member == null || member.evicted().isDone()) {
+      return;
+    }
+    List<Seat> told = member.directory().view().guidance().seats();
+    List<Seat> used = told.isEmpty() ? seating.seats() : told;
+    Succession.Known latest = seating.succession().known();
+    if (latest.supersedes(used) && !latest.continues(history())) {
+      // Receipts need no voters, so the other nodes of the branch must stop too.
+      gossip.tellMembers().completeOnTimeout(null, LAST_WORD_MS, MILLISECONDS).join();
+      try {
+        seating.succession().save();
+      } catch (IOException e) {
+        LOG.warn("Cannot note the later voters, so this node may serve again: {}", e.toString());
+      }
+      member.evict(
+          "this node has used metadata from before the voters changed; see "
+              + (used.size() == 1 ? WaitReason.ADDING_VOTERS : WaitReason.FORMER_VOTERS));
+    }
+  }
+
+  /** Notes the committed seats at once, and their history when a voter has told it. */
+  private void noteSuccession(List<Seat> told) {
+    seating.succession().learn(new Succession.Known(told, History.EMPTY));
+    List<Endpoint> voters = servers();
+    if ((served.history().hasServed() && served.seats().equals(told))
+        || !askingForHistory.isDone()
+        || voters.isEmpty()) {
+      return;
+    }
+    Endpoint any = voters.get(ThreadLocalRandom.current().nextInt(voters.size()));
+    askingForHistory =
+        peers
+            .ask(any.peerAddress(), Standing.Ask.tellingNothing(null, History.EMPTY), ASK_MS)
+            .thenAccept(
+                its -> {
+                  if (its.waitingFor().isEmpty()
+                      && its.history().seats() >= told.size()
+                      && its.recordedHandover() == Seating.lastHandover(told)) {
+                    served = new Succession.Known(told, its.history());
+                    seating.succession().learn(served);
+                  }
+                });
   }
 
   private void introduce(boolean again) {
@@ -425,8 +510,8 @@ public final class SeatKeeper implements AutoCloseable {
    */
   private void exchangeWith(Directory directory) {
     List<Seat> told = directory.view().guidance().seats();
-    seating.count().learn(told.size());
     seating.learn(told, true);
+    noteSuccession(told);
     if (serves() && telling.isDone()) {
       seating.claimAddress(told);
       int own = Seating.indexOf(config.id(), seating.seats());
@@ -526,11 +611,8 @@ public final class SeatKeeper implements AutoCloseable {
   }
 
   private void noteReception(String address, @Nullable Standing its, @Nullable Throwable failure) {
-    if (its != null && seating.count().outgrows(its.seats().size())) {
+    if (its != null && seating.succession().known().outgrows(its.seats().size())) {
       welcomeAt.remove(address);
-      if (its.clusterId() != null && its.clusterId().equals(clusterId)) {
-        peers.ask(address, new SeatCount.Outgrown(seating.count().known()), ASK_MS);
-      }
     } else if (its != null) {
       welcomeAt.add(address);
     } else if (failure != null

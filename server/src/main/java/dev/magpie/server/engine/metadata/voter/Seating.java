@@ -49,7 +49,7 @@ public final class Seating {
 
   private final Endpoint self;
   private final KeptFile file;
-  private final SeatCount count;
+  private final Succession succession;
   // The addresses of the voters in the configuration, also as those voters give them.
   private final Set<String> listed = ConcurrentHashMap.newKeySet();
   // Empty if the disk knew the seats.
@@ -73,7 +73,7 @@ public final class Seating {
     self = config.self();
     Path path = fileOf(config);
     file = new KeptFile(path);
-    count = new SeatCount(config.dataDir());
+    succession = new Succession(config.dataDir());
     config.voters().forEach(voter -> listed.add(voter.peerAddress()));
     seats = firstSeatsOf(config.voters());
     List<Seat> kept = ListFile.read(path, Seat[].class);
@@ -125,8 +125,8 @@ public final class Seating {
     return seats;
   }
 
-  SeatCount count() {
-    return count;
+  Succession succession() {
+    return succession;
   }
 
   boolean isListed(String address) {
@@ -311,7 +311,7 @@ public final class Seating {
       return true;
     }
     if ((fixedCount > 0 && heard.size() != fixedCount)
-        || count.outgrows(heard.size())
+        || succession.known().outgrows(heard.size())
         || (grownCount == seats.size() && isStartOf(heard, seats))) {
       return false;
     }
@@ -358,7 +358,7 @@ public final class Seating {
    * saved only in the place of other seats.
    */
   void save(List<Seat> now) throws IOException {
-    count.save();
+    succession.save();
     boolean unconfirmed = now.equals(configured) && now.size() != fixedCount;
     if (!now.equals(saved) && !(unconfirmed && saved.isEmpty())) {
       file.write(ListFile.bytesOf(now));
@@ -369,7 +369,7 @@ public final class Seating {
   /** Saves again what was saved last, if that was deleted. May wait for the disk. */
   void restoreFile() {
     file.restore();
-    count.restoreFile();
+    succession.restoreFile();
   }
 
   static long lastHandover(List<Seat> seats) {

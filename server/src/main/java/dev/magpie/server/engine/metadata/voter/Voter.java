@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import dev.magpie.server.contracts.cluster.Member;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -87,6 +88,7 @@ public final class Voter implements AutoCloseable {
   private volatile @Nullable GuardedPeer peer;
   private volatile Supplier<History> history;
   private volatile boolean closed;
+  private volatile boolean startedCold;
   private Phase phase = Phase.STOPPED;
   private long backOffMs = ROUND_MS;
   private boolean damagedBefore;
@@ -132,12 +134,6 @@ public final class Voter implements AutoCloseable {
     peers.serve(Standing.Ask.class, voter::answer);
     peers.serve(
         Standing.Vouch.class, vouch -> CompletableFuture.completedFuture(voter.accept(vouch)));
-    peers.serve(
-        SeatCount.Outgrown.class,
-        told -> {
-          seating.count().learn(told.seats());
-          return CompletableFuture.completedFuture(new SeatCount.Noted());
-        });
     voter.thread.start();
     voter.fitness.start();
     TickSchedule.atEach(voter.poller, POLL_MS, dueMs -> voter.poll());
@@ -181,9 +177,24 @@ public final class Voter implements AutoCloseable {
     return place.equals(otherVoters.seating().place());
   }
 
-  /** Whether this is a single voter whose cluster has got others since its disk was written. */
-  boolean isOutgrown() {
-    return otherVoters.seating().count().outgrows(place.seats());
+  /** Whether its disk is from before a change of voters that its quorum could go on without. */
+  private boolean isSuperseded() {
+    Succession.Known latest = otherVoters.seating().succession().known();
+    return latest.outgrows(place.seats())
+        || (history().hasServed() && latest.supersedes(otherVoters.seating().seats()));
+  }
+
+  /** Those in its database. */
+  List<Member> members() {
+    GuardedPeer now = peer;
+    return now == null ? List.of() : now.database().members();
+  }
+
+  /** If no running voter has let this one in, other nodes get the time to tell of later voters. */
+  void listenForSuccessors() throws InterruptedException {
+    if (startedCold) {
+      Thread.sleep(Math.max(0, LISTEN_MS - Futures.millisSince(startNanos)));
+    }
   }
 
   /** Whether voters that have caught up hold a history that conflicts with ours. Blocks. */
@@ -376,11 +387,6 @@ public final class Voter implements AutoCloseable {
       Thread.sleep(ROUND_MS);
       return;
     }
-    if (isOutgrown()) {
-      reason.isOutgrown();
-      Thread.sleep(ROUND_MS);
-      return;
-    }
     try {
       runServer(failures);
     } finally {
@@ -421,6 +427,7 @@ public final class Voter implements AutoCloseable {
       if (otherVoters.none()) {
         listenForAddedVoters(database);
       } else if (lastHeard.values().stream().noneMatch(Standing::proven)) {
+        startedCold = history().hasServed();
         awaitWordOnHeirs(fresh);
       }
       if (!isSeated()) {
@@ -535,14 +542,15 @@ public final class Voter implements AutoCloseable {
     if (history().hasServed() && config.copies() != 1) {
       reason.listensForAddedVoters();
       otherVoters.checkForHeirs(database.memberAddresses());
-      Thread.sleep(Math.max(0, LISTEN_MS - Futures.millisSince(startNanos)));
+      startedCold = true;
+      listenForSuccessors();
     }
   }
 
   /** Ends this life of the server, and with it its proof, if another voter has other writes. */
   private void checkVersion(GuardedPeer running) throws IOException {
-    if (isOutgrown()) {
-      throw new IOException("its cluster has more voters by now");
+    if (isSuperseded()) {
+      throw new IOException("its cluster has other voters by now");
     }
     if (otherVoters.versions().isOutvoted()) {
       throw new Damaged("the other voters have other writes at the end of its log", null);
@@ -573,6 +581,11 @@ public final class Voter implements AutoCloseable {
 
   /** Whether enough voters are up for this one to take part. If not, notes which it waits for. */
   private boolean hearsEnough(GuardedPeer running) throws InterruptedException {
+    if (isSuperseded()) {
+      reason.isSuperseded();
+      Thread.sleep(ROUND_MS);
+      return false;
+    }
     boolean proven = running.guard().proven();
     int needed = otherVoters.quorum() - (proven ? 1 : 0);
     Map<String, Standing> heard =

@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import dev.magpie.server.contracts.cluster.Seat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 final class WaitReason {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
   private static final String ELECTING = "is electing a leader";
+  static final String FORMER_VOTERS = "\"Former voters\" in docs/reference/recovery.md";
   static final String ADDING_VOTERS = "\"Adding voters\" in docs/guide/operations.md";
 
   private final OtherVoters otherVoters;
@@ -45,10 +47,15 @@ final class WaitReason {
             .formatted(stored, listed, ADDING_VOTERS));
   }
 
-  void isOutgrown() {
+  void isSuperseded() {
+    List<String> later =
+        otherVoters.seating().succession().known().seats().stream().map(Seat::node).toList();
     waitBecause(
-        "waits because its disk and its configuration are from before the cluster had %d voters; see %s"
-            .formatted(otherVoters.seating().count().known(), ADDING_VOTERS));
+        otherVoters.none()
+            ? "waits because its disk and its configuration are from before the cluster had %d voters; see %s"
+                .formatted(later.size(), ADDING_VOTERS)
+            : "waits because its disk is from before the voters became %s; see %s"
+                .formatted(String.join(", ", later), FORMER_VOTERS));
   }
 
   void listensForAddedVoters() {
