@@ -1,5 +1,6 @@
 package dev.magpie.server.node;
 
+import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.config.NodeConfig;
@@ -90,6 +91,7 @@ public final class Node implements AutoCloseable {
       new UpgradeFromFormat8(peers).raiseFolder(config, seating.holders());
       Identity.of(config.dataDir()).ifPresent(folder -> peers.speak(folder::format));
       timeFile = own(new TimeFile(config.dataDir()));
+      seatKeeper = own(new SeatKeeper(config, peers, seating, control::nowMs));
       clock =
           new ClusterClock(
               control,
@@ -100,7 +102,7 @@ public final class Node implements AutoCloseable {
               timeFile.read(),
               this::timeReferences,
               this::stretch);
-      seatKeeper = own(new SeatKeeper(config, peers, seating, control::nowMs));
+      clock.consultAtStart(this::knownMembers);
       backend = new NodeBackend(config, peers, seatKeeper);
       ApiSecurity security = files == null ? null : own(ApiSecurity.open(files));
       api =
@@ -285,6 +287,11 @@ public final class Node implements AutoCloseable {
     return seating.holders().stream()
         .map(one -> new ClusterClock.Voter(one.id(), one.peerAddress()))
         .toList();
+  }
+
+  private @Nullable List<Member> knownMembers() {
+    List<Member> members = seatKeeper.members();
+    return members.isEmpty() && !founding ? null : members;
   }
 
   private int stretch() {

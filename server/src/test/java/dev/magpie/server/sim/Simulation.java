@@ -181,6 +181,7 @@ final class Simulation {
             host.rememberedMs,
             () -> voters,
             () -> life.core == null ? 1 : Crowd.stretch(life.core.context().directory().view()));
+    clock.consultAtStart(() -> hosts.stream().limit(plan.nodes()).map(one -> one.member).toList());
     clocks.noteStart();
     life.startingClock = clock;
     clock

@@ -10,6 +10,16 @@ public interface TimeOfDay {
     return false;
   }
 
+  /** Whether half of the clocks that this node hears, or more, have not come that far. */
+  default boolean mayBeAhead() {
+    return false;
+  }
+
+  /** The time to which it was last set on the clocks' word alone, at a start or in a leap. */
+  default long takenOnTrustMs() {
+    return 0;
+  }
+
   /**
    * The share of this node's elapsed time that has lately passed for most voters too. It is below 1
    * if this node's clock source may be fast, and 0 while they are out of reach.

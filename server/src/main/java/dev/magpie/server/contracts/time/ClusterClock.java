@@ -109,6 +109,9 @@ public final class ClusterClock implements TimeOfDay {
   /** A clock that is further off than this is wrong rather than drifting, and draws no slew. */
   private static final long SLEW_REACH_MS = 10_000;
 
+  /** How many machines without a voter are asked at a start. They outnumber five voters. */
+  private static final int MAX_WITNESSES = 8;
+
   private final Loop loop;
   private final Peers peers;
   private final InstantSource wall;
@@ -121,6 +124,8 @@ public final class ClusterClock implements TimeOfDay {
   private final Leaps leaps;
   // The address of a node that has asked, and seems to know the time better.
   private final AtomicReference<@Nullable String> keeper = new AtomicReference<>();
+  private volatile Supplier<@Nullable List<Member>> members = List::of;
+  private @Nullable Poll witnesses;
   private @Nullable TimeFloor floor;
   private int ticksToPoll;
   // When the last poll was sent that the time has followed.
@@ -178,6 +183,15 @@ public final class ClusterClock implements TimeOfDay {
     return time.whenKnown();
   }
 
+  /**
+   * The clocks of these members get a say when the time starts after an outage. Call at once.
+   *
+   * @param members null until they are known, and the start waits for that
+   */
+  public void consultAtStart(Supplier<@Nullable List<Member>> members) {
+    this.members = members;
+  }
+
   /** From now on another member decides between two voters whose times drift apart. */
   public void joined(Directory directory) {
     poller.joined(directory);
@@ -215,6 +229,17 @@ public final class ClusterClock implements TimeOfDay {
   @Override
   public boolean mayBeBehind() {
     return time.state() == KeptTime.State.IN_DOUBT;
+  }
+
+  @Override
+  public boolean mayBeAhead() {
+    return poller.last().lowerMedianOfAllClocks().stream()
+        .anyMatch(clock -> time.aheadMs(clock) < -TOLERANCE_MS);
+  }
+
+  @Override
+  public long takenOnTrustMs() {
+    return time.timeline().trustedMs();
   }
 
   @Override
@@ -335,7 +360,22 @@ public final class ClusterClock implements TimeOfDay {
   private void start(Poll poll) {
     follow(poll);
     if (!time.isKnown() && poll.includes(self.id())) {
-      startingTime.from(poll).ifPresent(timeMs -> time.begin(timeMs, false));
+      startingTime.from(poll).ifPresent(timeMs -> startAt(timeMs, poll));
+    }
+  }
+
+  /** After an outage the other machines are asked first, and a later poll then starts the time. */
+  private void startAt(long timeMs, Poll poll) {
+    List<Member> known = poll.rememberedMs().isEmpty() ? List.of() : members.get();
+    if (known == null) {
+      return;
+    }
+    List<Voter> others = poller.withoutAVoter(known, MAX_WITNESSES);
+    Poll heard = others.isEmpty() ? Poll.NONE : witnesses;
+    if (heard == null) {
+      afterPoll(() -> poller.pollClocks(others), answers -> witnesses = answers);
+    } else {
+      time.takeOnTrust(startingTime.heldBack(timeMs, poll, heard));
     }
   }
 
@@ -375,20 +415,24 @@ public final class ClusterClock implements TimeOfDay {
     }
     if (isBehind(level)) {
       LOG.warn("The voters have missed a leap or lost time, so it starts again from its floor");
-      time.begin(timeFrom(level, poll), false);
+      startFrom(level, poll);
     }
-    floor.refresh(new TimeFloor.Level(timeMs(), time.timeline().beganMs()));
+    Timeline own = time.timeline();
+    floor.refresh(new TimeFloor.Level(timeMs(), own.beganMs(), own.trustedMs()));
   }
 
   /**
-   * If the floor lies on a timeline that no voter keeps, only the clocks can tell how far that has
-   * run since, as after an outage. Voters that have merely lost time give the clocks no say.
+   * If the floor lies beyond a start or a leap that no voter knows, only the clocks can tell how far
+   * the time has run since. Voters that have merely lost time give the clocks no say.
    */
-  private long timeFrom(TimeFloor.Level level, Poll poll) {
+  private void startFrom(TimeFloor.Level level, Poll poll) {
     OptionalLong clock = poll.majorityClock();
-    return level.beganMs() > time.timeline().beganMs() && clock.isPresent()
-        ? startingTime.timeAfterOutage(poll, loop.nowMs() + clock.getAsLong(), level.timeMs())
-        : level.timeMs();
+    if (level.trustedMs() > time.timeline().trustedMs() && clock.isPresent()) {
+      time.takeOnTrust(
+          startingTime.timeAfterOutage(poll, loop.nowMs() + clock.getAsLong(), level.timeMs()));
+    } else {
+      time.resume(level.timeMs(), false);
+    }
   }
 
   private boolean isBehind(TimeFloor.Level level) {

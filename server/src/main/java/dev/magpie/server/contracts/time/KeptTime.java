@@ -129,14 +129,23 @@ final class KeptTime {
     return true;
   }
 
-  /** Begins a new timeline. */
-  void begin(long timeMs, boolean halfSpeed) {
-    set(Timeline.beginning(timeMs, halfSpeed, loop.nowMs()));
+  /** Begins a new timeline at a time that only clocks speak for. */
+  void takeOnTrust(long timeMs) {
+    set(new Timeline(timeMs, false, 0, timeMs).through(timeMs, loop.nowMs()));
+  }
+
+  /** Begins a new timeline at a time that the cluster has reached. */
+  void resume(long timeMs, boolean halfSpeed) {
+    set(new Timeline(timeMs, halfSpeed, 0, timeline().trustedMs()).through(timeMs, loop.nowMs()));
   }
 
   /** The time never leaps back. It runs at half speed instead. */
   void leapBy(long ms) {
-    begin(timeMs() + Math.max(0, ms), ms < 0);
+    if (ms > 0) {
+      takeOnTrust(timeMs() + ms);
+    } else {
+      resume(timeMs(), ms < 0);
+    }
   }
 
   void set(Timeline next) {

@@ -50,7 +50,7 @@ final class Leaps {
     checkState(poll.hasQuorum(), "a leap needs a quorum");
     if (time.timeline().halfSpeed()) {
       if (voter && poll.majorityClock().stream().noneMatch(clock -> time.aheadMs(clock) < 0)) {
-        time.begin(time.timeMs(), false);
+        time.resume(time.timeMs(), false);
       }
       return;
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * so a voter that is silent has no say. Clocks are given as offsets from this node's elapsed time.
  *
  * @param voters how many were asked
- * @param tieBreaker the answer of a node without a vote, which counts only in {@link #keptTime}
+ * @param tieBreaker the answer of a node without a vote, which has no part in any quorum
  */
 record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
   static final Poll NONE = new Poll(List.of(), 0);
@@ -140,6 +140,15 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
   /** Of all clocks, whether they agree or not. */
   OptionalLong medianClock() {
     return medianClockNear(0, Long.MAX_VALUE);
+  }
+
+  /** With that of the tie-breaker. */
+  OptionalLong lowerMedianOfAllClocks() {
+    return medianClockWith(Stream.ofNullable(tieBreaker).toList());
+  }
+
+  OptionalLong medianClockWith(List<Reply> others) {
+    return new Poll(Stream.concat(replies.stream(), others.stream()).toList(), voters).medianClock();
   }
 
   /** The median of the clocks that are no further than this from the given one. */

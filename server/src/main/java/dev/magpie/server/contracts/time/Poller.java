@@ -1,5 +1,9 @@
 package dev.magpie.server.contracts.time;
 
+import java.util.stream.Stream;
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Directory;
 import dev.magpie.server.contracts.cluster.Member;
@@ -78,10 +82,10 @@ final class Poller {
   CompletableFuture<Poll> pollVoters() {
     List<Voter> asked = voters.get();
     CompletableFuture<Poll> ofVoters = poll(addressesOf(asked)).thenApply(poll -> poll.from(asked));
-    List<Voter> other = lastPoll.isTied() ? tieBreakerBeside(asked) : List.of();
+    List<Voter> other = lastPoll.isTied() ? tieBreaker() : List.of();
     return other.isEmpty()
         ? ofVoters
-        : ofVoters.thenCombine(pollTieBreaker(other), Poll::withTieBreaker);
+        : ofVoters.thenCombine(pollClocks(other), Poll::withTieBreaker);
   }
 
   /** Never fails. */
@@ -97,28 +101,38 @@ final class Poller {
     return poll(addresses, query);
   }
 
-  private CompletableFuture<Poll> pollTieBreaker(List<Voter> asked) {
+  /** Tells them nothing. */
+  CompletableFuture<Poll> pollClocks(List<Voter> asked) {
     return poll(addressesOf(asked), new TimeQuery(null, null)).thenApply(poll -> poll.from(asked));
   }
 
   /** The first member that is up on a machine without a voter, if there is one. */
-  private List<Voter> tieBreakerBeside(List<Voter> asked) {
+  private List<Voter> tieBreaker() {
     Directory joined = directory;
     if (joined == null) {
       return List.of();
     }
     ClusterView view = joined.view();
-    List<String> machines =
-        asked.stream()
-            .map(voter -> view.members().get(voter.id()))
-            .filter(Objects::nonNull)
-            .map(Member::machine)
-            .toList();
-    return view.members().values().stream()
-        .filter(one -> view.present().contains(one.id()) && !machines.contains(one.machine()))
+    return onOtherMachines(view.members().values())
+        .filter(one -> view.present().contains(one.id()))
         .limit(1)
         .map(one -> new Voter(one.id(), one.peerAddress()))
         .toList();
+  }
+
+  /** One member each from so many machines that have no voter. */
+  List<Voter> withoutAVoter(List<Member> members, int most) {
+    Map<String, Voter> byMachine = new TreeMap<>();
+    onOtherMachines(members)
+        .forEach(one -> byMachine.put(one.machine(), new Voter(one.id(), one.peerAddress())));
+    return byMachine.values().stream().limit(most).toList();
+  }
+
+  private Stream<Member> onOtherMachines(Collection<Member> members) {
+    List<String> ids = voters.get().stream().map(Voter::id).toList();
+    List<String> machines =
+        members.stream().filter(one -> ids.contains(one.id())).map(Member::machine).toList();
+    return members.stream().filter(one -> !machines.contains(one.machine()));
   }
 
   private static List<String> addressesOf(List<Voter> nodes) {

@@ -1,5 +1,6 @@
 package dev.magpie.server.contracts.time;
 
+import java.util.List;
 import static dev.magpie.server.contracts.time.ClusterClock.AGREEMENT_MS;
 
 import dev.magpie.server.contracts.runtime.Loop;
@@ -50,6 +51,19 @@ final class StartingTime {
     return clock.isPresent() && (poll.rememberedMs().isEmpty() || waitedMs >= LEAST_PATIENCE_MS)
         ? OptionalLong.of(timeByClock(poll, clock.getAsLong()))
         : OptionalLong.empty();
+  }
+
+  /**
+   * The time that the voters chose, or an earlier one if half of all machines have not come that
+   * far. A clock from before the outage is plainly wrong, and has no say.
+   */
+  long heldBack(long chosenMs, Poll voters, Poll others) {
+    long nowMs = loop.nowMs();
+    long lastMs = voters.rememberedMs().orElse(chosenMs);
+    List<Poll.Reply> credible =
+        others.replies().stream().filter(reply -> nowMs + reply.clock() >= lastMs).toList();
+    long medianMs = nowMs + voters.medianClockWith(credible).orElseThrow();
+    return medianMs >= lastMs && medianMs < chosenMs - Poll.TOLERANCE_MS ? medianMs : chosenMs;
   }
 
   private long timeByClock(Poll poll, long clock) {

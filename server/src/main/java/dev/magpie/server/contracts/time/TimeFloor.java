@@ -18,9 +18,13 @@ final class TimeFloor {
 
   private static final String NAME = "time-floor";
 
-  /** {@code beganMs} names the {@link Timeline} on which that time lies. */
-  record Level(long timeMs, long beganMs) {
-    static final Level NONE = new Level(0, 0);
+  /** The other two are those of the {@link Timeline} on which that time lies. */
+  record Level(long timeMs, long beganMs, long trustedMs) {
+    static final Level NONE = new Level(0, 0, 0);
+
+    Level {
+      trustedMs = trustedMs == 0 ? beganMs : trustedMs;
+    }
   }
 
   private final Documents documents;
@@ -45,7 +49,7 @@ final class TimeFloor {
 
   /** Completes once the floor is at least this high. After a failure, it may be. */
   CompletableFuture<Void> leapTo(long timeMs) {
-    return note(raise(timeMs, new Level(timeMs, timeMs)));
+    return note(raise(timeMs, new Level(timeMs, timeMs, timeMs)));
   }
 
   /** Keeps the floor close behind the time. It may be called often, and nothing waits for it. */

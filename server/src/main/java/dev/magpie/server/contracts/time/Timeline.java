@@ -9,10 +9,11 @@ package dev.magpie.server.contracts.time;
  *     since that time does not go back, it tells which of two timelines is the newer
  * @param halfSpeed whether the time runs at half speed, to let the clocks catch up with it
  * @param offsetMs differs from node to node, as their elapsed times do
+ * @param trustedMs where the last start or leap took the time. A node of 0.4.0 sends none
  */
-record Timeline(long beganMs, boolean halfSpeed, long offsetMs) {
-  static Timeline beginning(long timeMs, boolean halfSpeed, long elapsedMs) {
-    return new Timeline(timeMs, halfSpeed, 0).through(timeMs, elapsedMs);
+record Timeline(long beganMs, boolean halfSpeed, long offsetMs, long trustedMs) {
+  Timeline {
+    trustedMs = trustedMs == 0 ? beganMs : trustedMs;
   }
 
   long timeAt(long elapsedMs) {
@@ -25,7 +26,7 @@ record Timeline(long beganMs, boolean halfSpeed, long offsetMs) {
   }
 
   Timeline plus(long ms) {
-    return new Timeline(beganMs, halfSpeed, offsetMs + ms);
+    return new Timeline(beganMs, halfSpeed, offsetMs + ms, trustedMs);
   }
 
   boolean isSameAs(Timeline other) {

@@ -1,5 +1,6 @@
 package dev.magpie.server.pipeline.publish;
 
+import dev.magpie.server.pipeline.shard.WindowCounts;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
@@ -412,7 +413,8 @@ public final class Publisher {
         WindowPart.root(
             parts, settings, FoldLimits.of(context).largePartBytes(), context.compute());
     long bytes = parts.stream().mapToLong(WindowPart::sentBytes).sum();
-    WindowResult first = Results.of(layout, root.summaries(), root.counts(), false, bytes);
+    WindowCounts counts = EarlyWindows.mark(context, window, root.summaries().events(), root.counts());
+    WindowResult first = Results.of(layout, root.summaries(), counts, false, bytes);
     List<WindowResult.Merchant> top = first.topMerchants();
     if (!context.settings().secondRound()
         || !first.complete()
@@ -425,7 +427,7 @@ public final class Publisher {
               Contribution best = second.map(Narrowed::root).orElse(root.summaries());
               long allBytes = bytes + second.map(Narrowed::bytes).orElse(0L);
               return assessAndStore(
-                  Results.of(layout, best, root.counts(), second.isPresent(), allBytes),
+                  Results.of(layout, best, counts, second.isPresent(), allBytes),
                   best,
                   root);
             },

@@ -65,6 +65,12 @@ public record WindowCounts(
         0, 0, failures, Doubts.NONE, new Sources(reporting, List.of()), Shortfall.NONE);
   }
 
+  /** The same, for a window that may lack any number of events. */
+  public WindowCounts asCutShort() {
+    Shortfall any = new Shortfall(behind.totals(), behind.largest(), true);
+    return new WindowCounts(redated, sampled, failures, doubts, reporting, any);
+  }
+
   /** The parts must have no shard in common. */
   static WindowCounts sum(List<WindowCounts> parts) {
     return new WindowCounts(

@@ -1,5 +1,6 @@
 package dev.magpie.server.contracts.time;
 
+import org.junit.jupiter.api.Test;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +32,9 @@ class SuspendedPollTest {
   private static final long BEGAN_MS = 1_000_000_000;
 
   private final SteppedLoop loop = new SteppedLoop();
+  private final MemoryDocuments documents = MemoryDocuments.withoutThreads();
   private long suspendedMs;
+  private long errorMs;
 
   private final class Network implements Peers {
     private final Map<Class<?>, Function<Object, CompletableFuture<?>>> own = new HashMap<>();
@@ -44,7 +47,7 @@ class SuspendedPollTest {
             case "b" ->
                 completedFuture(
                     new Times(
-                        "b", trueMs(), trueMs(), new Timeline(BEGAN_MS, false, 0), 0, null, 0));
+                        "b", trueMs() + errorMs, trueMs(), new Timeline(BEGAN_MS, false, 0, BEGAN_MS), 0, null, 0));
             default ->
                 Futures.after(loop, timeoutMs)
                     .thenCompose(late -> failedFuture(new NoAnswer(address, "silent")));
@@ -63,26 +66,44 @@ class SuspendedPollTest {
   @ParameterizedTest
   @ValueSource(longs = {5100, 5350, 5600, 5850, 6100})
   void aPollFromBeforeASuspensionDoesNotSetTheTimeBackToTheFloor(long suspendedAtMs) {
+    ClusterClock clock = start();
+    loop.runUntil(suspendedAtMs);
+
+    suspendedMs = 60_000;
+    new TimeFloor(documents, loop).refresh(new TimeFloor.Level(trueMs() - 1500, BEGAN_MS, BEGAN_MS));
+    loop.runUntil(10_000);
+
+    assertThat(clock.timeMs()).isCloseTo(trueMs(), within(50L));
+  }
+
+  /** Voter c has made up for lost time from the floor, and fell silent before anybody followed. */
+  @Test
+  void aMissedTimelineThatBeganAtTheFloorGivesWrongClocksNoSay() {
+    ClusterClock clock = start();
+    loop.runUntil(5000);
+    errorMs = 3_600_000;
+
+    long floorMs = trueMs() + 20_000;
+    new TimeFloor(documents, loop).refresh(new TimeFloor.Level(floorMs, floorMs, BEGAN_MS));
+    loop.runUntil(10_000);
+
+    assertThat(clock.timeMs()).isBetween(floorMs, floorMs + 5000);
+  }
+
+  private ClusterClock start() {
     ClusterClock clock =
         new ClusterClock(
             loop,
             new Network(),
-            () -> Instant.ofEpochMilli(trueMs()),
+            () -> Instant.ofEpochMilli(trueMs() + errorMs),
             new Member("a", "a", null, Set.of(Role.VOTER), "", "a", "", Availability.READY),
             10_000,
             null,
             () -> Stream.of("a", "b", "c").map(id -> new Voter(id, id)).toList(),
             () -> 1);
-    MemoryDocuments documents = MemoryDocuments.withoutThreads();
     loop.runUntil(2000);
     var unused = clock.keepFloorIn(documents);
-    loop.runUntil(suspendedAtMs);
-
-    suspendedMs = 60_000;
-    new TimeFloor(documents, loop).refresh(new TimeFloor.Level(trueMs() - 1500, BEGAN_MS));
-    loop.runUntil(10_000);
-
-    assertThat(clock.timeMs()).isCloseTo(trueMs(), within(50L));
+    return clock;
   }
 
   private long trueMs() {

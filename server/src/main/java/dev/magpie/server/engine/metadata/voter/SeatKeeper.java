@@ -290,7 +290,8 @@ public final class SeatKeeper implements AutoCloseable {
     return now != null && now.history().hasServed() ? now.history() : served.history();
   }
 
-  private List<Member> members() {
+  /** As far as this node knows them. A voter does so before it has joined. */
+  public List<Member> members() {
     Metadata member = metadata;
     Voter now = voter;
     if (member != null) {

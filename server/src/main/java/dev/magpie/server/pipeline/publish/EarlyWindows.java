@@ -1,0 +1,32 @@
+package dev.magpie.server.pipeline.publish;
+
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.Context;
+import dev.magpie.server.pipeline.shard.WindowCounts;
+import dev.magpie.server.pipeline.shard.session.Roster;
+
+/**
+ * Marks the windows that may have closed before their time. If the cluster's time is ahead, each
+ * window loses its events to a later one, and gets an earlier one's instead. So where the nodes'
+ * clocks do not vouch for the time, the senders' must.
+ */
+final class EarlyWindows {
+  private EarlyWindows() {}
+
+  static WindowCounts mark(Context context, long window, long events, WindowCounts counts) {
+    boolean mayBeEarly =
+        context.clock().mayBeAhead()
+            ? 100 * counts.redated() >= events
+            : followsATrustedStep(context, window) && events > 0 && counts.redated() >= events;
+    return mayBeEarly ? counts.asCutShort() : counts;
+  }
+
+  /** The clocks that set the time after an outage, or in a leap, are no witnesses for it. */
+  private static boolean followsATrustedStep(Context context, long window) {
+    Layout layout = context.layout();
+    long trustedMs = context.clock().takenOnTrustMs();
+    return trustedMs >= layout.endOf(context.firstWindow())
+        && layout.endOf(window) > trustedMs
+        && layout.startOf(window) < trustedMs + Roster.CHRONIC_MS;
+  }
+}
