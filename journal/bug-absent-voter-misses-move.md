@@ -1,6 +1,6 @@
 # A voter that was down does not learn that another has moved
 
-Status: open, and narrowed.
+Status: fixed.
 
 ## How it showed
 
@@ -18,12 +18,13 @@ Later on, `recordUnseenMove` did so only for an asker without a seat. The moved 
 
 The returning voter already tried the silent one at the address that a proven voter has for it. The moved voter now records its move for that question too, whether the asker has a seat or not.
 
-The case in which both others have moved is still open, since the returning voter then reaches nobody who could tell it an address. Two fixes were considered and not built, because each lets a restore drill touch the real cluster:
+If both others have moved, the returning voter reaches nobody who could tell it an address. Two fixes were considered and not built, because each lets a restore drill touch the real cluster:
 
 - A serving voter could record its move whenever another voter's answer has it elsewhere. But a drill's voter on the machine of a stopped real one answers just so, and it would be drawn into the real cluster.
 - A voter could record every difference between its configuration and its disk as a move. But the voters of a drill would then do so too, and their addresses would outrank the real ones.
 
-In that case, enter the new addresses in the absent voter's configuration too. That ended the wait within 8 s of its restart, and nothing was lost.
+But their questions reach it, and name their addresses. So it now asks there, and they then record their moves. It does so only if the caller has served in a later epoch, is silent at the old address, and has that address in the voter's own database.
+The last condition keeps a drill out, whose configuration differs from its database.
 
 ## Cost
 
@@ -31,7 +32,7 @@ None.
 
 ## Test
 
-`FormerVotersTest.aVoterThatWasDownLearnsAnAddressThatTheOthersHaveFromTheirConfigurations` fails without the fix. `aVoterThatWasDownLearnsTheNewAddressesOfBothOthers` is expected to fail.
+`FormerVotersTest.aVoterThatWasDownLearnsAnAddressThatTheOthersHaveFromTheirConfigurations` fails without the fix. `aVoterThatWasDownLearnsTheNewAddressesOfBothOthers` does so too.
 
 ## Review
 

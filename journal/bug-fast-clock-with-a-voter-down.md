@@ -27,6 +27,9 @@ The member was also asked only once the clocks disagreed, which gave a second aw
 
 With three machines nothing is lost or counted twice, but windows are sealed early and events are redated. [Nothing expires early](bug-fast-clock-expires-early.md). Stopping that machine, or starting the absent voter, should end the drift.
 
+Those windows [are marked `cut_short`](bug-fast-clocks-at-a-start.md#fix), also after the third voter has returned, unless their events show that the senders' clocks agree with the time. `EarlyWindowScenariosTest.earlyWindowsAreMarkedAfterOneOfTwoClockSourcesRanFast` shows it.
+Its first version passed without the fix, since steady senders that are missing beside a dead node mark a window anyway.
+
 ## Cost
 
 One more question in each poll, and only while a voter is down. If a voter and that member are then suspended together for under two seconds, the time can go back by as much.

@@ -1,11 +1,41 @@
 # Voters that start with fast clocks publish windows of the future
 
-Status: open. Known from reading the code of 0.4.0. Who first saw it was not recorded.
+Status: partly fixed. Known from reading the code of 0.4.0. Who first saw it was not recorded.
 
 If most voters start with clocks that are ahead, and reach no node that has kept the time, the cluster takes the difference for an outage. It publishes the skipped windows as complete and empty, up to 100,000 of them, or 11 days by default. Events that later belong to those windows are redated.
 
 The voters have the same files and read the same clocks as after a real outage of that length. [The limits](../docs/reference/limits.md#clocks) give the rules that bound the harm.
 
-No fix was tried. The senders' clocks could serve as a further witness. [A fast clock beside an absent voter](bug-fast-clock-with-a-voter-down.md) has the same effect.
+## Fix
 
-`SuspensionScenariosTest.votersThatAllStartWithFastClocksPublishNoWindowOfTheFuture` is expected to fail.
+**Other machines have a say.** Before the time starts, a voter asks up to eight machines without a voter for their clocks. If half of all have not come as far as the voters chose, it starts there. A start that is behind is mended by a leap, and one that is ahead by nothing.
+
+**Senders have a say in the mark.** A window that closes early loses its events to a later one, and gets redated ones instead. So the publisher sets `cut_short` (`EarlyWindows`):
+
+- while half of the clocks that it hears are over a second behind the time, if the window is empty or 1% of it is redated;
+- for ten minutes after a start or a leap, if all of the window's events are redated.
+
+The skipped windows were marked already, as those of an outage. In the simulation the marks ended about a minute after the start, while windows still came a minute early.
+
+Two options were turned down by reasoning. If senders set the time, one hostile or slow sender could stop all results. If every window of only redated events were marked, each load of old events into an idle cluster would be.
+
+## Cost
+
+A start of all takes one or two polls longer if there are machines without a voter. If half of all clocks are slow, the time starts behind. An idle cluster's windows are marked while half of its voters' clocks are slow, and so is a load of only old events just after a restart.
+
+## What remains
+
+| Deployment | The time starts ahead if these clocks are fast |
+|---|---|
+| Three machines | two |
+| Four | three, or two voters' while the fourth machine is down |
+| Five or more, also in three zones | most voters', and over half of all that are asked and up |
+
+The machines then read what they would after a longer outage with the other clocks slow, and there they must go on. If all voters' clocks are fast and stay so, the time also leaps to them after five minutes.
+
+Such a window lacks the mark only while most voters' clocks are still wrong: if it is empty, holds an event dated within it, or comes over ten minutes after the start. The cluster then sees what it would if its time were right and the senders were late or idle. `redated_events` shows it.
+Nobody but the author has checked this argument.
+
+## Test
+
+`EarlyWindowScenariosTest`. `SuspensionScenariosTest.votersThatAllStartWithFastClocksPublishNoWindowOfTheFuture` is still expected to fail.

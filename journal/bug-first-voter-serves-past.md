@@ -16,12 +16,12 @@ A node without a vote took a shorter list of seats from any voter that served.
 
 ## Fix
 
-Each node keeps the most seats among which it knows its cluster to have served, in the file `seat-count`. It learns that from the committed metadata. The configuration and the file `voters` would not do, since both may list voters that never served.
+Each node keeps the latest committed voters, and [brings them to any that they supersede](superseded-voters.md). The configuration and the file `voters` would not do, since both may list voters that never served.
 
 - A single voter learns the count from any voter whose history began with the same epoch as its own. It does so even if the histories conflict, which they do once it has served.
 - At its start it asks the members in its database, and waits 2.5 s to be asked, since the added voters may be machines that it has never known.
 - With a higher count it does not serve, and `status` says why. If its node has joined already, that node exits, and waits after its next start.
-- A node of a grown cluster uses the first voter's metadata only after that voter has answered with more than one seat. If it answers with one, the node tells it the count, with the new request `voter.outgrown`. A node of 0.4.0 refuses that and ignores the file, so both are used in format 9 too.
+- A node of a grown cluster uses the first voter's metadata only after that voter has answered with more than one seat. A node of 0.4.0 refuses the new request and ignores the new file, so both are used in format 9 too.
 
 The new test found another bug. After a stop of all, an emptied first voter waited for ever if the added voters' ids sorted before its own. Its configuration gave it the wrong seat, and it took the order only from a proven voter.
 A node that has never served now takes the order of the same voters from one that has.
@@ -46,5 +46,4 @@ In `SeatGrowthTest`, three tests fail without the fix: `theFirstVoterDoesNotServ
 A tester who did not write the fix found two holes on real nodes.
 
 - The wait and the question at the start were made only if `copies > 1`, and the default, `"auto"`, is stored as 0. All tests had set 3. That is fixed, and `aSingleVoterListensForAddedOnesWithTheDefaultCopiesToo` failed before.
-- **Still open:** nodes without a vote that have kept running do not stop it, although they talk to it. They ask a voter for its seats only once, and it takes the count only from voters' answers.
-  So the argument above does not hold for that case: it goes on until another voter, or a node that has restarted, reaches it. Every node could answer with its count, and a single voter could ask again and again. That is untried.
+- Nodes without a vote that had kept running did not stop it, although they talked to it. They asked a voter for its seats only once. Now they do so every second, and `aNodeWithoutAVoteThatHasKeptRunningStopsTheFirstVoter` fails without that.

@@ -1,6 +1,6 @@
 # An earlier cluster's note can still keep a voter out
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -16,13 +16,14 @@ With an empty data folder it replaced a dead voter of a new cluster. That went w
 A node with an empty folder believes its note until it has joined, and `Seating.forgetForeignNote` then drops the seats only if they hold no handover beyond the note's.
 In the first case the node has meanwhile asked the voters, and `Seating.learn` has merged their handover with the foreign one. In the second it cannot join, because the quorum needs its vote.
 
-## What was tried
+## Fix
 
-No fix has been tried yet. For the first case, the node could drop each seat that it has from the note alone.
-The second needs care: a voter's answer names its cluster, but retired founders may have founded that cluster by mistake, which is what the note is there to prevent.
+The node drops all that it has from the note, whatever was merged into it. It does so as soon as a voter that has served answers for another cluster, without waiting to join.
 
-Until then, delete the `.retired` file before a machine is used in another cluster.
+We had feared that retired founders might have founded that cluster by mistake. But then it exists already, and the node would join it and drop the note anyway. Voters that have not served say nothing of a cluster, so the note still prevents a founding.
+
+It costs nothing.
 
 ## Test
 
-`FormerVotersTest.anEarlierClustersNoteKeepsNoVoterOutIfTheNewClusterHasPassedOnAnotherSeat` and `anEarlierClustersNoteDoesNotKeepOutAVoterThatTheOthersWaitFor` are expected to fail. Both pass if the note is left out.
+`FormerVotersTest.anEarlierClustersNoteKeepsNoVoterOutIfTheNewClusterHasPassedOnAnotherSeat` and `anEarlierClustersNoteDoesNotKeepOutAVoterThatTheOthersWaitFor` were expected to fail, and pass unchanged.

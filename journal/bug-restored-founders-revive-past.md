@@ -65,9 +65,14 @@ The cost is one more header each way, and a look at up to five seats for each re
 `RestoredFoundersIT` restores real founders beside a Java client and an HTTP caller. `SenderTest` and `ClusterApiTest` have the lagging node, and `DeliveryTest` the bridge's restart.
 The expected failure, which demanded that the founders wait, became `restoredMachinesThatTheClusterDoesNotReachShowAnOlderGeneration`.
 
+## The third fix: any node stops them
+
+The argument above asked only members that have a seat, and only before the founders served. Now [any node that knows their successors stops them](superseded-voters.md), also later, together with all nodes that have joined them.
+In `FormerVotersTest`, `aNodeWithoutAVoteStopsRestoredFoundersAndAllThatHaveJoinedThem` and `restoredFoundersKeepAskingTheMembersThatTheyKnow` fail without it.
+
 ## What remains, and why
 
-A caller that has seen no later generation is served the past: one that has just started, plain HTTP without the header, an OpenTelemetry exporter, the dashboard, and the client of 0.3.0.
+While no such node is reached, a caller that has seen no later generation is served the past: one that has just started, plain HTTP without the header, an OpenTelemetry exporter, the dashboard, and the client of 0.3.0.
 
 Take a run in which the cluster lost power at the moment of the backups, and a caller then starts with the same settings. The founders have the same files and hear the same as after the restore, and so does the caller.
 There it must be served without an operator, after an outage of any length. So it is served after the restore too. The same holds for a caller that has seen generation g, once the restored founders have themselves made g handovers.

@@ -43,6 +43,27 @@ Any rule that lets three of five both commit and elect has quorums that share on
 
 What removes it for any number of voters is a hypervisor that reports the resume, so that [the node halts](../docs/guide/deploying.md#snapshots-of-machines), or booting from the snapshot's disk.
 
+## Nodes without a vote as witnesses
+
+That argument assumes that only voters are asked. But every answer of the store tells a node how far the voters have committed, and each node reads at least once a second.
+So a leader with a bare quorum now asks up to eight members without a vote what they have seen (`Bystanders`), and does not begin if it lacks that. This covers the frozen voter and the five seconds alike.
+It costs such an election up to 200 ms if one of those members is silent. `GuardTest.aBareQuorumDoesNotGoOnWithoutAWriteThatANodeWithoutAVoteHasSeen` shows the rule. No real resume was tried with it.
+
+| Deployment | Metadata can still be lost if |
+|---|---|
+| Three machines | either case above happens. Nobody else can be asked. |
+| Four | either happens, and the fourth machine is silent, has restarted, or has not seen the write. Or if B or A led at the snapshot and their connection outlasts the resume, so that no election is held. |
+| Five or more | two voters lag unknowingly, and both that hold the write are silent. With over five machines, the conditions of four apply too. |
+| Five or more in three zones | the same. One zone can hold both laggards, and another both silent voters. |
+
+Three further ways were weighed, and none was built:
+
+- **Hold every write that lacks a voter until that one must have lapsed.** That closes the second case. But each crash of a voter would then delay its takeovers by the five seconds, and a result is due within six. The frozen case would stay.
+- **A shorter limit.** It narrows the second case, and closes nothing. Any stall of that length beside a crash then needs an operator.
+- **Four voters on four machines.** Two quorums of three share two voters, so one resumed machine would be outvoted. `setup`, the time's median and `add-voters` all assume an odd number. This is a fix that is left to try.
+
+Nobody but the author has checked this section.
+
 ## Cost
 
 Each voter asks each other one four times a second. If one of three is down, and another was out of touch for five seconds around that time, they wait for the first or for `give-up`. Before, they went on, so this is [a bug of its own](bug-pause-beside-lost-voter.md).

@@ -27,4 +27,4 @@ Voters that really are behind the floor notice it one to three polls later.
 
 ## The review's second suspicion
 
-A voter that has missed a timeline which began at the floor gives the clocks a say. That was neither reproduced nor changed. It needs a quorum in which no voter keeps that timeline, and clocks of which most are wrong.
+That was [a bug too](bug-missed-timeline-trusts-clocks.md).

@@ -38,7 +38,7 @@ class EarlyWindowScenariosTest {
   }
 
   @Test
-  void earlyWindowsAreMarkedWhileOneOfTwoClockSourcesRunsFast() {
+  void earlyWindowsAreMarkedAfterOneOfTwoClockSourcesRanFast() {
     Simulation world = settled(3);
     world.hosts.get(2).crash();
     Host fast = world.hosts.get(1);
@@ -50,6 +50,8 @@ class EarlyWindowScenariosTest {
         });
 
     world.scheduler.runFor(20_000);
+    world.start(world.hosts.get(2));
+    world.scheduler.runFor(80_000);
 
     assertEarlyWindowsAreMarked(world);
   }

@@ -230,6 +230,11 @@ public final class Metadata implements AutoCloseable {
     return store.session().requests();
   }
 
+  /** How far this node has seen the voters commit. */
+  public long lastSeenWrite() {
+    return store.session().lastSeenWrite();
+  }
+
   /** Whether this node is in touch with a server that has a quorum. */
   public boolean connected() {
     return store.session().connected();

@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.metadata;
 
+import org.apache.zookeeper.ClientCnxn;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
@@ -72,6 +73,7 @@ final class StoreSession implements AutoCloseable {
   private volatile IntSupplier stretch;
   private volatile BooleanSupplier urgent = () -> false;
   private volatile @Nullable Function<ZooKeeper, CompletableFuture<Boolean>> admission;
+  private volatile long seenEarlier;
   private long beats;
   // The longest that an answer took lately.
   private double delayMs;
@@ -127,6 +129,16 @@ final class StoreSession implements AutoCloseable {
 
   long sessionId() {
     return handle().zk().getSessionId();
+  }
+
+  /** The position of the last answer's server, also if that was in an earlier session. */
+  long lastSeenWrite() {
+    Handle now = handle;
+    long seen =
+        now == null
+            ? 0
+            : ((ClientCnxn) Internals.get(ZooKeeper.class, "cnxn", now.zk())).getLastZxid();
+    return seen > 0 ? seen : seenEarlier;
   }
 
   long requests() {
@@ -233,6 +245,7 @@ final class StoreSession implements AutoCloseable {
     ZooKeeper zk = new ZooKeeper(names, SESSION_MS, watcher, false, picker, settings);
     WriteAccess.claim(zk);
     Function<ZooKeeper, CompletableFuture<Boolean>> test = admission;
+    seenEarlier = lastSeenWrite();
     handle = new Handle(zk, picker, new SessionGate(test == null ? null : () -> test.apply(zk)));
     return zk;
   }

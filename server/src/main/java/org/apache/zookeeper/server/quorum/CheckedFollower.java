@@ -14,14 +14,27 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * its follower.
  */
 public final class CheckedFollower extends Follower {
-  public CheckedFollower(QuorumPeer self, FileTxnSnapLog files, ZKDatabase database)
+  /** Runs on the server's thread. */
+  public interface Unreached {
+    void handle() throws IOException;
+  }
+
+  private final Unreached unreached;
+
+  public CheckedFollower(QuorumPeer self, FileTxnSnapLog files, ZKDatabase database, Unreached unreached)
       throws IOException {
     super(self, new FollowerZooKeeperServer(files, self, database));
+    this.unreached = unreached;
   }
 
   @Override
   protected void connectToLeader(MultipleAddresses address, String host) throws IOException {
-    super.connectToLeader(address, host);
+    try {
+      super.connectToLeader(address, host);
+    } catch (IOException e) {
+      unreached.handle();
+      throw e;
+    }
     Socket checked = new CheckedSocket(sock);
     leaderIs = BinaryInputArchive.getArchive(checked.getInputStream());
     bufferedOutput = new BufferedOutputStream(checked.getOutputStream());

@@ -260,9 +260,6 @@ class FormerVotersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A voter that reaches none of the others does not look where they say that they are",
-      withExceptions = AssertionError.class)
   void aVoterThatWasDownLearnsTheNewAddressesOfBothOthers() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.stop(FOUNDERS);
@@ -720,9 +717,6 @@ class FormerVotersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A foreign note is not forgotten once its seats are mixed with a real handover",
-      withExceptions = AssertionError.class)
   void anEarlierClustersNoteKeepsNoVoterOutIfTheNewClusterHasPassedOnAnotherSeat()
       throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
@@ -744,10 +738,6 @@ class FormerVotersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A foreign note is found out only by joining, which needs the voter that it keeps out",
-      withExceptions = AssertionError.class)
   void anEarlierClustersNoteDoesNotKeepOutAVoterThatTheOthersWaitFor() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       Path spare = foundAnewAfterAHandover(cluster);

@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.metadata;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.magpie.server.engine.metadata.Rig.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +40,30 @@ class LostVoterTest {
     }
   }
 
+  /** Only v4 has the writes, and it starts a little after the others. */
+  @Test
+  void fiveVotersOutlastTwoOldDisks() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 5).found()) {
+      startFourWithoutTheLastWrites(cluster);
+      cluster.servesUnless("v0", "waits a few seconds for v4");
+      cluster.start("v4");
+
+      cluster.assertNothingLost("v0", "v1", "v2", "v3");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Four voters cannot tell two old disks from a crash of all that the fifth never survived",
+      withExceptions = AssertionError.class)
+  void fourOfFiveOutlastTwoOldDisks() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 5).found()) {
+      startFourWithoutTheLastWrites(cluster);
+
+      cluster.assertNothingLost("v0", "v1", "v2", "v3");
+    }
+  }
+
   @Test
   void twoOfThreeWaitAndANodeWithoutAVoteSaysForWhom() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
@@ -54,6 +79,19 @@ class LostVoterTest {
                   == 2);
       assertThat(reasons(cluster)).contains("voter v0 does not answer");
     }
+  }
+
+  private static void startFourWithoutTheLastWrites(VoterCluster cluster) throws Exception {
+      cluster.stop("v0", "v1");
+      cluster.write("v4", 1);
+      Path second = cluster.backUp("v2");
+      Path third = cluster.backUp("v3");
+      cluster.write("v4", 20);
+      cluster.stopAll();
+      Rig.copy(second, cluster.dataDir("v2"));
+      Rig.copy(third, cluster.dataDir("v3"));
+
+      cluster.start("v0", "v1", "v2", "v3");
   }
 
   private static List<String> reasons(VoterCluster cluster) {

@@ -1,5 +1,8 @@
 package dev.magpie.server.engine.metadata;
 
+import dev.magpie.server.config.Ports;
+import dev.magpie.server.contracts.runtime.NoAnswer;
+import java.util.function.Predicate;
 import static dev.magpie.server.engine.metadata.Rig.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
@@ -99,11 +102,11 @@ final class VoterCluster implements AutoCloseable {
     }
   }
 
-  /** Answers, but reaches nobody. */
-  private record OneWay(Peers real) implements Peers {
+  /** Answers, but does not reach the addresses that are cut off. */
+  private record OneWay(Peers real, Predicate<String> isCutOff) implements Peers {
     @Override
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
-      return CompletableFuture.failedFuture(new IOException("cut off"));
+      return isCutOff.test(address) ? CompletableFuture.failedFuture(new NoAnswer(address, "cut off")) : real.ask(address, request, timeoutMs);
     }
 
     @Override
@@ -181,7 +184,7 @@ final class VoterCluster implements AutoCloseable {
 
   /** Starts a voter that answers, but reaches nobody. */
   void startOneWay(String id) throws Exception {
-    running.put(id, new Node(config(id), OneWay::new));
+    running.put(id, new Node(config(id), real -> new OneWay(real, any -> true)));
     await("it is up", () -> VoterRequests.hasDatabase(endpoint(id), node(id).peers).get());
   }
 
@@ -210,6 +213,23 @@ final class VoterCluster implements AutoCloseable {
   Node start(NodeConfig config) throws IOException {
     running.put(config.id(), new Node(config));
     return node(config.id());
+  }
+
+  /** Starts a voter that reaches none of the other's ports. */
+  void startCutFrom(String id, String other) throws IOException {
+    Ports ports = endpoint(other).ports();
+    NodeConfig config = withOtherPorts(id, ports.quorum(), ports.election());
+    String cut = endpoint(other).peerAddress();
+    running.put(id, new Node(config, real -> new OneWay(real, cut::equals)));
+  }
+
+  /** That node's configuration, with unused ports in place of these. */
+  NodeConfig withOtherPorts(String id, int... ports) {
+    String toml = config(id).toToml();
+    for (int port : ports) {
+      toml = toml.replace("_port = " + port, "_port = " + Rig.port());
+    }
+    return NodeConfig.parse(toml, rig.dir);
   }
 
   NodeConfig configListing(String id, String... voters) {

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class VoterDisksIT {
   // ZooKeeper ends each record with a B, so no torn record of these passes for the log's end.
   private static final byte[] VALUE = "B".repeat(700).getBytes(UTF_8);
+  private static final long OUT_OF_TOUCH_MS = 5500;
 
   private final List<VoterProcess> voters = new ArrayList<>();
   private final Queue<String> acknowledged = new ConcurrentLinkedQueue<>();
@@ -79,6 +80,24 @@ class VoterDisksIT {
     assertThat(documents.write("refused", VALUE, Documents.ABSENT).exceptionally(no -> false).get())
         .isFalse();
     assertAllIsKept();
+  }
+
+  /** It is proven by its memory, so it need not wait for the absent voter. */
+  @ParameterizedTest
+  @CsvSource({"TORN_WRITE", "SYNC_LOSES_WRITES"})
+  void twoVotersGoOnAfterAFailedWrite(Fault fault) throws Exception {
+    voters.remove(2).close();
+    // Until then, the others cannot rule out that it has gone on with one of them.
+    Thread.sleep(2 * OUT_OF_TOUCH_MS);
+    awaitAllServe();
+
+    for (VoterProcess voter : voters) {
+      voter.disk.failOnly(1, fault, "*/log.*");
+      await("it was struck", () -> voter.disk.failures() > 0);
+      awaitAllServe();
+    }
+
+    assertAcknowledgedExist();
   }
 
   /** Now and then a start gets through, and fails at some other step than the last did. */

@@ -115,6 +115,10 @@ final class Database extends ZKDatabase {
     return Objects.requireNonNull(history.get());
   }
 
+  long synced() {
+    return syncedZxid;
+  }
+
   Fingerprints fingerprints() {
     return fingerprints;
   }

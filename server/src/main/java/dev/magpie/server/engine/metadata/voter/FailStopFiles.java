@@ -1,6 +1,11 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import org.jspecify.annotations.Nullable;
 import dev.magpie.server.contracts.runtime.DiskCalls;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.Objects;
 import dev.magpie.server.contracts.runtime.ResumeGuard;
 import dev.magpie.server.engine.metadata.DurableFiles;
 import java.io.File;
@@ -33,6 +38,7 @@ final class FailStopFiles extends FileTxnSnapLog {
   private final Consumer<IOException> writeFailed;
   private final Inventory inventory;
   private final AtomicReference<IOException> failure = new AtomicReference<>();
+  private final Queue<DiskCalls.Call> underWay = new ConcurrentLinkedQueue<>();
   private final Object snapshotLock = new Object();
   private volatile boolean retired;
   private volatile boolean logOpen;
@@ -54,6 +60,7 @@ final class FailStopFiles extends FileTxnSnapLog {
       throw new IOException("the voter's files take no more writes", failure.get());
     }
     DiskCalls.Call call = DiskCalls.begin("voter");
+    underWay.add(call);
     try {
       ResumeGuard.haltIfResumed();
       write.run();
@@ -62,7 +69,13 @@ final class FailStopFiles extends FileTxnSnapLog {
       throw fail(e);
     } finally {
       call.end();
+      underWay.remove(call);
     }
+  }
+
+  /** Of those that have not ended. */
+  DiskCalls.@Nullable Call oldestWrite() {
+    return underWay.peek();
   }
 
   /** Writes to a log that was deleted succeed, so only looking shows it. Call while it serves. */

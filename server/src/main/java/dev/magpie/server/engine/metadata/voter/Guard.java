@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import java.util.concurrent.CompletableFuture;
 import static org.apache.zookeeper.server.util.ZxidUtils.getEpochFromZxid;
 
 import dev.magpie.server.engine.metadata.voter.Standing.Term;
@@ -76,6 +77,10 @@ final class Guard {
     return provenAt != null;
   }
 
+  @Nullable Moment provenAt() {
+    return provenAt;
+  }
+
   /** Whether it was proven once, and is no longer. */
   boolean hasLapsed() {
     return hasProof() && !proven();
@@ -108,13 +113,21 @@ final class Guard {
    * then nobody may record the epoch as current, for that alone would win it the next election.
    */
   void awaitBackers(Term term) throws IOException, InterruptedException {
+    CompletableFuture<Long> seenOutside = otherVoters.lastSeenByBystanders();
     Map<String, Standing> backers = awaitPromises(term);
+    if (!isPlusOne(backers) && !otherVoters.none() && !vouchedFor) {
+      otherVoters.witness().noteCommitted(seenOutside.join());
+    }
     // One may have promised and come back with an old disk before the last one promised. It could
     // then have joined another leader, unseen by all. So each must still stand by its word.
     Map<String, Standing> again =
         otherVoters.hear(limitMs, now -> isSound(stillBacking(now, backers, term), term));
     if (!isSound(stillBacking(again, backers, term), term)) {
       throw new IOException("a voter has withdrawn");
+    }
+    // Four of five can include two bad disks, and the fifth then has the only copy.
+    if (otherVoters.hasSpare() && !term.from().reaches(otherVoters.witness().committedInTouch())) {
+      throw new Opposed();
     }
     requireLatest(term.leader());
     noteAdmission(term.leader(), term.epoch());
@@ -125,7 +138,7 @@ final class Guard {
     if (!mayLead(heard, term) && !isOpposed(heard, term)) {
       heard = otherVoters.hear(limitMs, now -> mayLead(now, term) || isOpposed(now, term));
     }
-    if (hasSpare() && mayLead(heard, term) && !isPlusOne(backers(heard, term))) {
+    if (otherVoters.hasSpare() && mayLead(heard, term) && !isPlusOne(backers(heard, term))) {
       // A fourth voter would outvote one that has gone back, so it gets a moment to speak.
       Map<String, Standing> more =
           otherVoters.hear(OPPOSED_MS, now -> isPlusOne(backers(now, term)));
@@ -227,17 +240,12 @@ final class Guard {
    */
   private boolean mayLead(Map<String, Standing> heard, Term term) {
     Map<String, Standing> backers = backers(heard, term);
-    boolean contested = hasSpare() ? isOpposed(heard, term) : hasRival(heard);
+    boolean contested = otherVoters.hasSpare() ? isOpposed(heard, term) : hasRival(heard);
     return isPlusOne(backers) || (isSound(backers, term) && !contested);
   }
 
   private boolean isPlusOne(Map<String, Standing> others) {
     return otherVoters.count(others) >= otherVoters.quorum();
-  }
-
-  /** Whether a quorum plus one remains when a voter fails. */
-  private boolean hasSpare() {
-    return otherVoters.bySeat().size() > otherVoters.quorum();
   }
 
   private boolean isOpposed(Map<String, Standing> heard, Term term) {

@@ -1,5 +1,8 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import java.util.function.Function;
+import java.util.Collection;
+import java.util.Optional;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
@@ -52,7 +55,7 @@ final class GuardedPeer extends QuorumPeer {
   private static final int FOLLOWERS_SILENCE_MS = 1500;
   private static final int STALLS_IN_A_SILENCE = 4;
   private static final long PROOF_NANOS = (FOLLOWERS_SILENCE_MS + 500) * 1_000_000L;
-  private static final int SLOW_DISK_MS = 10_000;
+  static final int SLOW_DISK_MS = 10_000;
   private static final int DIAL_LEADER_MS = 1000;
   private static final int SETTLE_MS = 5000;
   private static final long STAND_ASIDE_MS = 1000;
@@ -69,6 +72,11 @@ final class GuardedPeer extends QuorumPeer {
   private volatile long electingSinceNanos = System.nanoTime();
   // What our leader said when we began to follow it.
   private @Nullable Standing followed;
+  // The seat of the leader that we are dialling, until it has answered; or 0.
+  private long dialled;
+  // That of the last leader, if it never answered; or 0.
+  private volatile long unreached;
+  private volatile @Nullable Endpoint lastUnreached;
   private boolean standAside;
   private @Nullable Term watchedTerm;
   private long watchedSinceNanos;
@@ -149,7 +157,39 @@ final class GuardedPeer extends QuorumPeer {
 
   /** Call once enough others have been heard, and tell them before {@link #open}. */
   void beginRun() throws IOException {
-    run = otherVoters.roster().begin(getMyId());
+    if (run == null) {
+      run = otherVoters.roster().begin(getMyId());
+    }
+  }
+
+  /** Call once the server has stopped. Null unless it had caught up, and its files then failed. */
+  @Nullable KeptProof keepProof() {
+    VoterRun own = run;
+    Guard.Moment provenAt = guard.provenAt();
+    return own == null || provenAt == null || !database().files().hasFailed()
+        ? null
+        : new KeptProof(own, provenAt, database().history(), database().synced(), promisedEpoch);
+  }
+
+  /** Call after {@link #load}. Goes on with the earlier run, if the files still hold all of it. */
+  void resume(KeptProof earlier) {
+    if (earlier.holdsFor(database().history(), database().synced(), promisedEpoch)
+        && !otherVoters.roster().isReplaced(earlier.run())) {
+      run = earlier.run();
+      guard.proveAsOf(earlier.provenAt());
+    }
+  }
+
+  /** The last leader whose port for followers did not answer, since this voter last served. */
+  @Nullable Endpoint unreachedLeader() {
+    return lastUnreached;
+  }
+
+  /** Whether it has heard of a committed write that neither it nor any of these voters has. */
+  boolean missesAWrite(Collection<Standing> others) {
+    long committed = otherVoters.witness().committed();
+    return !new Position(database().history().lastEpoch(), database().synced()).reaches(committed)
+        && others.stream().noneMatch(other -> other.holds(committed));
   }
 
   /**
@@ -255,8 +295,9 @@ final class GuardedPeer extends QuorumPeer {
   void resign() {
     ZooKeeperServer server = getActiveServer();
     if (server instanceof LeaderZooKeeperServer && server.isRunning() && serving()) {
-      LOG.info("This voter stops leading the metadata, because its links are poor");
-      server.shutdown();
+      LOG.info("This voter stops leading the metadata, because its links or its disk are poor");
+      // A shutdown would wait for the disk, and go on pinging the followers meanwhile.
+      server.getZooKeeperServerListener().notifyStopping("resigning", 0);
     }
   }
 
@@ -319,6 +360,7 @@ final class GuardedPeer extends QuorumPeer {
       if (state == ZabState.DISCOVERY) {
         database().stopServing();
       } else if (state == ZabState.SYNCHRONIZATION && getPeerState() == ServerState.FOLLOWING) {
+        dialled = 0;
         follow(
             guard.awaitCompany(
                 Objects.requireNonNull(run), getCurrentVote().getId(), promisedEpoch));
@@ -345,6 +387,7 @@ final class GuardedPeer extends QuorumPeer {
   private void caughtUp() throws IOException {
     database().serveIn(promisedEpoch);
     guard.prove();
+    lastUnreached = null;
     if (getPeerState() == ServerState.FOLLOWING) {
       VoterRun leaderRun = Objects.requireNonNull(Objects.requireNonNull(followed).run());
       Term promised = term;
@@ -362,6 +405,11 @@ final class GuardedPeer extends QuorumPeer {
   /** Without a pause, the same two could elect the same leader before the one ahead is heard. */
   @Override
   protected Election makeLEStrategy() {
+    unreached = dialled;
+    dialled = 0;
+    if (unreached != 0) {
+      lastUnreached = otherVoters.bySeat().get(unreached);
+    }
     long pauseMs = fitness.isOutclassed() ? LEAVE_TO_OTHERS_MS : standAside ? STAND_ASIDE_MS : 0;
     if (pauseMs > 0) {
       standAside = false;
@@ -378,10 +426,10 @@ final class GuardedPeer extends QuorumPeer {
   /**
    * Votes are small, and pass over links that carry nothing else. A voter at the end of such a link
    * would win with its long history, or draw its followers back, and then fail to lead. So an
-   * election first tries to do without it.
+   * election first tries to do without it, and without one whose port for followers is blocked.
    */
   private boolean ignores(long voter) {
-    return fitness.canDoWithout(voter)
+    return (fitness.canDoWithout(voter) || (voter == unreached && fitness.hearsAQuorumWithout(voter)))
         && getPeerState() == ServerState.LOOKING
         && System.nanoTime() - electingSinceNanos < LEAVE_TO_OTHERS_MS * 1_000_000;
   }
@@ -398,7 +446,38 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
-    return new CheckedFollower(this, files, getZkDb());
+    dialled = getCurrentVote().getId();
+    return new CheckedFollower(this, files, getZkDb(), this::promiseFromAfar);
+  }
+
+  /**
+   * Promises a leader its epoch although the link to it is cut, since it may need every voter's
+   * promise. That is all that ZooKeeper would do if the link failed just after the leader's first
+   * message.
+   */
+  private void promiseFromAfar() throws IOException {
+    long leaderId = dialled;
+    if (!otherVoters.needsDetour(leaderId)) {
+      return;
+    }
+    Function<Map<String, Standing>, Optional<Term>> proposal =
+        heard ->
+            heard.values().stream()
+                .filter(its -> its.number() == leaderId)
+                .map(Standing::term)
+                .filter(Objects::nonNull)
+                .filter(its -> its.leader().equals(otherVoters.roster().latest(leaderId)))
+                .filter(its -> its.epoch() > promisedEpoch)
+                .findAny();
+    try {
+      Optional<Term> proposed =
+          proposal.apply(otherVoters.hear(DIAL_LEADER_MS, now -> proposal.apply(now).isPresent()));
+      if (proposed.isPresent()) {
+        setAcceptedEpoch(proposed.get().epoch());
+      }
+    } catch (InterruptedException stop) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override

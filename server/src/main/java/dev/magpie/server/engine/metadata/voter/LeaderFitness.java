@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import java.util.function.LongSupplier;
 import static java.util.stream.Collectors.toSet;
 
 import dev.magpie.server.config.Endpoint;
@@ -24,7 +25,7 @@ final class LeaderFitness implements AutoCloseable {
   @Peers.Named("voter.fitness-probe")
   record Probe() implements Peers.Request<Echo>, Padded {}
 
-  /** {@code fit}: the voter is proven, and hears promptly from the rest of a quorum. */
+  /** {@code fit}: it is proven, its disk works, and it hears promptly from the rest of a quorum. */
   record Echo(boolean fit) implements Padded {}
 
   // Lateness is counted in ticks, so that a pause of this node counts once however long it is.
@@ -38,6 +39,7 @@ final class LeaderFitness implements AutoCloseable {
   private static final int TICKS_BETWEEN_RARE_PROBES = 10;
   // A probe waits for a processor here and at the other end.
   private static final int STALLS_OF_A_PROBE = 2;
+  private static final long HUNG_DISK_MS = 3000;
   private static final CompletableFuture<Long> NO_DELAY = CompletableFuture.completedFuture(0L);
 
   private final class Link {
@@ -84,6 +86,7 @@ final class LeaderFitness implements AutoCloseable {
   private final List<Link> links;
   private final int quorum;
   private final BooleanSupplier proven;
+  private final LongSupplier diskWaitMs;
   private final LongPredicate bothFollow;
   private final Runnable whileOutclassed;
   private final ScheduledExecutorService thread = Threads.scheduler("voter-links");
@@ -91,6 +94,7 @@ final class LeaderFitness implements AutoCloseable {
   private CompletableFuture<Long> socketDelay = NO_DELAY;
   private volatile boolean wellConnected;
   private volatile boolean outclassed;
+  private volatile Set<Long> heard = Set.of();
   private volatile Set<Long> dispensable = Set.of();
 
   /** {@code bothFollow} tells whether this voter serves under a leader other than that seat. */
@@ -98,10 +102,12 @@ final class LeaderFitness implements AutoCloseable {
       OtherVoters otherVoters,
       Peers peers,
       BooleanSupplier proven,
+      LongSupplier diskWaitMs,
       LongPredicate bothFollow,
       Runnable whileOutclassed) {
     this.peers = peers;
     this.proven = proven;
+    this.diskWaitMs = diskWaitMs;
     this.bothFollow = bothFollow;
     this.whileOutclassed = whileOutclassed;
     this.otherVoters = otherVoters;
@@ -110,14 +116,19 @@ final class LeaderFitness implements AutoCloseable {
     peers.serve(
         Probe.class,
         probe ->
-            CompletableFuture.completedFuture(new Echo(wellConnected && proven.getAsBoolean())));
+            CompletableFuture.completedFuture(new Echo(isFit())));
+  }
+
+  private boolean isFit() {
+    // At half the limit, so that no leader resigns over a stall of all disks.
+    return wellConnected && proven.getAsBoolean() && diskWaitMs.getAsLong() < HUNG_DISK_MS / 2;
   }
 
   void start() {
     TickSchedule.atEach(thread, TICK_MS, dueMs -> tick(TickSchedule.nowMs() - dueMs));
   }
 
-  /** This voter's links are poor, and have been since a quorum of others could do without it. */
+  /** This voter's links or disk are poor, and were when a quorum could do without it. */
   boolean isOutclassed() {
     return outclassed;
   }
@@ -125,6 +136,10 @@ final class LeaderFitness implements AutoCloseable {
   /** That voter answers late or is unfit, and this one has a sound quorum without it. */
   boolean canDoWithout(long seat) {
     return dispensable.contains(seat);
+  }
+
+  boolean hearsAQuorumWithout(long seat) {
+    return heard.stream().filter(other -> other != seat).count() + 1 >= quorum;
   }
 
   /** How long this process has lately had to wait for a processor. */
@@ -140,18 +155,20 @@ final class LeaderFitness implements AutoCloseable {
   void tick(long latenessMs) {
     stalls.tickWasLateBy(Math.max(latenessMs, socketDelayMs()));
     links.forEach(Link::tick);
-    long good =
+    heard =
         links.stream()
             .filter(link -> Integer.bitCount(link.lateTicks) < LATE_TICKS_OF_A_POOR_LINK)
-            .count();
-    wellConnected = good + 1 >= quorum;
+            .map(link -> link.seat)
+            .collect(toSet());
+    wellConnected = heard.size() + 1 >= quorum;
     Set<Long> doubtful =
         links.stream().filter(link -> !link.isSound()).map(link -> link.seat).collect(toSet());
     boolean soundQuorum = links.size() - doubtful.size() + 1 >= quorum;
     dispensable = soundQuorum && proven.getAsBoolean() ? doubtful : Set.of();
     boolean othersAreFit = links.stream().filter(link -> link.fit).count() >= quorum;
     // Lost probes bring no echoes. An old verdict may delay this voter, but must end no term.
-    outclassed = !wellConnected && (othersAreFit || outclassed);
+    boolean handicapped = !wellConnected || diskWaitMs.getAsLong() >= HUNG_DISK_MS;
+    outclassed = handicapped && (othersAreFit || outclassed);
     if (outclassed && othersAreFit) {
       whileOutclassed.run();
     }

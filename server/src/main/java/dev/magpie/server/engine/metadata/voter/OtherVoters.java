@@ -1,5 +1,7 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import dev.magpie.server.contracts.cluster.Member;
+import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
@@ -39,6 +41,7 @@ final class OtherVoters {
   private final Roster roster;
   private final Attendance attendance;
   private final Witness witness;
+  private final Detours detours;
   private final LogVersions versions;
   private final Map<Endpoint, CompletableFuture<Void>> polls = new HashMap<>();
   private final AtomicLong highestEpoch = new AtomicLong();
@@ -47,6 +50,7 @@ final class OtherVoters {
   // The ids of those whose last answer had seats that were added to ours.
   private final Set<String> grown = new ConcurrentSkipListSet<>();
   private volatile @Nullable String clusterId;
+  private volatile Supplier<List<Member>> members = List::of;
   private int turn;
 
   OtherVoters(
@@ -64,6 +68,7 @@ final class OtherVoters {
     this.attendance = attendance;
     this.history = history;
     witness = new Witness(number, quorum(), elapsedMs);
+    detours = new Detours(peers, seating);
     versions = new LogVersions(number, history);
   }
 
@@ -106,6 +111,27 @@ final class OtherVoters {
 
   LogVersions versions() {
     return versions;
+  }
+
+  /** Call when a database has been opened. */
+  void standFor(Fingerprints writes, Supplier<List<Member>> members) {
+    versions.standFor(writes);
+    this.members = members;
+  }
+
+  CompletableFuture<Long> lastSeenByBystanders() {
+    return Bystanders.lastSeen(members.get(), seating, peers);
+  }
+
+  /** Whether that voter is silent, so that only another can pass its answers on. */
+  boolean needsDetour(long seat) {
+    Endpoint holder = bySeat().get(seat);
+    return holder != null && !detours.detoursTo(holder.peerAddress()).isEmpty();
+  }
+
+  /** Whether a quorum plus one remains when a voter fails. */
+  boolean hasSpare() {
+    return bySeat().size() > quorum();
   }
 
   int quorum() {
@@ -403,22 +429,32 @@ final class OtherVoters {
   private CompletableFuture<Void> ask(
       long seat, Endpoint voter, BiConsumer<String, Standing> heard) {
     Witness.Question question = witness.ask(seat);
-    return peers
-        .ask(
-            voter.peerAddress(),
-            new Standing.Ask(
-                clusterId,
-                seating.seats(),
-                seating.recordedHandover(),
-                roster.runs(),
-                history.get(),
-                number,
-                witness.testify().company(),
-                attendance.notes(),
-                versions.lastWrite(),
-                seating.introductionTo(voter.peerAddress())),
-            ASK_MS)
-        .thenCompose(its -> learn(seat, voter.id(), its).thenApply(ours -> ours ? its : null))
+    Standing.Ask ask =
+        new Standing.Ask(
+            clusterId,
+            seating.seats(),
+            seating.recordedHandover(),
+            roster.runs(),
+            history.get(),
+            number,
+            witness.testify().company(),
+            attendance.notes(),
+            versions.lastWrite(),
+            seating.introductionTo(voter.peerAddress()));
+    Function<Standing, CompletableFuture<Void>> takeIn = its -> takeIn(question, voter, its, heard);
+    CompletableFuture<Void> either =
+        detours.askDirectly(voter.peerAddress(), ask).thenCompose(takeIn).copy();
+    detours
+        .askAround(voter.peerAddress(), ask)
+        .ifPresent(answer -> answer.thenCompose(takeIn).thenAccept(either::complete));
+    return either;
+  }
+
+  private CompletableFuture<Void> takeIn(
+      Witness.Question question, Endpoint voter, Standing its, BiConsumer<String, Standing> heard) {
+    long seat = question.seat();
+    return learn(seat, voter.id(), its)
+        .thenApply(ours -> ours ? its : null)
         .thenAccept(
             standing -> {
               if (standing != null && standing.loaded() && standing.number() == seat) {

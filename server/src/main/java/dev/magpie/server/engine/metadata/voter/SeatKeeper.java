@@ -80,7 +80,6 @@ public final class SeatKeeper implements AutoCloseable {
   // The last that a serving voter has told this node since it joined.
   private volatile Succession.Known served = Succession.Known.NONE;
   private CompletableFuture<?> askingForHistory = completedFuture(null);
-  private boolean noteChecked;
   private CompletableFuture<?> telling = completedFuture(null);
   // Set from giving up a seat until its next holder has served.
   private Seating.@Nullable Place left;
@@ -116,6 +115,7 @@ public final class SeatKeeper implements AutoCloseable {
   public void joined(Metadata member) {
     clusterId = member.clusterId();
     metadata = member;
+    Bystanders.answerFor(member, peers);
   }
 
   /** Whether this node's voter has a history that conflicts with the cluster's. Blocks to ask. */
@@ -243,11 +243,7 @@ public final class SeatKeeper implements AutoCloseable {
         Metadata member = metadata;
         if (member != null && member.connected()) {
           votersWaitFor = List.of();
-          if (!noteChecked) {
-            seating.forgetForeignNote(
-                member.clusterId(), member.directory().view().guidance().seats());
-            noteChecked = true;
-          }
+          seating.forgetForeignNote(member.clusterId(), member.directory().view().guidance().seats());
           exchangeWith(member.directory());
           remindFormerVoters(member.directory().view());
           if (tick % TICKS_BETWEEN_SEARCHES == 0 && mayHaveMissedAMove(member.directory().view())) {
@@ -365,6 +361,10 @@ public final class SeatKeeper implements AutoCloseable {
    * node has no history by which to know a wrong disk, so it compares the answers with each other.
    */
   private void search() {
+    Voter now = voter;
+    if (now != null) {
+      locate(now.takeCallers());
+    }
     locate(Stream.concat(seating.holders().stream(), config.voters().stream()).toList())
         .thenAccept(
             voters -> {
@@ -417,6 +417,9 @@ public final class SeatKeeper implements AutoCloseable {
   private void learnUndisputed(List<Standing> voters) {
     for (Standing its : voters) {
       if (voters.stream().noneMatch(other -> other.history().conflictsWith(its.history()))) {
+        if (its.history().hasServed()) {
+          seating.forgetForeignNote(its.clusterId(), List.of());
+        }
         seating.learnFrom(its);
       }
     }

@@ -55,7 +55,8 @@ public final class Seating {
   // Empty if the disk knew the seats.
   private final List<Seat> configured;
   private final Retirement note;
-  private final boolean unseatedByNote;
+  private boolean believesNote;
+  private volatile boolean unseatedByNote;
   private volatile List<Seat> seats;
   private volatile Holders holders = new Holders(List.of(), List.of());
   private List<Seat> saved;
@@ -93,6 +94,7 @@ public final class Seating {
     if (!note.isOfAnotherClusterThan(
         Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null))) {
       learn(note.seats(), true);
+      believesNote = true;
     }
     unseatedByNote = seated && !isVoter(self.id());
     claimAddress(seats);
@@ -159,15 +161,15 @@ public final class Seating {
   }
 
   /**
-   * A node with an empty folder believes its {@link Retirement} until it has joined. If that turns
-   * out to be of another cluster, its handovers must not outrank the real seats.
+   * A node with an empty folder believes its {@link Retirement} until it finds a cluster. If that is
+   * another one, the note's handovers must not outrank the real seats.
    *
-   * @param told the seats in the guidance of the cluster that this node has joined
+   * @param told the seats in that cluster's guidance, or none
    */
-  synchronized void forgetForeignNote(String clusterId, List<Seat> told) {
-    if (note.isOfAnotherClusterThan(clusterId)
-        && !isVoter(self.id())
-        && hasHandoversOf(seats, note.seats())) {
+  synchronized void forgetForeignNote(@Nullable String clusterId, List<Seat> told) {
+    if (believesNote && note.isOfAnotherClusterThan(clusterId)) {
+      believesNote = false;
+      unseatedByNote = false;
       yieldTo(told.isEmpty() ? firstSeatsOf(note.configured()) : told);
     }
   }

@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.magpie.server.contracts.cluster.Member;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -47,6 +48,7 @@ public final class Voter implements AutoCloseable {
   private static final long REPLACED_MS = 10_000;
   // Other nodes ask at least once a second, and a dial into the void takes them another.
   private static final long LISTEN_MS = 2500;
+  private static final long LAST_VOTER_MS = 5000;
 
   static {
     ZooKeeperGlobals.install();
@@ -79,11 +81,13 @@ public final class Voter implements AutoCloseable {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("voter-roster", true));
   private final OtherVoters otherVoters;
   private final LeaderFitness fitness;
+  private final DiskWatch diskWatch = new DiskWatch();
   private final Overrule overrule;
   private final WaitReason reason;
   private final Thread thread = Threads.daemon("voter", this::keep);
   // Apart from that thread, which may wait for the disk.
   private final ScheduledExecutorService poller = Threads.scheduler("voter-witness");
+  private final Set<Endpoint> callers = ConcurrentHashMap.newKeySet();
   private final long startNanos = System.nanoTime();
   private volatile @Nullable GuardedPeer peer;
   private volatile Supplier<History> history;
@@ -92,6 +96,7 @@ public final class Voter implements AutoCloseable {
   private Phase phase = Phase.STOPPED;
   private long backOffMs = ROUND_MS;
   private boolean damagedBefore;
+  private @Nullable KeptProof keptProof;
   private Map<String, Standing> lastHeard = Map.of();
 
   private Voter(
@@ -110,7 +115,7 @@ public final class Voter implements AutoCloseable {
     reason = new WaitReason(otherVoters, () -> closed);
     fitness =
         new LeaderFitness(
-            otherVoters, peers, this::isProven, this::followsAnotherThan, this::resign);
+            otherVoters, peers, this::isProven, diskWatch::waitedMs, this::followsAnotherThan, this::resign);
     seating.checkAgainst(this::recordedSeats, this::history);
     noteMembership();
   }
@@ -142,6 +147,10 @@ public final class Voter implements AutoCloseable {
 
   /** For an operator: why this voter does not serve. Empty when it does. */
   public List<String> waitingFor() {
+    long waitedMs = diskWatch.waitedMs();
+    if (waitedMs >= GuardedPeer.SLOW_DISK_MS) {
+      return List.of("voter " + config.id() + " " + WaitReason.ofHungDisk(waitedMs));
+    }
     GuardedPeer now = peer;
     return now != null && now.serving()
         ? List.of()
@@ -251,6 +260,7 @@ public final class Voter implements AutoCloseable {
 
   private void poll() {
     GuardedPeer now = peer;
+    diskWatch.tick(now == null ? null : now.database().files().oldestWrite(), POLL_MS);
     if (now != null && now.serving()) {
       otherVoters.pollNext();
     } else if (now != null) {
@@ -294,6 +304,7 @@ public final class Voter implements AutoCloseable {
                 sameSeats -> {
                   if (sameSeats) {
                     recordUnseenMove(ask);
+                    noteCallersAddress(ask);
                   }
                   return standing(ask);
                 });
@@ -308,6 +319,31 @@ public final class Voter implements AutoCloseable {
     if (ask.roster().isEmpty() && ask.introduction() != null && waitingFor().isEmpty()) {
       otherVoters.seating().claimAddress(ask.seats());
     }
+  }
+
+  /**
+   * A voter that was down while all others moved can learn their addresses only from their
+   * questions. The voter of a copy must not, and its configuration differs from its database.
+   */
+  private void noteCallersAddress(Standing.Ask ask) {
+    GuardedPeer now = peer;
+    Endpoint sought = otherVoters.bySeat().get(ask.number());
+    if (now != null
+        && !now.serving()
+        && sought != null
+        && ask.history().lastServedEpoch() > history().lastEpoch()
+        && otherVoters.seating().isClaimedElsewhere(ask.number(), ask.seats())
+        && otherVoters.witness().holderOf(ask.number()).isEmpty()
+        && now.database().hasMember(sought.id(), sought.peerAddress())) {
+      callers.add(Endpoint.of(ask.seats().get((int) ask.number() - 1)));
+    }
+  }
+
+  /** Where silent voters have said that they are, since the last call. */
+  List<Endpoint> takeCallers() {
+    List<Endpoint> all = List.copyOf(callers);
+    all.forEach(callers::remove);
+    return all;
   }
 
   /**
@@ -416,7 +452,11 @@ public final class Voter implements AutoCloseable {
     load(fresh, database);
     try {
       database.syncFolders();
-      otherVoters.versions().standFor(database.fingerprints());
+      otherVoters.standFor(database.fingerprints(), database::members);
+      if (keptProof != null) {
+        fresh.resume(keptProof);
+        keptProof = null;
+      }
       peer = fresh;
       enter(Phase.AWAITING_VOTERS);
       if (overrule.vouchesForDisk()) {
@@ -430,6 +470,7 @@ public final class Voter implements AutoCloseable {
         startedCold = history().hasServed();
         awaitWordOnHeirs(fresh);
       }
+      awaitTheLastVoter(fresh);
       if (!isSeated()) {
         throw new IOException("its seat has passed to another node");
       }
@@ -452,6 +493,9 @@ public final class Voter implements AutoCloseable {
       do {
         fresh.join(STOP_MS);
       } while (fresh.isAlive() && !closed);
+      if (keptProof == null) {
+        keptProof = fresh.keepProof();
+      }
     }
   }
 
@@ -568,6 +612,21 @@ public final class Voter implements AutoCloseable {
     }
   }
 
+  /** Four of five allow for one bad disk. With the fifth, they outlast two. */
+  private void awaitTheLastVoter(GuardedPeer starting) throws InterruptedException {
+    Predicate<Map<String, Standing>> needless =
+        heard ->
+            heard.size() == otherVoters.bySeat().size()
+                || starting.guard().proven()
+                || heard.values().stream().filter(Standing::proven).count() >= otherVoters.quorum();
+    boolean founded =
+        history().hasServed() || lastHeard.values().stream().anyMatch(Standing::hasHistory);
+    if (otherVoters.hasSpare() && founded && !needless.test(lastHeard)) {
+      reason.awaitsTheLastVoter(lastHeard);
+      otherVoters.hear(LAST_VOTER_MS, needless);
+    }
+  }
+
   private void awaitWordOnHeirs(GuardedPeer starting) throws InterruptedException {
     while (true) {
       Set<String> doubted = otherVoters.checkForHeirs(starting.database().memberAddresses());
@@ -592,7 +651,7 @@ public final class Voter implements AutoCloseable {
         otherVoters.hear(ROUND_MS, now -> otherVoters.count(now) >= needed);
     lastHeard = heard;
     if (otherVoters.count(heard) >= needed) {
-      reason.hearsEnough();
+      reason.hearsEnough(running.unreachedLeader(), running.missesAWrite(heard.values()));
       return true;
     }
     reason.hearsTooFew(heard, needed, proven, running.guard().hasLapsed());

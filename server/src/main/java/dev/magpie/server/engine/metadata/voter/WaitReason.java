@@ -1,5 +1,8 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import org.jspecify.annotations.Nullable;
+import dev.magpie.server.config.Endpoint;
+import dev.magpie.protocol.Durations;
 import dev.magpie.server.contracts.cluster.Seat;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,13 +71,29 @@ final class WaitReason {
             .formatted(String.join(", ", doubted)));
   }
 
-  void hearsEnough() {
+  void hearsEnough(@Nullable Endpoint unreachedLeader, boolean missesAWrite) {
     List<String> rivals = otherVoters.versions().rivals();
-    text =
-        rivals.isEmpty()
-            ? ELECTING
-            : "has other writes than %s at the same positions, and waits for more voters to settle that; see \"Two versions of the log\" in docs/reference/recovery.md"
-                .formatted(String.join(", ", rivals));
+    if (!rivals.isEmpty()) {
+      text =
+          "has other writes than %s at the same positions, and waits for more voters to settle that; see \"Two versions of the log\" in docs/reference/recovery.md"
+              .formatted(String.join(", ", rivals));
+    } else if (unreachedLeader != null) {
+      waitBecause(
+          "%s, and could not reach the quorum_port %d of %s"
+              .formatted(ELECTING, unreachedLeader.ports().quorum(), unreachedLeader.id()));
+    } else if (missesAWrite) {
+      text = ELECTING + ", and needs a voter that has the last writes which a node has seen";
+    } else {
+      text = ELECTING;
+    }
+  }
+
+  void awaitsTheLastVoter(Map<String, Standing> heard) {
+    text = "waits a few seconds for " + otherVoters.missingFrom(heard);
+  }
+
+  static String ofHungDisk(long waitedMs) {
+    return "has waited " + Durations.roughly(waitedMs) + " for its disk to finish a write";
   }
 
   void hearsTooFew(Map<String, Standing> heard, int needed, boolean proven, boolean lapsed) {

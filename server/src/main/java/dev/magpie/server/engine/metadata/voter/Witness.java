@@ -44,7 +44,7 @@ final class Witness {
   /** A question that is on its way, and what its answer must not be older than. */
   record Question(long seat, long askedMs, List<Sighting> known) {}
 
-  private record Answer(Testimony testimony, long askedMs) {}
+  private record Answer(Testimony testimony, long askedMs, long committed) {}
 
   private final long seat;
   private final int quorum;
@@ -95,10 +95,10 @@ final class Witness {
         || its.others().stream().anyMatch(seen -> seen.isLaterThan(own))) {
       lapses++;
     }
-    committed = Math.max(committed, itsCommitted);
+    noteCommitted(itsCommitted);
     answers.merge(
         question.seat(),
-        new Answer(its, question.askedMs()),
+        new Answer(its, question.askedMs(), itsCommitted),
         (last, next) -> next.askedMs() >= last.askedMs() ? next : last);
     activeMs.merge(question.seat(), question.askedMs(), Math::max);
     answers.values().stream()
@@ -131,6 +131,19 @@ final class Witness {
 
   synchronized long committed() {
     return committed;
+  }
+
+  synchronized void noteCommitted(long position) {
+    committed = Math.max(committed, position);
+  }
+
+  /** The latest committed position in the databases of the voters that are in touch. */
+  synchronized long committedInTouch() {
+    return answers.values().stream()
+        .filter(last -> elapsedMs.getAsLong() - last.askedMs() <= OUT_OF_TOUCH_MS)
+        .mapToLong(Answer::committed)
+        .max()
+        .orElse(0);
   }
 
   /** For when this voter's own database has become the measure. */

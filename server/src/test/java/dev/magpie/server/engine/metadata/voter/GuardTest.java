@@ -1,5 +1,8 @@
 package dev.magpie.server.engine.metadata.voter;
 
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.Member;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,6 +44,7 @@ class GuardTest {
   private final Map<Integer, Supplier<Standing>> answers = new HashMap<>();
   private History ours = SERVED;
   private volatile long pausedMs;
+  private long seenOutside;
 
   @Test
   void aBareQuorumLeadsOnlyIfAllOfItIsProven() throws Exception {
@@ -179,6 +183,36 @@ class GuardTest {
 
     answers.put(2, () -> in(run(2), new Term(run(2), 7, HERE), true));
     assertThatIOException().isThrownBy(() -> guard.awaitCompany(run(1), 2, 7));
+  }
+
+  /** We were frozen, and voter 2 was resumed. Only the fourth machine knows that time went on. */
+  @Test
+  void aBareQuorumDoesNotGoOnWithoutAWriteThatANodeWithoutAVoteHasSeen() throws Exception {
+    OtherVoters voters = otherVoters(3);
+    Member fourth = new Member("n", "n", null, Set.of(), "", "n:1", "", Availability.READY);
+    voters.standFor(new Fingerprints(), () -> List.of(fourth));
+    Guard guard = new Guard(voters, 500);
+    guard.prove();
+    answers.put(2, () -> in(run(2), OURS, true));
+    seenOutside = SERVED.committed();
+    guard.awaitBackers(OURS);
+
+    seenOutside++;
+    assertThatIOException().isThrownBy(() -> guard.awaitBackers(OURS));
+
+    guard.vouch();
+    guard.awaitBackers(OURS);
+  }
+
+  @Test
+  void aProofOutlastsAFailedWriteOnlyIfTheFilesHaveNotGoneBack() {
+    KeptProof proof = new KeptProof(run(1), new Guard.Moment(0, 0), SERVED, 100, 7);
+
+    assertThat(proof.holdsFor(SERVED, 100, 7)).isTrue();
+    assertThat(proof.holdsFor(SERVED, 99, 7)).isFalse();
+    assertThat(proof.holdsFor(SERVED, 100, 6)).isFalse();
+    assertThat(proof.holdsFor(History.EMPTY, 100, 7)).isFalse();
+    assertThat(proof.holdsFor(historyUpTo(260, 0), 100, 260)).isFalse();
   }
 
   @Test
@@ -523,6 +557,10 @@ class GuardTest {
   private final class Script implements Peers {
     @Override
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+      if (request instanceof Bystanders.Ask) {
+        return CompletableFuture.completedFuture(
+            request.replyType().cast(new Bystanders.Seen(seenOutside)));
+      }
       Supplier<Standing> answer = answers.get(address.charAt(address.indexOf(':') - 1) - '0');
       return answer == null
           ? new CompletableFuture<>()

@@ -135,7 +135,7 @@ class LeaderFitnessTest {
             new Attendance(dir),
             () -> System.nanoTime() / 1_000_000);
     return new LeaderFitness(
-        others, peers, () -> true, seat -> seat == fellowFollower, () -> resigned = true);
+        others, peers, () -> true, () -> 0, seat -> seat == fellowFollower, () -> resigned = true);
   }
 
   private final class SlowPeers implements Peers {

@@ -1,0 +1,84 @@
+package dev.magpie.server.engine.metadata;
+
+import static dev.magpie.server.engine.metadata.Rig.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.server.engine.metadata.voter.SeatKeeper;
+import dev.magpie.server.engine.metadata.voter.Voter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One bad disk, link or port does not stop the voters. Among equals, v2 wins the election. */
+@Timeout(180)
+@Tag("slow")
+class SingleFaultTest {
+  private static final String[] ALL = {"v0", "v1", "v2"};
+
+  @TempDir Path dir;
+
+  @Test
+  void aLeaderWhoseDiskHangsResignsAndSaysWhy() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      String leader = cluster.leader();
+      List<String> others = Stream.of(ALL).filter(id -> !id.equals(leader)).toList();
+
+      // Every write to the log takes this lock.
+      synchronized (logOf(cluster.node(leader).seatKeeper)) {
+        cluster.write(others.get(0), 5);
+        await(
+            "another leads",
+            () -> others.stream().anyMatch(id -> cluster.node(id).seatKeeper.leads()));
+        cluster.write(others.get(0), 5);
+        await("it says why", () -> cluster.node(leader).waitingFor().contains("for its disk"));
+      }
+
+      cluster.assertNothingLost(ALL);
+    }
+  }
+
+  /** Only v1 reaches both others, but it lags, and so cannot lead. */
+  @Test
+  void threeVotersStartBesideACutLink() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.stop("v1");
+      cluster.write("v2", 5);
+      cluster.stopAll();
+
+      cluster.startCutFrom("v0", "v2");
+      cluster.startCutFrom("v2", "v0");
+      cluster.start("v1");
+
+      cluster.write("v1", 5);
+      cluster.assertNothingLost("v1", cluster.leader());
+    }
+  }
+
+  @Test
+  void theOthersPassOverALeaderWhosePortTheyCannotReachAndNameIt() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3)) {
+      int blocked = cluster.endpoint("v2").ports().quorum();
+      cluster.start(cluster.withOtherPorts("v2", blocked));
+      cluster.start("v0", "v1");
+      long startMs = RunningTime.nowMs();
+
+      // By chance they may elect v1 at once.
+      cluster.servesUnless("v0", "could not reach the quorum_port " + blocked + " of v2");
+      cluster.awaitServing(ALL);
+
+      assertThat(RunningTime.nowMs() - startMs).isLessThan(20_000);
+    }
+  }
+
+  private static Object logOf(SeatKeeper keeper) {
+    Object voter = Internals.get(SeatKeeper.class, "voter", keeper);
+    QuorumPeer peer = (QuorumPeer) Internals.get(Voter.class, "peer", voter);
+    return Internals.get(FileTxnSnapLog.class, "txnLog", peer.getTxnFactory());
+  }
+}
