@@ -1,6 +1,5 @@
 package dev.magpie.server.node;
 
-import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.config.NodeConfig;

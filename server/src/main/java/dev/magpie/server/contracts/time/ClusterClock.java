@@ -422,8 +422,8 @@ public final class ClusterClock implements TimeOfDay {
   }
 
   /**
-   * If the floor lies beyond a start or a leap that no voter knows, only the clocks can tell how far
-   * the time has run since. Voters that have merely lost time give the clocks no say.
+   * If the floor lies beyond a start or a leap that no voter knows, only the clocks can tell how
+   * far the time has run since. Voters that have merely lost time give the clocks no say.
    */
   private void startFrom(TimeFloor.Level level, Poll poll) {
     OptionalLong clock = poll.majorityClock();

@@ -148,7 +148,8 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
   }
 
   OptionalLong medianClockWith(List<Reply> others) {
-    return new Poll(Stream.concat(replies.stream(), others.stream()).toList(), voters).medianClock();
+    return new Poll(Stream.concat(replies.stream(), others.stream()).toList(), voters)
+        .medianClock();
   }
 
   /** The median of the clocks that are no further than this from the given one. */

@@ -1,9 +1,5 @@
 package dev.magpie.server.contracts.time;
 
-import java.util.stream.Stream;
-import java.util.Collection;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Directory;
 import dev.magpie.server.contracts.cluster.Member;
@@ -14,11 +10,14 @@ import dev.magpie.server.contracts.time.ClusterClock.Keeper;
 import dev.magpie.server.contracts.time.ClusterClock.TimeQuery;
 import dev.magpie.server.contracts.time.ClusterClock.Voter;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks other nodes what time it is, and keeps the voters' last answers. Thread-safe. */

@@ -1,9 +1,9 @@
 package dev.magpie.server.contracts.time;
 
-import java.util.List;
 import static dev.magpie.server.contracts.time.ClusterClock.AGREEMENT_MS;
 
 import dev.magpie.server.contracts.runtime.Loop;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**

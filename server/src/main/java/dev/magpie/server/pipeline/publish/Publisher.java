@@ -1,6 +1,5 @@
 package dev.magpie.server.pipeline.publish;
 
-import dev.magpie.server.pipeline.shard.WindowCounts;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
@@ -14,6 +13,7 @@ import dev.magpie.server.pipeline.fold.SecondRound;
 import dev.magpie.server.pipeline.fold.SecondRound.Narrowed;
 import dev.magpie.server.pipeline.fold.WindowCollector;
 import dev.magpie.server.pipeline.retention.Ration;
+import dev.magpie.server.pipeline.shard.WindowCounts;
 import dev.magpie.server.pipeline.shard.WindowPart;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.FoldSettings;
@@ -413,7 +413,8 @@ public final class Publisher {
         WindowPart.root(
             parts, settings, FoldLimits.of(context).largePartBytes(), context.compute());
     long bytes = parts.stream().mapToLong(WindowPart::sentBytes).sum();
-    WindowCounts counts = EarlyWindows.mark(context, window, root.summaries().events(), root.counts());
+    WindowCounts counts =
+        EarlyWindows.mark(context, window, root.summaries().events(), root.counts());
     WindowResult first = Results.of(layout, root.summaries(), counts, false, bytes);
     List<WindowResult.Merchant> top = first.topMerchants();
     if (!context.settings().secondRound()
@@ -427,9 +428,7 @@ public final class Publisher {
               Contribution best = second.map(Narrowed::root).orElse(root.summaries());
               long allBytes = bytes + second.map(Narrowed::bytes).orElse(0L);
               return assessAndStore(
-                  Results.of(layout, best, counts, second.isPresent(), allBytes),
-                  best,
-                  root);
+                  Results.of(layout, best, counts, second.isPresent(), allBytes), best, root);
             },
             context.compute());
   }

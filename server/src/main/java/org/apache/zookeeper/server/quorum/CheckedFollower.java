@@ -21,7 +21,8 @@ public final class CheckedFollower extends Follower {
 
   private final Unreached unreached;
 
-  public CheckedFollower(QuorumPeer self, FileTxnSnapLog files, ZKDatabase database, Unreached unreached)
+  public CheckedFollower(
+      QuorumPeer self, FileTxnSnapLog files, ZKDatabase database, Unreached unreached)
       throws IOException {
     super(self, new FollowerZooKeeperServer(files, self, database));
     this.unreached = unreached;

@@ -1,6 +1,5 @@
 package dev.magpie.server.contracts.time;
 
-import org.junit.jupiter.api.Test;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,7 +47,13 @@ class SuspendedPollTest {
             case "b" ->
                 completedFuture(
                     new Times(
-                        "b", trueMs() + errorMs, trueMs(), new Timeline(BEGAN_MS, false, 0, BEGAN_MS), 0, null, 0));
+                        "b",
+                        trueMs() + errorMs,
+                        trueMs(),
+                        new Timeline(BEGAN_MS, false, 0, BEGAN_MS),
+                        0,
+                        null,
+                        0));
             default ->
                 Futures.after(loop, timeoutMs)
                     .thenCompose(late -> failedFuture(new NoAnswer(address, "silent")));
@@ -70,7 +76,8 @@ class SuspendedPollTest {
     loop.runUntil(suspendedAtMs);
 
     suspendedMs = 60_000;
-    new TimeFloor(documents, loop).refresh(new TimeFloor.Level(trueMs() - 1500, BEGAN_MS, BEGAN_MS));
+    new TimeFloor(documents, loop)
+        .refresh(new TimeFloor.Level(trueMs() - 1500, BEGAN_MS, BEGAN_MS));
     loop.runUntil(10_000);
 
     assertThat(clock.timeMs()).isCloseTo(trueMs(), within(50L));

@@ -1,8 +1,7 @@
 package dev.magpie.server.engine.metadata;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.ArrayList;
 import static dev.magpie.server.engine.metadata.Rig.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -18,6 +17,7 @@ import dev.magpie.server.engine.metadata.voter.VoterRequests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

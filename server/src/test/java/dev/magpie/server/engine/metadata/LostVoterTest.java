@@ -1,6 +1,5 @@
 package dev.magpie.server.engine.metadata;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.magpie.server.engine.metadata.Rig.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A voter never returns, and the others restart. */
 @Timeout(180)
@@ -54,7 +54,8 @@ class LostVoterTest {
 
   @Test
   @ExpectedToFail(
-      value = "Four voters cannot tell two old disks from a crash of all that the fifth never survived",
+      value =
+          "Four voters cannot tell two old disks from a crash of all that the fifth never survived",
       withExceptions = AssertionError.class)
   void fourOfFiveOutlastTwoOldDisks() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 5).found()) {
@@ -82,16 +83,16 @@ class LostVoterTest {
   }
 
   private static void startFourWithoutTheLastWrites(VoterCluster cluster) throws Exception {
-      cluster.stop("v0", "v1");
-      cluster.write("v4", 1);
-      Path second = cluster.backUp("v2");
-      Path third = cluster.backUp("v3");
-      cluster.write("v4", 20);
-      cluster.stopAll();
-      Rig.copy(second, cluster.dataDir("v2"));
-      Rig.copy(third, cluster.dataDir("v3"));
+    cluster.stop("v0", "v1");
+    cluster.write("v4", 1);
+    Path second = cluster.backUp("v2");
+    Path third = cluster.backUp("v3");
+    cluster.write("v4", 20);
+    cluster.stopAll();
+    Rig.copy(second, cluster.dataDir("v2"));
+    Rig.copy(third, cluster.dataDir("v3"));
 
-      cluster.start("v0", "v1", "v2", "v3");
+    cluster.start("v0", "v1", "v2", "v3");
   }
 
   private static List<String> reasons(VoterCluster cluster) {

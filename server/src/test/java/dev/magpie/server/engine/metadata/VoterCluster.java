@@ -1,8 +1,5 @@
 package dev.magpie.server.engine.metadata;
 
-import dev.magpie.server.config.Ports;
-import dev.magpie.server.contracts.runtime.NoAnswer;
-import java.util.function.Predicate;
 import static dev.magpie.server.engine.metadata.Rig.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
@@ -11,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.server.LiveFolders;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.config.Ports;
+import dev.magpie.server.contracts.runtime.NoAnswer;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.engine.metadata.voter.SeatKeeper;
 import dev.magpie.server.engine.metadata.voter.Seating;
@@ -31,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -106,7 +106,9 @@ final class VoterCluster implements AutoCloseable {
   private record OneWay(Peers real, Predicate<String> isCutOff) implements Peers {
     @Override
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
-      return isCutOff.test(address) ? CompletableFuture.failedFuture(new NoAnswer(address, "cut off")) : real.ask(address, request, timeoutMs);
+      return isCutOff.test(address)
+          ? CompletableFuture.failedFuture(new NoAnswer(address, "cut off"))
+          : real.ask(address, request, timeoutMs);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.magpie.server.engine.metadata.voter;
 
 import dev.magpie.server.contracts.runtime.DiskCalls;
 import org.jspecify.annotations.Nullable;
+
 /**
  * For how long a voter's oldest write has been under way. It counts in ticks, so that a pause of
  * the process is not blamed on the disk.

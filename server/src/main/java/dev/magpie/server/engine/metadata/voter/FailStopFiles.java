@@ -1,18 +1,15 @@
 package dev.magpie.server.engine.metadata.voter;
 
-import org.jspecify.annotations.Nullable;
 import dev.magpie.server.contracts.runtime.DiskCalls;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.Objects;
 import dev.magpie.server.contracts.runtime.ResumeGuard;
 import dev.magpie.server.engine.metadata.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.zookeeper.server.DataTree;
@@ -22,6 +19,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.txn.TxnHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * ZooKeeper's log and snapshots, which take no more writes once one has failed.

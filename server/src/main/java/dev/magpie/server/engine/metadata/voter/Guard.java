@@ -1,6 +1,5 @@
 package dev.magpie.server.engine.metadata.voter;
 
-import java.util.concurrent.CompletableFuture;
 import static org.apache.zookeeper.server.util.ZxidUtils.getEpochFromZxid;
 
 import dev.magpie.server.engine.metadata.voter.Standing.Term;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

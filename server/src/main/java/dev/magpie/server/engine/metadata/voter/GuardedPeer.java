@@ -1,8 +1,5 @@
 package dev.magpie.server.engine.metadata.voter;
 
-import java.util.function.Function;
-import java.util.Collection;
-import java.util.Optional;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
@@ -16,10 +13,13 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.apache.zookeeper.KeeperException.NoAuthException;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
@@ -429,7 +429,8 @@ final class GuardedPeer extends QuorumPeer {
    * election first tries to do without it, and without one whose port for followers is blocked.
    */
   private boolean ignores(long voter) {
-    return (fitness.canDoWithout(voter) || (voter == unreached && fitness.hearsAQuorumWithout(voter)))
+    return (fitness.canDoWithout(voter)
+            || (voter == unreached && fitness.hearsAQuorumWithout(voter)))
         && getPeerState() == ServerState.LOOKING
         && System.nanoTime() - electingSinceNanos < LEAVE_TO_OTHERS_MS * 1_000_000;
   }

@@ -1,6 +1,5 @@
 package dev.magpie.server.engine.metadata.voter;
 
-import java.util.function.LongSupplier;
 import static java.util.stream.Collectors.toSet;
 
 import dev.magpie.server.config.Endpoint;
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * Tells which voters the rest would do better without as their leader, this one included.
@@ -113,10 +113,7 @@ final class LeaderFitness implements AutoCloseable {
     this.otherVoters = otherVoters;
     links = otherVoters.bySeat().keySet().stream().map(Link::new).toList();
     quorum = otherVoters.quorum();
-    peers.serve(
-        Probe.class,
-        probe ->
-            CompletableFuture.completedFuture(new Echo(isFit())));
+    peers.serve(Probe.class, probe -> CompletableFuture.completedFuture(new Echo(isFit())));
   }
 
   private boolean isFit() {

@@ -1,11 +1,10 @@
 package dev.magpie.server.engine.metadata.voter;
 
-import dev.magpie.server.contracts.cluster.Member;
-import java.util.function.Function;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
+import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.runtime.Peers;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;

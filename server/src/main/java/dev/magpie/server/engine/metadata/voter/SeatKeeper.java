@@ -1,6 +1,5 @@
 package dev.magpie.server.engine.metadata.voter;
 
-import java.util.concurrent.ThreadLocalRandom;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -243,7 +243,8 @@ public final class SeatKeeper implements AutoCloseable {
         Metadata member = metadata;
         if (member != null && member.connected()) {
           votersWaitFor = List.of();
-          seating.forgetForeignNote(member.clusterId(), member.directory().view().guidance().seats());
+          seating.forgetForeignNote(
+              member.clusterId(), member.directory().view().guidance().seats());
           exchangeWith(member.directory());
           remindFormerVoters(member.directory().view());
           if (tick % TICKS_BETWEEN_SEARCHES == 0 && mayHaveMissedAMove(member.directory().view())) {

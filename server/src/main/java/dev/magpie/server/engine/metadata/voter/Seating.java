@@ -161,8 +161,8 @@ public final class Seating {
   }
 
   /**
-   * A node with an empty folder believes its {@link Retirement} until it finds a cluster. If that is
-   * another one, the note's handovers must not outrank the real seats.
+   * A node with an empty folder believes its {@link Retirement} until it finds a cluster. If that
+   * is another one, the note's handovers must not outrank the real seats.
    *
    * @param told the seats in that cluster's guidance, or none
    */

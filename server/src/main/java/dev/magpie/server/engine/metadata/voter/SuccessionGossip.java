@@ -88,7 +88,9 @@ final class SuccessionGossip {
     if (latest.size() > 1) {
       Stream.concat(
               usedVoters.stream(),
-              members.get().stream().filter(member -> joined && member.has(Role.VOTER)).map(Contact::of))
+              members.get().stream()
+                  .filter(member -> joined && member.has(Role.VOTER))
+                  .map(Contact::of))
           .distinct()
           .filter(voter -> Seating.indexOf(voter.node(), latest) <= 0)
           .forEach(this::tell);

@@ -1,13 +1,12 @@
 package dev.magpie.server.engine.metadata.voter;
 
-import java.util.concurrent.ConcurrentHashMap;
-import dev.magpie.server.contracts.cluster.Member;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Seat;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Peers;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -115,7 +115,12 @@ public final class Voter implements AutoCloseable {
     reason = new WaitReason(otherVoters, () -> closed);
     fitness =
         new LeaderFitness(
-            otherVoters, peers, this::isProven, diskWatch::waitedMs, this::followsAnotherThan, this::resign);
+            otherVoters,
+            peers,
+            this::isProven,
+            diskWatch::waitedMs,
+            this::followsAnotherThan,
+            this::resign);
     seating.checkAgainst(this::recordedSeats, this::history);
     noteMembership();
   }

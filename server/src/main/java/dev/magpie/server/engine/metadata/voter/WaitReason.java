@@ -1,14 +1,14 @@
 package dev.magpie.server.engine.metadata.voter;
 
-import org.jspecify.annotations.Nullable;
-import dev.magpie.server.config.Endpoint;
 import dev.magpie.protocol.Durations;
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.contracts.cluster.Seat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

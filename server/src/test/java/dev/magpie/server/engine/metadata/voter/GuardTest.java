@@ -1,13 +1,12 @@
 package dev.magpie.server.engine.metadata.voter;
 
-import dev.magpie.server.contracts.cluster.Availability;
-import dev.magpie.server.contracts.cluster.Member;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.contracts.cluster.Availability;
+import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Seat;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.engine.metadata.voter.Fingerprints.Print;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
