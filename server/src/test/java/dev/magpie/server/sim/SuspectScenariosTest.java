@@ -105,6 +105,27 @@ class SuspectScenariosTest {
     assertNamesTheServer(last(fleet.sendFor(2)), change);
   }
 
+  /** The groups may take events before any publisher has told their nodes the limits. */
+  @Test
+  void aSlowServerIsNamedInEveryWindowAroundAStopOfAllNodes() {
+    Fleet fleet = new Fleet(3, Map.of());
+    Change change = beginIncident(fleet);
+    for (int stops = 0; stops < 3; stops++) {
+      restartAll(fleet.world);
+      assertThat(fleet.sendFor(15))
+          .isNotEmpty()
+          .allSatisfy(result -> assertNamesTheServer(result, change));
+    }
+  }
+
+  @Test
+  void aConfiguredLimitHoldsFromARegionsFirstWindow() {
+    assertThat(new Fleet(3, Map.of("*", 300L)).sendFor(4))
+        .flatExtracting(WindowResult::regions)
+        .extracting(WindowResult.Region::slowUs)
+        .containsOnly(300_000L);
+  }
+
   /** The entries of such windows only point to the baseline. */
   @Test
   void aSilentRegionIsRememberedThroughEmptyWindowsAndARestart() {

@@ -28,8 +28,14 @@ record Average(float value, float weight) {
 
   /** For an average of shares: so many of a window's events, capped beyond what luck explains. */
   Average plusShare(double count, double events) {
-    double noise = Chance.highestLikely(value, Math.min(events, weight)) - value;
-    return plusCapped(count / events, events, noise);
+    double highest =
+        Math.max(Chance.highestLikely(value, events), Chance.highestPossible(value, weight));
+    return plusCapped(count / events, events, highest - value);
+  }
+
+  /** Whether an average of shares would hardly be this low, had the share always been that high. */
+  boolean rulesOut(double share) {
+    return Chance.isTooFew((double) value * weight, share * weight);
   }
 
   void writeTo(ByteSink out) {

@@ -8,6 +8,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.protocol.WindowResult.Region;
 import dev.magpie.protocol.WindowResult.Suspect;
+import dev.magpie.server.pipeline.baseline.ChangeList.Listed;
 import dev.magpie.server.pipeline.baseline.SlowLimits.Step;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Doubts;
@@ -19,8 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -42,7 +43,9 @@ public final class Baseline {
   private final MerchantBaseline merchants = new MerchantBaseline();
   private final SourceBaseline sources = new SourceBaseline();
   private SlowLimits limits = SlowLimits.NONE;
-  private List<Change> changes = List.of();
+  private List<Listed> changes = List.of();
+  // The windows from this one on were not whole.
+  private OptionalLong skippedFrom = OptionalLong.empty();
 
   /** One that has seen no window. {@code fixedMs} is as {@link ClusterSettings#slowMs}. */
   public Baseline(Layout layout, Map<String, Long> fixedMs) {
@@ -63,34 +66,49 @@ public final class Baseline {
   /** The same for a result that may have doubtful events. */
   public WindowResult assess(
       WindowResult result, Contribution root, SuspectSummary summary, Doubts doubts) {
-    List<Suspect> suspects = Suspects.of(result, root, summary, doubts, limits, layout);
+    List<Suspect> suspects =
+        Suspects.of(result, root, summary, doubts, limits.orFixed(fixedMs), layout);
     if (result.complete() && !result.cutShort()) {
+      skippedFrom.ifPresent(from -> skip(from, result.window()));
       observe(result, root, doubts);
     } else {
-      // Some of a new region's events give it a limit until it has had a whole window.
-      for (Region region : result.regions()) {
-        if (!regions.containsKey(region.region())) {
-          baselineOf(region).learnLatency(region, result.window());
-        }
-      }
+      noteNotWhole(result);
+      result.regions().forEach(region -> baselineOf(region).observePart(region, result.window()));
     }
     forgetSurplusRegions();
     planLimits(result);
     return result.with(
         result.regions().stream().map(region -> withLimit(region, summary)).toList(),
         suspects,
-        changes);
+        changes());
   }
 
   /** The same for a result that has no shards. */
   public WindowResult assessWithoutShards(WindowResult result) {
-    return result.with(List.of(), List.of(), changes);
+    noteNotWhole(result);
+    return result.with(List.of(), List.of(), changes());
+  }
+
+  private List<Change> changes() {
+    return changes.stream().map(Listed::change).toList();
+  }
+
+  private void noteNotWhole(WindowResult result) {
+    skippedFrom = OptionalLong.of(skippedFrom.orElse(result.window()));
+  }
+
+  /** Nothing becomes the new normal in windows that teach nothing, such as those of a stop. */
+  private void skip(long from, long end) {
+    regions.values().forEach(region -> region.skip(from, end));
+    changes =
+        changes.stream().map(one -> new Listed(one.change(), one.skipped() + end - from)).toList();
+    skippedFrom = OptionalLong.empty();
   }
 
   /** An operator who retires a silent region has said that it is meant to be silent. */
   public void forgetSilentRegionsUnless(Predicate<String> isRegistered) {
     List<Change> retired =
-        changes.stream()
+        changes().stream()
             .filter(
                 change ->
                     change.kind().equals(Change.REGION_SILENT) && !isRegistered.test(change.name()))
@@ -99,9 +117,9 @@ public final class Baseline {
     changes =
         changes.stream()
             .filter(
-                change ->
-                    !change.kind().equals(Change.REGION_SILENT)
-                        || regions.containsKey(change.name()))
+                listed ->
+                    !listed.change().kind().equals(Change.REGION_SILENT)
+                        || regions.containsKey(listed.change().name()))
             .toList();
   }
 
@@ -119,9 +137,7 @@ public final class Baseline {
     }
     long reporting = Objects.requireNonNull(result.sources()).reporting();
     sources.observe((double) reporting, (double) result.events(), found);
-    if (result.events() > 0) {
-      merchants.observe(result, root, doubts, layout, found);
-    }
+    merchants.observe(result, root, doubts, layout, found);
     changes = found.toList();
   }
 
@@ -144,11 +160,11 @@ public final class Baseline {
     regions.forEach(
         (name, region) -> {
           Step last = limits.stepOf(name, from);
-          Long ms = fixedMs.getOrDefault(name, fixedMs.get(ClusterSettings.OTHER_REGIONS));
-          if (ms == null) {
+          Long fixedUs = SlowLimits.fixedUs(fixedMs, name);
+          if (fixedUs == null) {
             further.compute(name, (same, none) -> region.nextLimit(last, from));
-          } else if (last == null || last.slowUs() != TimeUnit.MILLISECONDS.toMicros(ms)) {
-            further.put(name, new Step(from, TimeUnit.MILLISECONDS.toMicros(ms), 0));
+          } else if (last == null || last.slowUs() != fixedUs) {
+            further.put(name, new Step(from, fixedUs, 0));
           }
         });
     limits = limits.with(further, regions.keySet());
@@ -173,11 +189,15 @@ public final class Baseline {
     merchants.writeTo(out);
     sources.writeTo(out);
     out.unsigned(changes.size());
-    for (Change change : changes) {
+    for (Change change : changes()) {
       out.text(change.kind()).text(change.name()).signed(change.since());
       out.signed(Double.doubleToLongBits(change.usual()));
       out.signed(Double.doubleToLongBits(change.now()));
     }
+    // 0.4 neither writes nor reads the rest.
+    sources.writeLastTo(out);
+    changes.forEach(listed -> out.unsigned(listed.skipped()));
+    skippedFrom.ifPresent(out::signed);
     return out.toBytes();
   }
 
@@ -203,7 +223,14 @@ public final class Baseline {
               Double.longBitsToDouble(in.signed()),
               Double.longBitsToDouble(in.signed())));
     }
-    baseline.changes = List.copyOf(changes);
+    boolean hasRest = in.hasMore();
+    if (hasRest) {
+      baseline.sources.readLastFrom(in);
+    }
+    List<Listed> listed = new ArrayList<>();
+    changes.forEach(change -> listed.add(new Listed(change, hasRest ? in.unsigned() : 0)));
+    baseline.changes = listed;
+    baseline.skippedFrom = in.hasMore() ? OptionalLong.of(in.signed()) : OptionalLong.empty();
     return baseline;
   }
 }

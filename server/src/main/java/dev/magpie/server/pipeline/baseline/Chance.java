@@ -15,6 +15,14 @@ final class Chance {
     return count > mean && surprise(count, mean) >= SURPRISE;
   }
 
+  /**
+   * The same for a count among so many events. This is sharper where it is a large part of them.
+   */
+  static boolean isTooManyOf(double count, double mean, double events) {
+    return count > mean
+        && surprise(count, mean) + surprise(events - count, events - mean) >= SURPRISE;
+  }
+
   static boolean isTooFew(double count, double mean) {
     return count < mean && surprise(count, mean) >= SURPRISE;
   }
@@ -22,6 +30,11 @@ final class Chance {
   /** The highest rate that may well have shown as this one in so many events. */
   static double highestLikely(double rate, double events) {
     return rate + (3 * Math.sqrt(rate * events) + 3) / events;
+  }
+
+  /** Any higher rate would hardly ever have shown as this one in so many events. */
+  static double highestPossible(double rate, double events) {
+    return rate + (Math.sqrt(2 * SURPRISE * rate * events) + SURPRISE) / events;
   }
 
   /** The exponent of Chernoff's bound. Strict, so that every node comes to the same answer. */

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 
 /** Collects the changes of one window, and carries on those of the window before. */
 final class ChangeList {
-  /** What has differed for this long is the new normal. */
+  /** What has differed for this long, in whole windows, is the new normal. */
   static final long ACCEPTED_AFTER_MS = 6 * 3_600_000;
 
   /** Nothing is compared with a baseline of fewer windows. */
@@ -24,15 +24,18 @@ final class ChangeList {
     ACCEPTED
   }
 
+  /** A change, and how many windows since its first were not whole. */
+  record Listed(Change change, long skipped) {}
+
   private final long window;
   private final long windowMs;
-  private final Map<String, Long> sinceByKey = new HashMap<>();
-  private final List<Change> found = new ArrayList<>();
+  private final Map<String, Listed> byKey = new HashMap<>();
+  private final List<Listed> found = new ArrayList<>();
 
-  ChangeList(long window, long windowMs, List<Change> before) {
+  ChangeList(long window, long windowMs, List<Listed> before) {
     this.window = window;
     this.windowMs = windowMs;
-    before.forEach(change -> sinceByKey.put(change.kind() + change.name(), change.since()));
+    before.forEach(listed -> byKey.put(listed.change.kind() + listed.change.name(), listed));
   }
 
   /**
@@ -41,31 +44,32 @@ final class ChangeList {
    */
   Verdict judge(
       String kind, String name, double usual, double now, boolean lasts, BooleanSupplier begins) {
-    Long since = sinceByKey.get(kind + name);
-    if (!lasts || (since == null && !begins.getAsBoolean())) {
+    Listed before = byKey.get(kind + name);
+    if (!lasts || (before == null && !begins.getAsBoolean())) {
       return Verdict.USUAL;
     }
-    if (since != null && (window - since) * windowMs >= ACCEPTED_AFTER_MS) {
+    long since = before == null ? window : before.change.since();
+    long skipped = before == null ? 0 : before.skipped;
+    if ((window - since - skipped) * windowMs >= ACCEPTED_AFTER_MS) {
       return Verdict.ACCEPTED;
     }
     double scale = kind.equals(Change.REGION_FAILING) ? 1e6 : 1;
-    found.add(
+    Change change =
         new Change(
-            kind,
-            name,
-            since == null ? window : since,
-            Math.rint(usual * scale) / scale,
-            Math.rint(now * scale) / scale));
+            kind, name, since, Math.rint(usual * scale) / scale, Math.rint(now * scale) / scale);
+    found.add(new Listed(change, skipped));
     return Verdict.CHANGED;
   }
 
   /** By kind, and then the largest difference first. */
-  List<Change> toList() {
+  List<Listed> toList() {
     return found.stream()
         .sorted(
-            Comparator.comparingInt((Change change) -> Change.KINDS.indexOf(change.kind()))
-                .thenComparingDouble(change -> -Math.abs(change.now() - change.usual()))
-                .thenComparing(Change::name))
+            Comparator.comparing(
+                Listed::change,
+                Comparator.comparingInt((Change change) -> Change.KINDS.indexOf(change.kind()))
+                    .thenComparingDouble(change -> -Math.abs(change.now() - change.usual()))
+                    .thenComparing(Change::name)))
         .toList();
   }
 }

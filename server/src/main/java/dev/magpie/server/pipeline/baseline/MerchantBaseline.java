@@ -63,7 +63,7 @@ final class MerchantBaseline {
   // The events of a window, without those of merchants that surge.
   private Average total = Average.NONE;
 
-  /** Judges a whole window that has events, and learns from it as far as it is usual. */
+  /** Judges a whole window, and learns from it as far as it is usual. */
   void observe(
       WindowResult result, Contribution root, Doubts doubts, Layout layout, ChangeList changes) {
     Set<String> names = new TreeSet<>(tracked.keySet());
@@ -92,7 +92,7 @@ final class MerchantBaseline {
         tracked.put(name, Usual.NONE);
       }
     }
-    if (ordinaryEvents > 0) {
+    if (result.events() > 0 && ordinaryEvents > 0) {
       learn(usual, (double) result.unlistedUpper(), (double) ordinaryEvents);
     }
     keepLargest(changed);
@@ -120,10 +120,7 @@ final class MerchantBaseline {
         () ->
             unlisted.isSettled()
                 && now >= SURGE_BEGINS * expected
-                // Had it always had this share, the baseline would hardly have seen so little of
-                // it.
-                && Chance.isTooFew(
-                    (double) share.value() * share.weight(), now / events * share.weight())
+                && share.rulesOut(now / events)
                 && Chance.isTooMany(
                     now,
                     1 + mostExpected(Chance.highestLikely(share.value(), share.weight()), others)));
@@ -140,7 +137,7 @@ final class MerchantBaseline {
         name,
         alone,
         now,
-        count.lower() < VANISHING_LASTS * expected,
+        count.lower() == 0 || count.lower() < VANISHING_LASTS * expected,
         () ->
             usual.isSettled()
                 && now <= VANISHING_BEGINS * expected

@@ -54,9 +54,28 @@ final class RegionBaseline {
     return sample.value() < FEW_EVENTS && count > MANY_MORE * (double) sample.value();
   }
 
-  /** The last window that it learnt from or judged, and in which the region had events. */
+  /** Every window after this one was whole, and had no events of the region. See {@link #skip}. */
   long lastSeen() {
     return lastSeen;
+  }
+
+  /** The windows {@code [from, end)} were not whole, so they are no part of a silence. */
+  void skip(long from, long end) {
+    lastSeen = Math.min(lastSeen, from - 1) + end - from;
+  }
+
+  /**
+   * Windows that are not whole give a region its limit until it has had a whole one. A first whole
+   * one that had far fewer events does not count.
+   */
+  void observePart(Region region, long window) {
+    if (!isSettled() && isOutgrownBy(region.events())) {
+      windows = 0;
+    }
+    if (windows == 0) {
+      learnLatency(region);
+      lastSeen = window;
+    }
   }
 
   /** Judges a whole window without events of the region. One without any teaches nothing. */
@@ -85,12 +104,12 @@ final class RegionBaseline {
           (failing == Verdict.ACCEPTED ? Average.NONE : failedShare)
               .plusShare((double) region.failedEvents(), count);
     }
-    if (slow == Verdict.ACCEPTED) {
-      p99 = Average.NONE;
+    if (slow == Verdict.ACCEPTED || windows == 0) {
+      forgetLatency();
     }
     // Requests that fail may do so far faster than usual.
     if (slow == Verdict.ACCEPTED || (slow == Verdict.USUAL && failing != Verdict.CHANGED)) {
-      learnLatency(region, root.window());
+      learnLatency(region);
     }
     // The first window had traffic for only a part of its time.
     events = (windows == 1 ? Average.NONE : events).plus(count, 1);
@@ -98,16 +117,19 @@ final class RegionBaseline {
     lastSeen = root.window();
   }
 
-  void learnLatency(Region region, long window) {
-    if (windows == 0 || isOutgrownBy(region.events())) {
-      p99 = Average.NONE;
-      sample = Average.NONE;
+  private void forgetLatency() {
+    p99 = Average.NONE;
+    sample = Average.NONE;
+  }
+
+  private void learnLatency(Region region) {
+    if (isOutgrownBy(region.events())) {
+      forgetLatency();
     }
     double count = (double) region.events();
     double nowUs = (double) region.percentiles().get(P99).valueUs();
     p99 = isSettled() ? p99.plusCapped(nowUs, count, noiseUs(count)) : p99.plus(nowUs, count);
     sample = sample.plus(count, count);
-    lastSeen = window;
   }
 
   /** The p99 of a small window scatters, and a cap within that would pull the average down. */
@@ -130,6 +152,7 @@ final class RegionBaseline {
             isSettled()
                 && failed >= SuspectSummary.MIN_BAD_EVENTS
                 && share >= Math.max(FAILING_BEGINS * usual, usual + FAILING_EXCESS)
+                && failedShare.rulesOut(share)
                 && Chance.isTooMany(
                     failed, count * Chance.highestLikely(usual, failedShare.weight())));
   }

@@ -2,6 +2,7 @@ package dev.magpie.server.pipeline.baseline;
 
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.summary.suspect.SuspectSummary;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +36,41 @@ public final class SlowLimits {
   // Each list is in order, and not empty.
   private final NavigableMap<String, List<Step>> steps;
 
+  // For a region that has no step yet.
+  private final Function<String, @Nullable Long> otherwiseUs;
+
   private SlowLimits(NavigableMap<String, List<Step>> steps) {
+    this(steps, region -> null);
+  }
+
+  private SlowLimits(
+      NavigableMap<String, List<Step>> steps, Function<String, @Nullable Long> otherwiseUs) {
     this.steps = steps;
+    this.otherwiseUs = otherwiseUs;
+  }
+
+  public boolean isEmpty() {
+    return steps.isEmpty();
+  }
+
+  /** With these microseconds wherever it has no limit. */
+  public SlowLimits orElse(Function<String, @Nullable Long> slowUs) {
+    return new SlowLimits(
+        steps,
+        region -> {
+          Long first = otherwiseUs.apply(region);
+          return first != null ? first : slowUs.apply(region);
+        });
+  }
+
+  /** The same for {@link ClusterSettings#slowMs}, which so holds from a region's first window. */
+  public SlowLimits orFixed(Map<String, Long> fixedMs) {
+    return fixedMs.isEmpty() ? this : orElse(region -> fixedUs(fixedMs, region));
+  }
+
+  static @Nullable Long fixedUs(Map<String, Long> fixedMs, String region) {
+    Long ms = fixedMs.getOrDefault(region, fixedMs.get(ClusterSettings.OTHER_REGIONS));
+    return ms == null ? null : TimeUnit.MILLISECONDS.toMicros(ms);
   }
 
   /** In microseconds, or {@link SuspectSummary#NO_LIMIT}. */
@@ -43,21 +79,13 @@ public final class SlowLimits {
     return step == null ? SuspectSummary.NO_LIMIT : step.slowUs;
   }
 
-  /**
-   * At most this share of a region's ordinary events exceeds the limit that was really used. Of one
-   * below the plan, which a group uses while results are late, nothing is known.
-   */
-  double usualShareAbove(long usedUs, String region, long window) {
-    Step step = stepOf(region, window);
-    return step != null && usedUs >= step.slowUs ? step.usualShare : 1;
-  }
-
   @Nullable Step stepOf(String region, long window) {
     Step found = null;
     for (Step step : steps.getOrDefault(region, List.of())) {
       found = step.fromWindow <= window ? step : found;
     }
-    return found;
+    Long slowUs = found == null ? otherwiseUs.apply(region) : null;
+    return slowUs == null ? found : new Step(window, slowUs, 0);
   }
 
   /** With further steps, without those that no open window needs, and for these regions only. */

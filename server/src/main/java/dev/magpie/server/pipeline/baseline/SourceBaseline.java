@@ -23,6 +23,8 @@ final class SourceBaseline {
   private Average reporting = Average.NONE;
   private Average variation = Average.NONE;
   private Average eventsEach = Average.NONE;
+  // In the last window that it learnt from.
+  private long last;
 
   /** Judges a whole window, and learns from it if it is usual and has events. */
   void observe(double sources, double events, ChangeList changes) {
@@ -47,9 +49,10 @@ final class SourceBaseline {
       if (windows == 1) {
         reporting = Average.NONE;
       } else if (windows > 1) {
-        variation =
-            variation.plus(Math.min(Math.abs(missing), Math.max(missing, Math.sqrt(usual))), 1);
+        double newcomers = Math.min(Math.abs(sources - (double) last), Math.sqrt(usual));
+        variation = variation.plus(missing >= 0 ? missing : newcomers, 1);
       }
+      last = (long) sources;
       reporting = reporting.plus(sources, events);
       eventsEach = eventsEach.plus(events / Math.max(1, sources), events);
       windows = Math.min(windows + 1, ChangeList.MIN_WINDOWS);
@@ -75,6 +78,14 @@ final class SourceBaseline {
     reporting.writeTo(out);
     variation.writeTo(out);
     eventsEach.writeTo(out);
+  }
+
+  void writeLastTo(ByteSink out) {
+    out.unsigned(last);
+  }
+
+  void readLastFrom(ByteSource in) {
+    last = in.unsigned();
   }
 
   void readFrom(ByteSource in) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,12 @@ final class Suspects {
           .reversed()
           .thenComparing(Suspect::name);
 
-  /** A region in which this share of the events may be slow through nobody's fault. */
-  private record Tail(long events, double share) {}
+  /**
+   * A region's events, and the share of them that is slow.
+   *
+   * @param usual at most so much of that share is nobody's fault
+   */
+  private record Tail(long events, double now, double usual) {}
 
   private final Kind kind;
   private final SuspectSummary summary;
@@ -44,8 +49,9 @@ final class Suspects {
   private final long events;
   // At most so many bad events were not counted, since their group had a higher limit.
   private final long uncounted;
-  // The highest share first.
-  private final List<Tail> tails;
+  // Both have the highest share first.
+  private final List<Tail> byNow;
+  private final List<Tail> byUsual;
   private final long badUpper;
 
   private Suspects(
@@ -60,7 +66,9 @@ final class Suspects {
     this.doubts = doubts.among(kind);
     this.events = Math.max(1, events - doubts.total());
     this.uncounted = uncounted;
-    this.tails = tails;
+    this.byNow = tails.stream().sorted(Comparator.comparingDouble(Tail::now).reversed()).toList();
+    this.byUsual =
+        tails.stream().sorted(Comparator.comparingDouble(Tail::usual).reversed()).toList();
     this.badUpper = summary.merchants(kind).total() + uncounted;
   }
 
@@ -84,10 +92,15 @@ final class Suspects {
       if (used.lowest() != used.highest()) {
         uncounted += slow - latencies.countAbove(used.highest()).lower();
       }
-      double usual = planned.usualShareAbove(used.lowest(), region.region(), result.window());
-      tails.add(new Tail(region.events(), Math.min(usual, (double) slow / region.events())));
+      double now = (double) slow / region.events();
+      SlowLimits.Step plan = planned.stepOf(region.region(), result.window());
+      double usual = plan == null ? 1 : plan.usualShare();
+      if (plan != null && used.lowest() < plan.slowUs()) {
+        // While results are late, a group uses an older limit. What only that calls slow is not.
+        usual += (double) (slow - latencies.countAbove(plan.slowUs()).lower()) / region.events();
+      }
+      tails.add(new Tail(region.events(), now, Math.min(usual, now)));
     }
-    tails.sort(Comparator.comparingDouble(Tail::share).reversed());
     List<Suspect> all = new ArrayList<>();
     for (Suspects suspects :
         List.of(
@@ -135,10 +148,9 @@ final class Suspects {
       long eventsUpper) {
     // While a large region has no limit yet, fewer than 1% of all events are slow.
     double rate = Math.max((double) badUpper / events, kind == Kind.SLOW ? RegionBaseline.TAIL : 0);
-    double share = Math.max(rate * (double) eventsUpper, ordinaryAmong(eventsUpper));
-    double blamed = (double) lower;
-    if (blamed < Math.max(SuspectSummary.MIN_BAD_EVENTS, MIN_TIMES * share)
-        || !Chance.isTooMany(blamed, share)) {
+    if (lower < SuspectSummary.MIN_BAD_EVENTS
+        || !isFarAbove((double) lower, rate * (double) eventsUpper)
+        || mayBeItsRegion((double) lower, eventsUpper)) {
       return Optional.empty();
     }
     return Optional.of(
@@ -152,13 +164,23 @@ final class Suspects {
             product(lower, events).divide(product(eventsUpper, badUpper)).longValueExact()));
   }
 
-  /** How many of so many ordinary events are slow, if they are from the least lucky regions. */
-  private double ordinaryAmong(long count) {
+  private static boolean isFarAbove(double bad, double share) {
+    return bad >= MIN_TIMES * share && Chance.isTooMany(bad, share);
+  }
+
+  /** A rough limit excuses only a name that may be as fast as the rest of its region. */
+  private boolean mayBeItsRegion(double bad, long count) {
+    return !isFarAbove(bad, mostAmong(count, byUsual, Tail::usual))
+        && !Chance.isTooManyOf(bad, mostAmong(count, byNow, Tail::now), (double) count);
+  }
+
+  /** How many of so many events are slow, if they are from the least lucky regions. */
+  private static double mostAmong(long count, List<Tail> tails, ToDoubleFunction<Tail> share) {
     double slow = 0;
     long left = count;
     for (int i = 0; i < tails.size() && left > 0; i++) {
       long taken = Math.min(left, tails.get(i).events);
-      slow += (double) taken * tails.get(i).share;
+      slow += (double) taken * share.applyAsDouble(tails.get(i));
       left -= taken;
     }
     return slow;

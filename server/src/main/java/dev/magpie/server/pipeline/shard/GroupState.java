@@ -75,6 +75,7 @@ final class GroupState {
   private long runSize = Dictionary.FULL_SIZE;
   // For the sealed windows that are recorded: what each seal lacked, by the first window after it.
   private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
+  private final LoggedLimits loggedLimits = new LoggedLimits();
   // Invariant: the windows from this one on have all their durable events in the recorders.
   private long recordedFrom;
   private SourcesBehind lastSeal = SourcesBehind.NONE;
@@ -195,6 +196,11 @@ final class GroupState {
         }
       }
       Columns columns = entry.columns();
+      if (published < context.firstWindow()) {
+        loggedLimits.note(entry.limits(), columns.regions());
+      } else {
+        loggedLimits.forget();
+      }
       for (BatchHead batch : columns.heads()) {
         if (checkpointLoaded) {
           sessions.add(batch, entry.open(), next);
@@ -302,12 +308,13 @@ final class GroupState {
     boolean readiesClose = readiedWindow < oldestOpen && isAboutToEnd(oldestOpen);
     Columns columns = Columns.of(batches, names, readiesClose ? 0 : runSize);
     runReached = columns.endsRun() ? NO_RUN : reached;
+    SlowLimits inForce = loggedLimits.unless(planned).orFixed(context.settings().slowMs());
     List<NewLimits.Limit> limits = new ArrayList<>();
     for (long window = Math.max(recordedFrom, open.oldest()); window <= reached; window++) {
       limits.addAll(
           recorders
               .computeIfAbsent(window, this::newRecorder)
-              .limitsToState(columns, open, planned));
+              .limitsToState(columns, open, inForce));
     }
     GroupEntry entry =
         newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, columns.items())

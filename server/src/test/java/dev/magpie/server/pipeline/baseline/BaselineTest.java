@@ -2,8 +2,11 @@ package dev.magpie.server.pipeline.baseline;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Bytes;
+import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Change;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.WindowResult;
@@ -12,15 +15,16 @@ import dev.magpie.server.pipeline.baseline.Windows.Mix;
 import dev.magpie.server.pipeline.baseline.Windows.Request;
 import dev.magpie.summary.suspect.SuspectSummary;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @SuppressWarnings("UnnecessaryLambda") // The incidents are combined as values.
 class BaselineTest {
@@ -142,14 +146,120 @@ class BaselineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the windows of the stop count towards the six hours",
-      withExceptions = AssertionError.class)
   void aRegionThatDoesNotComeBackAfterALongStopIsSilent() {
     Windows windows = settled();
-    windows.window += 7 * 360;
+    stop(windows, 7 * 360);
 
     assertThat(findingsIn(windows.next(EVENTS, SILENT_REGION))).contains("region_silent r2");
+  }
+
+  @ParameterizedTest
+  @MethodSource("incidents")
+  void aStopDoesNotCountTowardsTheSixHours(Incident incident) {
+    Windows windows = settled();
+    long since = windows.window;
+    List<Change> changes = windows.next(EVENTS, incident.effect()).changes();
+    stop(windows, 7 * 360);
+    windows.next(EVENTS, incident.effect());
+    windows.readBaselineBack();
+    windows.window += 6 * 360 - 3;
+
+    assertThat(windows.next(EVENTS, incident.effect()).changes())
+        .hasSameSizeAs(changes)
+        .allMatch(change -> change.since() == since);
+    assertThat(windows.next(EVENTS, incident.effect()).changes()).isEmpty();
+  }
+
+  @Test
+  void aWindowWithoutEventsDoesNotBringAVanishedMerchantBack() {
+    Windows windows = settled();
+    Consumer<Request> vanished = r -> r.dropped = r.merchant == 3;
+    long since = windows.window;
+
+    for (int events : List.of(EVENTS, 0, EVENTS)) {
+      assertThat(windows.next(events, vanished).changes())
+          .anyMatch(change -> change.name().equals("m3") && change.since() == since);
+    }
+  }
+
+  @Test
+  void aBaselineOfTheLastReleaseKeepsItsChanges() {
+    Windows windows = settled();
+    long since = windows.window;
+    windows.next(EVENTS, SLOW_SERVER);
+    byte[] bytes = windows.baseline.toBytes();
+    // It ends before the last number of sources, and the one change's skipped windows.
+    windows.baseline =
+        Baseline.fromBytes(Arrays.copyOf(bytes, bytes.length - 2), Windows.LAYOUT, Map.of());
+
+    assertThat(windows.next(EVENTS, SLOW_SERVER).changes())
+        .extracting(Change::since)
+        .containsExactly(since);
+  }
+
+  @Test
+  void aFleetThatHasGrownMissesAFifthOfItsSources() {
+    Windows windows = new Windows(new Mix(1, 1, 100, 0, 0), 1);
+    IntFunction<Consumer<Request>> fleetOf = size -> r -> r.source = windows.dice.nextInt(size);
+    windows.run(100, 2000, fleetOf.apply(40));
+    windows.run(100, 2500, fleetOf.apply(50));
+
+    assertThat(findingsIn(windows.next(2000, fleetOf.apply(40))))
+        .containsExactly("sources_silent sources");
+  }
+
+  /** One in twenty fails, but by a chance of one in 3,700 none of the first 160 did. */
+  @Test
+  void failuresThatAQuietStartMissedByLuckAreNoChange() {
+    Windows windows = new Windows(new Mix(1, 1, 1, 0, 0.05), 1);
+    windows.run(8, 20, r -> r.failed = false);
+
+    assertThat(windows.run(4, EVENTS, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
+  }
+
+  @Test
+  void aSmallYoungRegionThatFailsWhollyIsAChange() {
+    Windows windows = new Windows(new Mix(1, 1, 1, 0, 0), 1);
+    windows.run(8, 20, USUAL);
+
+    assertThat(findingsIn(windows.next(20, r -> r.failed = true))).contains("region_failing r0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFirstLimitFromFewEventsDoesNotStickWhileWindowsAreCutShort(boolean firstIsWhole) {
+    Windows windows = new Windows(MIX, 1);
+    windows.beforeAssessment = result -> firstIsWhole ? result : cutShort(result);
+    windows.next(30, r -> r.latencyUs = 104);
+    windows.beforeAssessment = BaselineTest::cutShort;
+    assertThat(windows.run(3, EVENTS, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
+
+    WindowResult result = windows.next(EVENTS, SLOW_SERVER);
+    assertThat(findingsIn(result)).containsExactly("slow s4");
+    assertThat(limitIn(result))
+        .isCloseTo(limitIn(settled().next(EVENTS, USUAL)), withinPercentage(25));
+  }
+
+  /** It has two fifths of the events of its region. */
+  @Test
+  void aSlowServerOfASmallRegionIsNamedThoughNoWindowWasWhole() {
+    Windows windows = new Windows(MIX, 1);
+    windows.beforeAssessment = BaselineTest::cutShort;
+    Consumer<Request> small = r -> r.region = r.source == 1 || r.source == 4 ? 7 : r.region;
+    windows.run(4, EVENTS, small);
+
+    assertThat(findingsIn(windows.next(EVENTS, small.andThen(SLOW_SERVER))))
+        .containsExactly("slow s4");
+  }
+
+  @Test
+  void aLimitThatIsALittleOutOfDateExcusesOnlyALittle() {
+    Windows windows = new Windows(MIX, 1);
+    Consumer<Request> alone = r -> r.region = r.source == 4 ? 7 : r.region;
+    windows.run(8, EVENTS, alone);
+    windows.limitOfFirstGroup = planned -> planned * 9 / 10;
+
+    assertThat(findingsIn(windows.next(EVENTS, alone.andThen(SLOW_SERVER)))).contains("slow s4");
   }
 
   @ParameterizedTest
@@ -158,7 +268,7 @@ class BaselineTest {
     Windows kept = settled();
     Windows reread = settled();
     for (int i = 0; i < 4; i++) {
-      reread.baseline = Baseline.fromBytes(reread.baseline.toBytes(), Windows.LAYOUT, Map.of());
+      reread.readBaselineBack();
       assertThat(reread.next(EVENTS, incident.effect()))
           .isEqualTo(kept.next(EVENTS, incident.effect()));
     }
@@ -224,7 +334,11 @@ class BaselineTest {
       windows.beforeAssessment = BaselineTest::cutShort;
     }
     assertThat(windows.next(EVENTS, SILENT_REGION).changes()).isNotEmpty().isEqualTo(changes);
-    assertThat(windows.baseline.toBytes()).isEqualTo(before);
+    // It notes only where such windows began.
+    byte[] noted = Bytes.concat(before, new ByteSink(8).signed(windows.window - 1).toBytes());
+    assertThat(windows.baseline.toBytes()).isEqualTo(noted);
+    assertThat(windows.next(EVENTS, SILENT_REGION).changes()).isEqualTo(changes);
+    assertThat(windows.baseline.toBytes()).isEqualTo(noted);
   }
 
   /** The slow server is in the group that has another limit. */
@@ -295,6 +409,16 @@ class BaselineTest {
     Windows windows = new Windows(MIX, 1);
     assertThat(windows.run(6, EVENTS, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
     return windows;
+  }
+
+  /** The windows of a stop are empty and cut short. Another publisher takes over among them. */
+  private static void stop(Windows windows, int length) {
+    windows.beforeAssessment = BaselineTest::cutShort;
+    windows.next(0, USUAL);
+    windows.readBaselineBack();
+    windows.window += length - 2;
+    windows.next(0, USUAL);
+    windows.beforeAssessment = result -> result;
   }
 
   private static long limitIn(WindowResult result) {

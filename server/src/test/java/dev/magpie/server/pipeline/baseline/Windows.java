@@ -61,6 +61,11 @@ final class Windows {
     this.dice = new SplittableRandom(seed);
   }
 
+  /** As a new publisher does. */
+  void readBaselineBack() {
+    baseline = Baseline.fromBytes(baseline.toBytes(), LAYOUT, Map.of());
+  }
+
   List<WindowResult> run(int windows, int events, Consumer<Request> incident) {
     return Stream.generate(() -> next(events, incident)).limit(windows).toList();
   }

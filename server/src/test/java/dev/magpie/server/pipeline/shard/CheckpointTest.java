@@ -13,6 +13,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.pipeline.baseline.SlowLimits;
 import dev.magpie.server.pipeline.shard.entry.GroupEntry;
+import dev.magpie.server.pipeline.shard.entry.NewLimits;
 import dev.magpie.server.pipeline.shard.entry.SourcesBehind;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,10 +165,31 @@ class CheckpointTest {
     assertThat(owner.sessions().hasSaved(retried.id(), retried.label())).isTrue();
   }
 
+  /** After a stop of all nodes, a group may take events before any publisher works. */
+  @Test
+  void anOwnerThatHasHeardOfNoResultGoesOnWithTheLoggedLimitForSlowEvents() {
+    int from = (int) owner.checkpoint();
+    save(List.of(batchOf("before")), SlowLimits.NONE.orElse(region -> 300L));
+    seal(true);
+    GroupState.Replayer replayer = newState().new Replayer(from);
+    log.subList(from, log.size())
+        .forEach(entry -> replayer.apply(GroupEntry.parse(entry.toBytes()), -1));
+    owner = replayer.finish();
+
+    save(List.of(batchOf("after")));
+
+    assertThat(log.get(log.size() - 1).limits().limits())
+        .containsExactly(new NewLimits.Limit(window, 0, 300));
+  }
+
   private void save(List<Batch> batches) {
+    save(batches, SlowLimits.NONE);
+  }
+
+  private void save(List<Batch> batches, SlowLimits heard) {
     OpenWindows open = owner.openWindows();
     batches.forEach(batch -> owner.sessions().add(batch, open));
-    owner.append(batches, open, SlowLimits.NONE, log::add);
+    owner.append(batches, open, heard, log::add);
   }
 
   private void seal(boolean hasRoom) {
