@@ -8,6 +8,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
+import dev.magpie.server.pipeline.rollup.Rollups;
 import java.io.IOException;
 import java.time.YearMonth;
 import java.util.Objects;
@@ -71,9 +72,24 @@ final class RangeOptions {
     long oldest = latest - SummaryWriter.RETENTION_MS / layout.windowMs();
     long firstHour = Math.floorDiv(layout.startOf(asked.from()), HOUR_MS);
     long lastHour = Math.max(firstHour, Math.floorDiv(layout.startOf(asked.to()) - 1, HOUR_MS));
-    return new Rollup.Windows(
-        asked.from() < oldest ? layout.windowOf(firstHour * HOUR_MS - 1) + 1 : asked.from(),
-        asked.to() < oldest ? layout.windowOf((lastHour + 1) * HOUR_MS - 1) : asked.to());
+    if (asked.from() >= oldest) {
+      return asked;
+    }
+    // The last hour is of use only whole, unless all its windows are still kept.
+    long to =
+        firstWindowOf(lastHour, layout) < oldest
+            ? firstWindowOf(lastHour + 1, layout) - 1
+            : asked.to();
+    long longest = Rollups.longestRange(layout);
+    while (asked.to() - asked.from() < longest
+        && to - firstWindowOf(firstHour, layout) >= longest) {
+      firstHour++;
+    }
+    return new Rollup.Windows(firstWindowOf(firstHour, layout), to);
+  }
+
+  private static long firstWindowOf(long hour, Layout layout) {
+    return layout.windowOf(hour * HOUR_MS - 1) + 1;
   }
 
   private String parametersOf(Rollup.Windows range) {

@@ -169,6 +169,21 @@ class QueryScenariosTest {
   }
 
   @Test
+  @Tag("slow")
+  void windowsThatExpireDuringAQueryAreListedAsExpiredToo() {
+    world = keepingEventsFor(10_000);
+    world.scheduler.runFor(15_000);
+    long until = world.model.latest() + 15;
+
+    while (world.model.latest() < until) {
+      assertThat(
+              askAndCheck(world.model.firstWindow, world.model.latest() - 8, EventFilter.ALL)
+                  .missing())
+          .allMatch(run -> run.reason().equals(Missing.EXPIRED));
+    }
+  }
+
+  @Test
   void theSeventeenthQueryIsRefusedUntilOneIsCancelled() {
     long to = world.model.latest();
     Supplier<CompletableFuture<QueryAnswer>> ask =

@@ -58,6 +58,6 @@ final class WindowParameters {
     if (text == null) {
       throw Refusal.invalid(field, "is missing: give a window's number, or a time such as -5m");
     }
-    return WindowName.parse(field, text.replaceFirst("(:[\\d.]+) (\\d\\d:?\\d\\d)$", "$1+$2"));
+    return WindowName.parse(field, text.replaceFirst("(:[\\d.]+) (\\d\\d(:?\\d\\d)?)$", "$1+$2"));
   }
 }

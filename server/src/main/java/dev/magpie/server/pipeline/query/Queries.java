@@ -33,6 +33,16 @@ public final class Queries {
 
   private static final int MAX_RUNNING = 16;
 
+  /** Of one query. The last names the shards whose windows expire under it, and goes on. */
+  private static final int MAX_RUNS = 4;
+
+  private record Query(
+      long from,
+      long to,
+      EventFilter filter,
+      LatencyQuestion latencies,
+      CompletableFuture<QueryAnswer> answer) {}
+
   private final Context context;
   private final Loop loop;
   private final Executor threads;
@@ -63,13 +73,8 @@ public final class Queries {
       throw Refusal.overloaded("this node is running " + MAX_RUNNING + " queries already");
     }
     CompletableFuture<QueryAnswer> answer = new CompletableFuture<>();
-    PartFold fold = new PartFold(context, threads, foldMemory.newCharge());
-    QueryRun run = new QueryRun(context, loop, feed, filter, fold, answer::isDone);
-    answer.whenComplete(
-        (value, failure) -> {
-          fold.close();
-          running.release();
-        });
+    Query query = new Query(from, to, filter, latencies, answer);
+    answer.whenComplete((value, failure) -> running.release());
     Futures.doneOrAfter(answer, loop, MAX_MS)
         .thenRun(() -> answer.completeExceptionally(tooSlow()));
     // "Not published" is never said from a view that may lag.
@@ -78,14 +83,31 @@ public final class Queries {
             .thenCompose(
                 latest ->
                     past.lookFor(from)
-                        .thenComposeAsync(first -> run.scan(from, to, first, latest), loop))
-            .thenCompose(
-                covered ->
-                    fold.root()
-                        .thenApplyAsync(root -> answerOf(covered, root, latencies), threads)),
+                        .thenComposeAsync(first -> run(query, first, latest, MAX_RUNS), loop)),
         answer::complete,
         failure -> answer.completeExceptionally(Retry.asRefusal(failure)));
     return answer;
+  }
+
+  private CompletableFuture<QueryAnswer> run(Query query, long first, long latest, int runsLeft) {
+    PartFold fold = new PartFold(context, threads, foldMemory.newCharge());
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    ended.thenRun(fold::close);
+    query.answer.whenComplete((value, failure) -> ended.complete(null));
+    return new QueryRun(context, loop, feed, query.filter, fold, ended::isDone, runsLeft > 1)
+        .scan(query.from, query.to, first, latest)
+        .thenCompose(
+            covered ->
+                fold.root()
+                    .thenApplyAsync(root -> answerOf(covered, root, query.latencies), threads))
+        .exceptionallyComposeAsync(
+            failure -> {
+              ended.complete(null);
+              return Loop.cause(failure) instanceof QueryRun.Overtaken
+                  ? run(query, first, latest, runsLeft - 1)
+                  : CompletableFuture.failedFuture(failure);
+            },
+            loop);
   }
 
   private static Refusal tooSlow() {

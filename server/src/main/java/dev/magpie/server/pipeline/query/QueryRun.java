@@ -33,6 +33,11 @@ final class QueryRun {
   /** The windows that the parts speak of. */
   record Covered(WindowRuns span, List<Gap> gaps, List<Run> cutShort) {}
 
+  /** Some groups have counted windows that others no longer have, so the query must start over. */
+  static final class Overtaken extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   /** A group that fails for so long is left out. A takeover takes less. */
   private static final long PATIENCE_MS = 5000;
 
@@ -45,6 +50,7 @@ final class QueryRun {
   private final EventFilter filter;
   private final PartFold fold;
   private final BooleanSupplier hasEnded;
+  private final boolean mayStartOver;
   private final MissingGroups missing;
   private final ScannedSeals seals = new ScannedSeals();
 
@@ -54,7 +60,9 @@ final class QueryRun {
       ResultFeed feed,
       EventFilter filter,
       PartFold fold,
-      BooleanSupplier hasEnded) {
+      BooleanSupplier hasEnded,
+      boolean mayStartOver) {
+    this.mayStartOver = mayStartOver;
     this.context = context;
     this.loop = loop;
     this.feed = feed;
@@ -109,6 +117,8 @@ final class QueryRun {
     // The most windows in one scan. It shrinks if entries are lost, or a scan runs out of memory.
     private long stride;
     private Scans.@Nullable Location first;
+    // The last window that a scan did not find.
+    private long gone = Long.MIN_VALUE;
     private int failures;
     private long failingSinceMs;
 
@@ -170,8 +180,10 @@ final class QueryRun {
       List<String> scanners = location.scanners();
       Member scanner =
           context.directory().view().members().get(scanners.get(failures % scanners.size()));
-      if (entries.from() > next) {
+      if (entries.from() > next && mayStartOver) {
         // They have been trimmed since the query began.
+        done.completeExceptionally(new Overtaken());
+      } else if (entries.from() > next) {
         leaveOut(Math.min(last, entries.from() - 1));
       } else if (entries.to() < next) {
         failed(Refusal.unavailable("the window is published, but this group has not sealed it"));
@@ -217,6 +229,10 @@ final class QueryRun {
         retryOrGiveUp();
       } else if (lastOfStride() > next) {
         stride = (lastOfStride() - next + 1) / 2;
+        goOn();
+      } else if (refusal.status() == Refusal.EXPIRED && gone != next) {
+        // Only its owner can tell whether the window was trimmed or lost.
+        gone = next;
         goOn();
       } else if (refusal.status() == Refusal.EXPIRED) {
         leaveOut(next);

@@ -19,6 +19,7 @@ import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
 import dev.magpie.server.pipeline.restore.RestoredPast;
 import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.ShardSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -140,9 +141,13 @@ final class Archive {
   }
 
   private CompletableFuture<Optional<RangeSummary>> findAny(FixedRange range) {
+    long from = context.firstWindow() + range.start();
+    long end = context.firstWindow() + range.end();
+    if (range instanceof ExpiredRange) {
+      RangeSummary.Gap gap = new RangeSummary.Gap(from, end - 1, ShardSet.of());
+      return completedFuture(Optional.of(RangeSummary.empty(context.foldSettings(), gap)));
+    }
     if (range instanceof RestoredRange) {
-      long from = context.firstWindow() + range.start();
-      long end = context.firstWindow() + range.end();
       return past.endOfPart(from, end) < end
           ? completedFuture(Optional.empty())
           : past.summaryOf(from, end);

@@ -4,7 +4,7 @@ package dev.magpie.server.pipeline.rollup;
  * A fixed run of windows whose summary is always the fold of its children's. Its windows are
  * counted from the cluster's first.
  */
-sealed interface FixedRange permits LoggedRange, RestoredRange {
+sealed interface FixedRange permits LoggedRange, RestoredRange, ExpiredRange {
   long start();
 
   long end();

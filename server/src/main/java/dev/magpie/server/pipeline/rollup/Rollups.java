@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.cache.Cache;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Lacks;
+import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
@@ -14,6 +15,7 @@ import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.restore.RestoredPast;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -114,16 +116,23 @@ public final class Rollups {
     return ask(from, to, SummaryQuestion::new);
   }
 
-  private long longestRange() {
-    return TimeUnit.DAYS.toMillis(MAX_DAYS) / context.layout().windowMs() + 1;
+  /** In windows. */
+  public static long longestRange(Layout layout) {
+    return TimeUnit.DAYS.toMillis(MAX_DAYS) / layout.windowMs() + 1;
   }
 
   private <A> CompletableFuture<Answer> ask(
       long from, long to, Function<WindowRuns, Question<A>> about) {
     WindowRuns.checkStart(from, context.layout());
-    if (to < from || to - from >= longestRange()) {
+    if (to < from || to - from >= longestRange(context.layout())) {
       throw Refusal.invalid(
-          "to", "must end a range of 1 to " + longestRange() + " windows: " + MAX_DAYS + " days");
+          "to",
+          "must end a range of 1 to %d windows: %d days. This one begins with window %d, at %s"
+              .formatted(
+                  longestRange(context.layout()),
+                  MAX_DAYS,
+                  from,
+                  Instant.ofEpochMilli(context.layout().startOf(from))));
     }
     // "Not published" is never said from a view that may lag.
     return (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())

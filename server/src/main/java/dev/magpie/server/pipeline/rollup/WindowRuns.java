@@ -10,11 +10,14 @@ import dev.magpie.summary.RangeSummary.Run;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The windows that were asked for, {@code [from, end)}, cut into runs, of which any may be empty:
  * before the cluster's first, expired, kept, expired again, and not yet published.
  *
+ * @param hole expired windows among the kept ones. The range ends within their hour, so the history
+ *     is of no use for them
  * @param needsHistory some of those that are kept are so only as whole hours. Only then can the
  *     range end within an hour whose windows have expired
  */
@@ -25,29 +28,32 @@ public record WindowRuns(
     long keptEnd,
     long publishedEnd,
     long end,
-    boolean needsHistory) {
+    boolean needsHistory,
+    @Nullable Run hole) {
   public static WindowRuns of(long from, long to, long firstWindow, long oldestKept, long latest) {
     long end = to + 1;
     long expiredFrom = clamp(firstWindow, from, end);
     long keptFrom = clamp(oldestKept, expiredFrom, end);
     long keptEnd = clamp(latest + 1, keptFrom, end);
-    return new WindowRuns(from, expiredFrom, keptFrom, keptEnd, keptEnd, end, false);
+    return new WindowRuns(from, expiredFrom, keptFrom, keptEnd, keptEnd, end, false, null);
   }
 
   /** Also keeps the whole hours from this window on. */
   WindowRuns withHistory(Hours hours, long oldest) {
     long hoursFrom = hours.startOf(hours.firstFrom(Math.max(expiredFrom, oldest)));
     long hoursEnd = hours.startOf(hours.hourOf(keptEnd));
+    boolean hasHole = hoursEnd < keptFrom && keptFrom < keptEnd;
     return hoursFrom >= Math.min(keptFrom, hoursEnd)
         ? this
         : new WindowRuns(
             from,
             expiredFrom,
             hoursFrom,
-            hoursEnd < keptFrom ? hoursEnd : keptEnd,
+            hoursEnd < keptFrom && !hasHole ? hoursEnd : keptEnd,
             publishedEnd,
             end,
-            true);
+            true,
+            hasHole ? new Run(hoursEnd, keptFrom - 1) : null);
   }
 
   /** Refuses a window so far out that its time could overflow. */
@@ -78,6 +84,13 @@ public record WindowRuns(
    */
   List<FixedRange> parts(Hours hours, boolean byHours, int maxLevel, LongUnaryOperator endFrom) {
     long first = hours.firstWindow();
+    if (hole != null) {
+      List<FixedRange> parts =
+          keeping(keptFrom, hole.from()).parts(hours, byHours, maxLevel, endFrom);
+      parts.add(new ExpiredRange(hole.from() - first, hole.to() + 1 - first));
+      parts.addAll(keeping(hole.to() + 1, keptEnd).parts(hours, byHours, maxLevel, endFrom));
+      return parts;
+    }
     long ownFrom = clamp(first, keptFrom, keptEnd);
     List<FixedRange> parts =
         new ArrayList<>(
@@ -86,11 +99,14 @@ public record WindowRuns(
                 ownFrom - first,
                 start -> endFrom.applyAsLong(first + start) - first));
     if (ownFrom < keptEnd) {
-      WindowRuns own =
-          new WindowRuns(from, expiredFrom, ownFrom, keptEnd, publishedEnd, end, needsHistory);
+      WindowRuns own = keeping(ownFrom, keptEnd);
       parts.addAll(byHours ? own.periods(hours, maxLevel) : own.blocks(first, maxLevel));
     }
     return parts;
+  }
+
+  private WindowRuns keeping(long start, long below) {
+    return new WindowRuns(from, expiredFrom, start, below, publishedEnd, end, needsHistory, null);
   }
 
   /** Periods for the whole hours, and blocks for the windows before and after those. */
@@ -121,7 +137,13 @@ public record WindowRuns(
     missing.add(new Missing(expiredFrom, keptFrom - 1, Missing.EXPIRED, List.of()));
     for (Gap gap : gaps) {
       List<Integer> shards = gap.shards().stream().boxed().toList();
-      missing.add(new Missing(gap.from(), gap.to(), reasonOf(gap), shards));
+      long rest = gap.from();
+      if (hole != null && gap.from() <= hole.from() && hole.to() <= gap.to()) {
+        missing.add(new Missing(rest, hole.from() - 1, reasonOf(gap), shards));
+        missing.add(new Missing(hole.from(), hole.to(), Missing.EXPIRED, List.of()));
+        rest = hole.to() + 1;
+      }
+      missing.add(new Missing(rest, gap.to(), reasonOf(gap), shards));
     }
     missing.add(new Missing(keptEnd, publishedEnd - 1, Missing.EXPIRED, List.of()));
     missing.add(new Missing(publishedEnd, to(), Missing.NOT_PUBLISHED, List.of()));

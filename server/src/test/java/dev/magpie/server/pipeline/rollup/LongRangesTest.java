@@ -55,6 +55,21 @@ class LongRangesTest {
   }
 
   @Test
+  void noWindowThatIsKeptIsCalledExpired() {
+    rig.archive();
+    publishFor(3 * DAY_MS);
+    for (int i = 0; i < 12; i++) {
+      publishFor(WINDOW_MS);
+      long oldest = rig.latest() - 25 * HOUR_MS / WINDOW_MS;
+      for (long to = oldest; to < oldest + 3; to++) {
+        assertThat(checked(oldest, to).missing()).isEmpty();
+        assertThat(checked(midnightAgo(2), to).missing())
+            .allMatch(run -> run.reason().equals(Missing.EXPIRED) && run.to() < oldest);
+      }
+    }
+  }
+
+  @Test
   @Tag("slow")
   void theHistoryIsTrimmedAfter400Days() {
     rig.archive();
