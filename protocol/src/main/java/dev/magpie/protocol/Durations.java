@@ -1,7 +1,6 @@
 package dev.magpie.protocol;
 
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,7 +17,12 @@ public final class Durations {
   private Durations() {}
 
   public static long parseMs(String text) {
-    return exactMs(text).setScale(0, RoundingMode.HALF_UP).longValueExact();
+    try {
+      return exactMs(text).longValueExact();
+    } catch (ArithmeticException fraction) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not a whole number of milliseconds", fraction);
+    }
   }
 
   /** For a latency. It is exact, since a duration has at most three decimals. */

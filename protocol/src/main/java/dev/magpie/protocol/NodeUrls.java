@@ -11,6 +11,10 @@ public final class NodeUrls {
    * the path cannot be kept, since the binary protocol has none.
    */
   public static URI check(URI url) {
+    if (url.getHost() == null && String.valueOf(url.getRawAuthority()).matches("[^@]*_[^@]*")) {
+      throw new IllegalArgumentException(
+          "the host of '" + url + "' has an underscore. Give its address, or a name without one");
+    }
     if (url.getHost() == null
         || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
       throw new IllegalArgumentException("'" + url + "' is not a URL like http://127.0.0.1:7401");

@@ -14,6 +14,8 @@ public final class Timestamps {
 
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final int DATE_LENGTH = 10;
+  private static final int SECONDS_AT = 16;
+  private static final int NANOS_END = 29;
   private static final DateTimeFormatter FORM =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
@@ -37,6 +39,13 @@ public final class Timestamps {
         text.startsWith(" ", DATE_LENGTH)
             ? text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1)
             : text;
+    // RFC 3339 allows a leap second, which Unix time lacks, and any number of decimals.
+    if (strict.startsWith(":60", SECONDS_AT) || strict.length() > NANOS_END) {
+      strict =
+          strict
+              .replaceFirst("^(.{14}(?:14|29|44|59)):60(\\.\\d+)?", "$1:59.999")
+              .replaceFirst("(\\.\\d{9})\\d+", "$1");
+    }
     try {
       return OffsetDateTime.parse(strict.replace("UTC", "Z"), FORM).toInstant().toEpochMilli();
     } catch (DateTimeException | ArithmeticException bad) {

@@ -26,7 +26,19 @@ class DurationsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"", "10", "s", "-1s", "1 s", "1S", "1e3s", "1h30m", "never", "9999999999d"})
+      strings = {
+        "",
+        "10",
+        "s",
+        "-1s",
+        "1 s",
+        "1S",
+        "1e3s",
+        "1h30m",
+        "never",
+        "9999999999d",
+        "0.4ms"
+      })
   void refusesAnythingElse(String text) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Durations.parseMs(text))

@@ -21,6 +21,7 @@ class NodeUrlsTest {
     "http://a?cluster=staging, a query",
     "http://a/#at=5, a fragment",
     "https://ann:secret@a, only tokens",
+    "http://my_node:7401, an underscore",
     "localhost:7401, not a URL"
   })
   void aPartThatWouldBeDroppedIsRefused(URI url, String cause) {

@@ -25,7 +25,6 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -64,10 +63,6 @@ public final class EventCsv {
 
   private EventCsv() {}
 
-  static boolean looksLikeSeconds(long timeMs) {
-    return timeMs >= 1_000_000_000L && timeMs < 10_000_000_000L;
-  }
-
   /** Opens a file, or standard input for {@code -}. A file that cannot be read is bad input. */
   public static InputStream open(Path file) throws IOException {
     if (file.toString().equals("-")) {
@@ -92,7 +87,7 @@ public final class EventCsv {
     private static final int HEAD_BYTES = 1 << 16;
 
     private final InputStream file;
-    private final Consumer<String> warnings;
+    private final Cautions cautions;
     private final Dialect dialect;
     private final byte[] firstLine;
     // The general parser begins here, below so many lines, once it is needed.
@@ -100,12 +95,12 @@ public final class EventCsv {
     private long linesBefore;
     private @Nullable Iterator<CsvRecord> records;
     private FieldPositions columns = FieldPositions.WITHOUT_HEADER;
-    private boolean warnedOfUnit;
+    private long lastLine;
 
     public Reader(InputStream in, Consumer<String> warnings) throws IOException {
-      this.file = in;
-      this.warnings = warnings;
-      byte[] head = in.readNBytes(HEAD_BYTES);
+      this.cautions = new Cautions(warnings);
+      this.file = cautions.watch(in);
+      byte[] head = file.readNBytes(HEAD_BYTES);
       CharBuffer chars = CharBuffer.allocate(head.length);
       newDecoder().decode(ByteBuffer.wrap(head), chars, head.length < HEAD_BYTES);
       String text = chars.flip().toString();
@@ -118,7 +113,7 @@ public final class EventCsv {
         at = endOfLine(head, at);
       }
       firstLine = Arrays.copyOfRange(head, at, endOfLine(head, at));
-      rest = new SequenceInputStream(new ByteArrayInputStream(head, at, head.length - at), in);
+      rest = new SequenceInputStream(new ByteArrayInputStream(head, at, head.length - at), file);
     }
 
     private static CharsetDecoder newDecoder() {
@@ -146,6 +141,7 @@ public final class EventCsv {
       skipPlainHeader();
       PlainRows plain = new PlainRows(rest, dialect, columns);
       while (plain.next(bytes)) {
+        cautions.checkTime(bytes.timeMs, linesBefore + plain.lines());
         rows.accept(bytes);
       }
       rest = plain.rest();
@@ -165,7 +161,7 @@ public final class EventCsv {
           throw new IllegalArgumentException(at(1) + bad.getMessage(), bad);
         }
         rest.skipNBytes(firstLine.length);
-        linesBefore++;
+        cautions.checkHeader(columns, ++linesBefore);
       }
     }
 
@@ -186,6 +182,7 @@ public final class EventCsv {
               at(record.getStartingLineNumber()) + bad.getMessage(), bad);
         }
       }
+      cautions.checkEnd(lastLine);
       return null;
     }
 
@@ -226,6 +223,7 @@ public final class EventCsv {
     /** Null for an empty row, and for a header, of which joined files have several. */
     private @Nullable Row take(CsvRecord record) {
       List<String> fields = record.getFields();
+      lastLine = linesBefore + record.getStartingLineNumber();
       if (FieldPositions.filledWidth(fields) == 0) {
         return null;
       }
@@ -237,29 +235,15 @@ public final class EventCsv {
           throw notAnEvent;
         }
         columns = FieldPositions.of(fields);
+        cautions.checkHeader(columns, lastLine);
         return null;
       }
       if (StrayQuotes.swallowRows(fields, columns, dialect)) {
         throw new IllegalArgumentException(
             "a quote is not closed until a later line, so this field would swallow events");
       }
-      warnOfUnit(row.event().timeMs(), record);
+      cautions.checkTime(row.event().timeMs(), lastLine);
       return row;
-    }
-
-    /** Between 2001 and 2286, a time has ten digits in seconds, and sixteen in microseconds. */
-    private void warnOfUnit(long timeMs, CsvRecord record) {
-      boolean seconds = looksLikeSeconds(timeMs);
-      if (!warnedOfUnit && (seconds || timeMs >= 1_000_000_000_000_000L)) {
-        warnedOfUnit = true;
-        warnings.accept(
-            at(record.getStartingLineNumber())
-                + "time_ms %d looks like %s. It is read as milliseconds, which gives %s"
-                    .formatted(
-                        timeMs,
-                        seconds ? "seconds" : "microseconds",
-                        Instant.ofEpochMilli(timeMs)));
-      }
     }
 
     private String at(long lineOfTable) {

@@ -15,17 +15,35 @@ final class FieldParsers {
    */
   static final String UNDECODED = "\uDC00";
 
-  // Three zeros may as well be thousands.
-  private static final Pattern ZERO_FRACTION = Pattern.compile("(-?\\d+)[.,](?!000$)0+");
+  // After up to three digits, three zeros may as well be thousands.
+  private static final Pattern ZERO_FRACTION =
+      Pattern.compile("(?!-?\\d{1,3}[.,]000$)(-?\\d+)[.,]0+");
+  // As R writes a round number, if that is shorter. A spreadsheet that rounds writes a capital E.
+  private static final Pattern ROUND_NUMBER = Pattern.compile("\\de\\+?0?\\d");
   private static final Pattern EXPONENT = Pattern.compile("-?[\\d.,]+[eE][+-]?\\d+");
   private static final Pattern GROUPED = Pattern.compile("-?\\d+([.,'_\\h]\\d+)+");
   private static final int SHOWN_CHARS = 40;
 
   private FieldParsers() {}
 
-  static long timeMs(String text) {
+  /** As 202701081030 is, with or without seconds and their thousandths. */
+  static boolean looksLikeDate(long digits) {
+    return digits / 10_000_000_000L == 20
+        || digits / 1_000_000_000_000L == 20
+        || digits / 1_000_000_000_000_000L == 20;
+  }
+
+  static long timeMs(String field) {
+    // Each of several joined files may begin with a byte order mark.
+    String text = field.startsWith("\uFEFF") ? field.substring(1) : field;
     if (!Timestamps.beginsWithDate(text)) {
-      return number("time_ms", text);
+      long timeMs = number("time_ms", text);
+      if (looksLikeDate(timeMs)) {
+        throw new IllegalArgumentException(
+            "time_ms %s looks like a date without a time zone. Write milliseconds since 1970, or a time like %s"
+                .formatted(shown(text), Timestamps.EXAMPLE));
+      }
+      return timeMs;
     }
     try {
       return Timestamps.parseMs(text);
@@ -34,11 +52,11 @@ final class FieldParsers {
     }
   }
 
-  /** A spreadsheet writes TRUE, and a database 1 or t. An empty field is false. */
+  /** A spreadsheet writes TRUE, a database 1 or t, and pandas 1.0. An empty field is false. */
   static boolean flag(String column, String field) {
     return switch (field.strip().toLowerCase(Locale.ROOT)) {
-      case "true", "t", "1" -> true;
-      case "false", "f", "0", "" -> false;
+      case "true", "t", "1", "1.0" -> true;
+      case "false", "f", "0", "0.0", "" -> false;
       default ->
           throw new IllegalArgumentException(
               column + " must be true or false, not " + shown(decoded(column, field)));
@@ -54,7 +72,7 @@ final class FieldParsers {
       if (whole.matches()) {
         return number(column, whole.group(1));
       }
-      if (hasEveryDigit(text)) {
+      if (hasEveryDigit(text) || ROUND_NUMBER.matcher(text).matches()) {
         return number(column, new BigDecimal(text).toPlainString().replaceFirst("\\.0+$", ""));
       }
       throw new IllegalArgumentException(
@@ -73,7 +91,7 @@ final class FieldParsers {
 
   private static String remedy(String column, String text) {
     if (EXPONENT.matcher(text).matches()) {
-      return ". A spreadsheet drops digits from such a number: format the column as a number without decimals, and save it again";
+      return ". Such a number may have been rounded, so write all its digits. In a spreadsheet, format the column as a number without decimals";
     } else if (GROUPED.matcher(text).matches()) {
       return ". Write it in %s, without decimals or thousands separators"
           .formatted(column.endsWith("ms") ? "milliseconds" : "microseconds");

@@ -9,7 +9,9 @@ import dev.magpie.protocol.Refusal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Where a file's rows have the fields of an event. */
 final class FieldPositions {
@@ -17,6 +19,9 @@ final class FieldPositions {
    * Without a header, a row may also end in {@code failed}, or in the columns that a replay adds.
    */
   static final FieldPositions WITHOUT_HEADER = new FieldPositions(COLUMNS);
+
+  private static final Pattern WHOLE = Pattern.compile("-?\\d+");
+  private static final Pattern THOUSANDS = Pattern.compile("[1-9]\\d{0,2}(,\\d{3})+");
 
   private final List<String> header;
   private final int[] positions;
@@ -62,14 +67,39 @@ final class FieldPositions {
                   header.size(),
                   fields.size(),
                   fields.size() > header.size()
-                      ? "A name that holds the separator must be in double quotes"
+                      ? "A name that holds the separator must be in double quotes, and joined files need a line end between them"
                       : "The row begins with " + FieldParsers.shown(fields.get(0))));
     }
     long timeMs = FieldParsers.timeMs(fields.get(positions[0]));
     String source = Names.check("source", name(fields, 1));
-    long latencyUs = FieldParsers.number("latency_us", fields.get(positions[4]));
+    long latencyUs = FieldParsers.number("latency_us", latency(fields));
     return new Row(
         source, new Event(timeMs, name(fields, 2), name(fields, 3), latencyUs, failed(fields)));
+  }
+
+  /** Without a header, the thousands of 1,234,567 could pass for the columns that a replay adds. */
+  private String latency(List<String> fields) {
+    int end = fields.size() - (endsInFailed(fields) ? 1 : 0);
+    if (this == WITHOUT_HEADER && end > COLUMNS.size()) {
+      String joined = String.join(",", fields.subList(positions[4], end));
+      if (THOUSANDS.matcher(joined).matches()) {
+        return joined;
+      }
+    }
+    return fields.get(positions[4]);
+  }
+
+  /** A column that seems to tell of failures, if there is none that is read as such. */
+  @Nullable String ignoredFailures() {
+    return header.stream()
+        .filter(name -> failedPosition < 0 && keyOf(name).matches(".*(fail|error).*"))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether every field of the event comes after this position. */
+  boolean precedesEvent(int position) {
+    return IntStream.rangeClosed(0, position).allMatch(this::isIgnored);
   }
 
   private boolean failed(List<String> fields) {
@@ -113,15 +143,23 @@ final class FieldPositions {
     }
     int width = filledWidth(fields);
     return (width == filledWidth(header) && !isIgnored(width - 1))
-        || (this == WITHOUT_HEADER && fields.size() == EventCsv.REPLAY_COLUMNS.size() - 1)
-        || endsInFailed(fields);
+        || (this == WITHOUT_HEADER && hasKnownEnding(fields));
+  }
+
+  /** After the latency, a replay has the shard and the window. */
+  private boolean hasKnownEnding(List<String> fields) {
+    int end = fields.size() - (endsInFailed(fields) ? 1 : 0);
+    return end == COLUMNS.size()
+        || (end == COLUMNS.size() + 2
+            && fields.subList(COLUMNS.size(), end).stream().allMatch(WHOLE.asMatchPredicate()))
+        || (end > COLUMNS.size() && !latency(fields).equals(fields.get(positions[4])));
   }
 
   /** Without a header only the two words will do: a 1 or 0 could be the rest of a number. */
   private boolean endsInFailed(List<String> fields) {
     int size = fields.size();
     return this == WITHOUT_HEADER
-        && (size == EventCsv.COLUMNS_WITH_FAILED.size() || size == EventCsv.REPLAY_COLUMNS.size())
+        && size > COLUMNS.size()
         && List.of("true", "false").contains(fields.get(size - 1).strip().toLowerCase(Locale.ROOT));
   }
 

@@ -113,7 +113,7 @@ final class PlainRows {
     return switch (column) {
       case 0 -> {
         row.timeMs = number(from, to);
-        yield row.timeMs >= 0 && !EventCsv.looksLikeSeconds(row.timeMs);
+        yield row.timeMs >= 0 && !FieldParsers.looksLikeDate(row.timeMs);
       }
       case 1 -> takeName(from, to, row.source);
       case 2 -> takeName(from, to, row.merchant);

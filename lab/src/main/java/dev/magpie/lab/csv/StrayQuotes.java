@@ -25,6 +25,10 @@ final class StrayQuotes {
         Stream.of(fields.get(at).split("[\r\n]+", -1)).map(dialect::firstFieldsOf).toList();
     List<String> first = joined(fields.subList(0, at), lines.get(0));
     List<String> last = joined(lines.get(lines.size() - 1), fields.subList(at + 1, fields.size()));
+    if (columns.precedesEvent(at)) {
+      // Its last line, with the fields after it, is the record's own event.
+      return columns.isEvent(first) || lines.stream().skip(1).anyMatch(columns::isEvent);
+    }
     // A name may hold any text, so it is suspect only if its own line is whole without the quote.
     return (columns.isIgnored(at) || columns.isEvent(first))
         && (columns.isEvent(last) || lines.stream().skip(1).anyMatch(columns::isEvent));

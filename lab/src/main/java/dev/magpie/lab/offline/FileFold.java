@@ -3,6 +3,7 @@ package dev.magpie.lab.offline;
 import dev.magpie.lab.csv.EventCsv;
 import dev.magpie.lab.csv.FileProgress;
 import dev.magpie.lab.csv.RowBytes;
+import dev.magpie.lab.csv.WindowSorter;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
@@ -27,9 +28,6 @@ public final class FileFold {
   public interface Sink {
     void accept(WindowResult result) throws IOException;
   }
-
-  /** Buffers double as they grow, so the sorter may hold twice this. */
-  private static final long SORT_BYTES = 32 << 20;
 
   /** A longer gap, over a day at the default window, more likely comes from a wrong time. */
   private static final long SUSPICIOUS_GAP_WINDOWS = 10_000;
@@ -66,7 +64,7 @@ public final class FileFold {
   }
 
   private void run(InputStream csv) throws IOException {
-    try (WindowSorter sorter = new WindowSorter(SORT_BYTES);
+    try (WindowSorter sorter = new WindowSorter();
         EventCsv.Reader rows = new EventCsv.Reader(csv, notes)) {
       rows.readAll(
           row -> {

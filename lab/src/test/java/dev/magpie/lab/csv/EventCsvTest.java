@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventCsvTest {
   private final List<String> warnings = new ArrayList<>();
@@ -155,6 +154,12 @@ class EventCsvTest {
         "merchant,time_ms,source,region,latency_us/\"a,1,s,r,7/b\",2,s,r,7 | line 2: a quote is not closed",
         "HEADER,Region/1,s,m,r,7,q | line 1: the header has the column region twice",
         "time_ms,source,region,latency_us,merchant,note/1,s,r,7,Acme, Inc, | line 2: expected 6 fields, found 7",
+        "1,s,m,r,1,234,567 | line 1: latency_us must be a whole number within range, not '1,234,567'",
+        "1,s,m,r,7,true/2,s,m,r,1,234,true | line 2: latency_us must be a whole number within range, not '1,234'",
+        "1,s,m,r,12,345,678,false | line 1: latency_us must be",
+        "1,s,m,r,7,GET,true | line 1: expected 5 fields, found 7",
+        "HEADER/202701080930,s,m,r,7 | line 2: time_ms '202701080930' looks like a date",
+        "HEADER/20270108093000123,s,m,r,7 | line 2: time_ms '20270108093000123' looks like a date",
         "1;s;m;r/2;s;m;r;7 | line 1: expected 5 fields, found 4",
         "HEADER/1,s,m,r,7/Total,,,,7 | line 3: time_ms must be"
       })
@@ -183,9 +188,6 @@ class EventCsvTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The row's own event is taken for one that the quotes swallow",
-      withExceptions = IllegalArgumentException.class)
   void anIgnoredFirstColumnMayHoldALineBreak() throws IOException {
     String text = "message,time_ms,source,merchant,region,latency_us\n\"a\nb\",-5,s,m,r,7\n";
     assertThat(read(text.getBytes(UTF_8)))
@@ -193,20 +195,58 @@ class EventCsvTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its groups of digits pass for the further columns of a replay",
-      withExceptions = AssertionError.class)
   void aLatencyWithBareCommasIsNotCutInSilence() throws IOException {
     assertNotMisreadInSilence(
         "1799000000000,s,m,r,1,234,567", new Event(1_799_000_000_000L, "m", "r", 1_234_567));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Any such number passes for milliseconds",
-      withExceptions = AssertionError.class)
   void aDateOfDigitsIsNotTakenForMillisecondsInSilence() throws IOException {
     assertNotMisreadInSilence("20270108093000,s,m,r,7", new Event(1_799_400_600_000L, "m", "r", 7));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "46395,s,m,r,7/ | line 1: time_ms 46395 is read as milliseconds, which gives 1970-01-01",
+        "HEADER/20270108,s,m,r,7/NOW,s,m,r,7/ | line 2: time_ms 20270108 is read as milliseconds",
+        "HEADER/NOW,s,m,r,7/1799000000,s,m,r,7/NOW,s,m,r,7/ | line 3: time_ms 1799000000 looks like seconds",
+        "HEADER,is_failed/NOW,s,m,r,7,1/ | line 1: the column 'is_failed' is ignored",
+        "HEADER/NOW,s,m,r,8265/NOW,s,m,r,82 | line 3: the file ends without a line end"
+      })
+  void whatMayMeanSomethingElseGetsAWarning(String lines, String warning) throws IOException {
+    byte[] file =
+        lines
+            .replace("HEADER", String.join(",", EventCsv.COLUMNS))
+            .replace("NOW", "1799000000000")
+            .replace('/', '\n')
+            .getBytes(UTF_8);
+    read(file);
+    try (var reader = new EventCsv.Reader(new ByteArrayInputStream(file), warnings::add)) {
+      reader.readAll(row -> {});
+    }
+
+    assertThat(warnings).hasSize(2).allMatch(given -> given.startsWith(warning));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2016-12-31T23:59:60Z", "2016-12-31T23:59:59.9990000001Z"})
+  void readsALeapSecondAndManyDecimals(String time) throws IOException {
+    assertThat(read((time + ",s,m,r,7").getBytes(UTF_8)))
+        .containsExactly(new Row("s", new Event(1_483_228_799_999L, "m", "r", 7)));
+  }
+
+  /** As R and pandas write them, and as files without headers are joined. */
+  @Test
+  void readsExactNumbersInOtherSpellings() throws IOException {
+    String text =
+        "1799000000123,s,m,r,100000,true\n\uFEFF1799000000123.000,s,m,r,1e+05,true\n"
+            + "time_ms,source,merchant,region,latency_us,failed\n1799000000123,s,m,r,1e5,1.0\n";
+    assertThat(read(text.getBytes(UTF_8)))
+        .hasSize(3)
+        .containsOnly(new Row("s", new Event(1_799_000_000_123L, "m", "r", 100_000, true)));
+    assertThat(warnings).isEmpty();
   }
 
   private void assertNotMisreadInSilence(String line, Event meant) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.protocol.Event;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,24 @@ class EventFileTest {
     }
     assertThat(seen.stream().sorted().toList())
         .isEqualTo(LongStream.range(0, 5000).boxed().toList());
+  }
+
+  /** Sending begins then, and any reading that is left would make the first events late. */
+  @Test
+  void aFileThatIsNewestFirstIsInOrderOnceItIsSurveyed(@TempDir Path dir) throws IOException {
+    Path csv =
+        Files.write(
+            dir.resolve("events.csv"),
+            IntStream.range(0, 50_000).mapToObj(i -> 49_999 - i + ",s,m,r,7,true").toList());
+    try (EventFile file = EventFile.survey(csv, Part.WHOLE, warning -> {})) {
+      Files.write(csv, new byte[0]);
+
+      assertThat(Stream.generate(file::next).takeWhile(Objects::nonNull).toList())
+          .isEqualTo(
+              IntStream.range(0, 50_000)
+                  .mapToObj(ms -> new Row("s", new Event(ms, "m", "r", 7, true)))
+                  .toList());
+    }
   }
 
   @Test

@@ -1,4 +1,4 @@
-package dev.magpie.lab.offline;
+package dev.magpie.lab.csv;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -11,11 +11,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,18 @@ import org.jspecify.annotations.Nullable;
  * Sorts records by window in bounded memory, keeping their order within a window. When memory is
  * full, it goes to a temporary file as one sorted run; draining merges the runs.
  */
-final class WindowSorter implements Closeable {
+public final class WindowSorter implements Closeable {
   /** Gets whole records of one window. Windows never fall, and one may come several times. */
-  interface Chunks {
+  public interface Chunks {
     void accept(long window, byte[] records) throws IOException;
   }
+
+  /** What {@link Chunks} gets in one call. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Chunk(long window, byte[] records) {}
+
+  /** Buffers double as they grow, so the sorter may hold twice this. */
+  private static final long SORT_BYTES = 32 << 20;
 
   /** What an open window costs beside its records, so that tiny windows count as well. */
   private static final int BYTES_PER_WINDOW = 200;
@@ -40,7 +48,7 @@ final class WindowSorter implements Closeable {
 
   /** One window's records in memory. */
   private static final class Pages {
-    final List<byte[]> full = new ArrayList<>();
+    final Queue<byte[]> full = new ArrayDeque<>();
     final WireWriter last = new WireWriter();
 
     void turn() {
@@ -48,7 +56,7 @@ final class WindowSorter implements Closeable {
       last.clear();
     }
 
-    List<byte[]> all() {
+    Queue<byte[]> all() {
       if (last.size() > 0) {
         turn();
       }
@@ -60,18 +68,22 @@ final class WindowSorter implements Closeable {
   private record Cursor(long window, long position, int length, long runEnd) {}
 
   private final long memoryBytes;
-  private final Map<Long, Pages> windows = new TreeMap<>();
+  private final NavigableMap<Long, Pages> windows = new TreeMap<>();
   private final PriorityQueue<Cursor> runs =
       new PriorityQueue<>(
           Comparator.comparingLong(Cursor::window).thenComparingLong(Cursor::position));
   private long heldBytes;
   private @Nullable FileChannel file;
 
+  public WindowSorter() {
+    this(SORT_BYTES);
+  }
+
   WindowSorter(long memoryBytes) {
     this.memoryBytes = memoryBytes;
   }
 
-  void add(long window, Consumer<WireWriter> record) throws IOException {
+  public void add(long window, Consumer<WireWriter> record) throws IOException {
     Pages pages = windows.computeIfAbsent(window, unused -> new Pages());
     WireWriter out = pages.last;
     int before = out.size();
@@ -85,21 +97,34 @@ final class WindowSorter implements Closeable {
     }
   }
 
-  void drain(Chunks chunks) throws IOException {
+  public void drain(Chunks chunks) throws IOException {
+    for (Chunk chunk = next(); chunk != null; chunk = next()) {
+      chunks.accept(chunk.window, chunk.records);
+    }
+  }
+
+  /** Null at the end. Nothing may be added after the first call. */
+  public @Nullable Chunk next() throws IOException {
     if (file == null) {
-      for (Map.Entry<Long, Pages> window : windows.entrySet()) {
-        for (byte[] page : window.getValue().all()) {
-          chunks.accept(window.getKey(), page);
-        }
+      Map.Entry<Long, Pages> first = windows.firstEntry();
+      if (first == null) {
+        return null;
       }
-      return;
+      byte[] page = first.getValue().all().remove();
+      if (first.getValue().all().isEmpty()) {
+        windows.pollFirstEntry();
+      }
+      return new Chunk(first.getKey(), page);
     }
-    spill();
-    while (!runs.isEmpty()) {
-      Cursor next = runs.remove();
-      chunks.accept(next.window, read(next.position, next.length).array());
-      enqueue(next.position + next.length, next.runEnd);
+    if (!windows.isEmpty()) {
+      spill();
     }
+    Cursor next = runs.poll();
+    if (next == null) {
+      return null;
+    }
+    enqueue(next.position + next.length, next.runEnd);
+    return new Chunk(next.window, read(next.position, next.length).array());
   }
 
   @Override
@@ -147,7 +172,7 @@ final class WindowSorter implements Closeable {
   private FileChannel file() throws IOException {
     if (file == null) {
       file =
-          FileChannel.open(Files.createTempFile("magpie-fold", ""), READ, WRITE, DELETE_ON_CLOSE);
+          FileChannel.open(Files.createTempFile("magpie-sort", ""), READ, WRITE, DELETE_ON_CLOSE);
     }
     return file;
   }

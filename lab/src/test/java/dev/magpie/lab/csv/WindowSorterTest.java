@@ -1,4 +1,4 @@
-package dev.magpie.lab.offline;
+package dev.magpie.lab.csv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

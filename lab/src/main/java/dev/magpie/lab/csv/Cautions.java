@@ -1,0 +1,75 @@
+package dev.magpie.lab.csv;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.function.Consumer;
+
+/** Tells, once each, of what a file says clearly but may not mean. */
+final class Cautions {
+  private final Consumer<String> warnings;
+  private boolean toldOfTime;
+  private boolean toldOfColumn;
+  private int lastByte;
+
+  Cautions(Consumer<String> warnings) {
+    this.warnings = warnings;
+  }
+
+  /** The file, which must be read through this for {@link #checkEnd}. */
+  InputStream watch(InputStream file) {
+    return new FilterInputStream(file) {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        int read = super.read(bytes, offset, length);
+        lastByte = read > 0 ? bytes[offset + read - 1] : lastByte;
+        return read;
+      }
+    };
+  }
+
+  /** From 2001 to 2286, a time has 13 digits. In seconds it has 10, and in microseconds 16. */
+  void checkTime(long timeMs, long line) {
+    // Zero is the same in every unit.
+    if (toldOfTime
+        || timeMs == 0
+        || (timeMs >= 1_000_000_000_000L && timeMs < 10_000_000_000_000L)) {
+      return;
+    }
+    toldOfTime = true;
+    String guess = "";
+    if (timeMs >= 1_000_000_000L && timeMs < 10_000_000_000L) {
+      guess = " looks like seconds. It";
+    } else if (timeMs >= 1_000_000_000_000_000L) {
+      guess = " looks like microseconds. It";
+    }
+    warn(
+        line,
+        "time_ms %d%s is read as milliseconds, which gives %s"
+            .formatted(timeMs, guess, Instant.ofEpochMilli(timeMs)));
+  }
+
+  void checkHeader(FieldPositions columns, long line) {
+    String column = columns.ignoredFailures();
+    if (column != null && !toldOfColumn) {
+      toldOfColumn = true;
+      warn(
+          line,
+          "the column %s is ignored. Only one named failed marks requests that failed"
+              .formatted(FieldParsers.shown(column)));
+    }
+  }
+
+  /** A file that was cut within its last number reads as a whole one. */
+  void checkEnd(long lastLine) {
+    if (lastByte >= '0' && lastByte <= '9' && lastLine > 1) {
+      warn(lastLine, "the file ends without a line end. If it was cut, so may its last number be");
+    }
+    lastByte = 0;
+  }
+
+  private void warn(long line, String text) {
+    warnings.accept("line " + line + ": " + text);
+  }
+}
