@@ -73,6 +73,38 @@ class DashboardIT {
   }
 
   @Test
+  void aFindingHasTheFiguresOfTheWindowsThatAreShown() throws Exception {
+    try (Rig rig = new Rig(1, 16);
+        Browser page = new Browser(rig.node(1).url())) {
+      rig.cluster.start();
+      rig.awaitWhole();
+      long from = rig.now();
+      long to = from;
+      for (int batch = 0; batch < 3; batch++) {
+        long timeMs = System.currentTimeMillis();
+        List<Event> events =
+            new ArrayList<>(Collections.nCopies(3000, new Event(timeMs, "m", "r", 9)));
+        events.addAll(Collections.nCopies(100 + batch, new Event(timeMs, "broken", "r", 9, true)));
+        to = save(rig, batch, events);
+      }
+      assertThat(rig.sameOnEveryNode(to).suspects().get(0).lower()).isEqualTo(102);
+
+      page.open("at=" + to);
+      page.await("#incidents", "broken", "102 failed of at most 102 in this window");
+      page.follow("from=" + from + "&to=" + to);
+      page.await("#incidents", "303 of 9,303 requests");
+      // On a slow machine the batches lie so far apart that they are several findings.
+      eventually(
+          () ->
+              assertThat(
+                      page.texts("#incidents .evidence").stream()
+                          .mapToLong(text -> Long.parseLong(text.replaceAll("(?s) .*", "")))
+                          .sum())
+                  .isEqualTo(303));
+    }
+  }
+
+  @Test
   void clocksThatDisagreeWithTheClustersTimeAreShownUntilTheyAreMended() throws Exception {
     try (Rig rig = new Rig(3, 16);
         Browser page = new Browser(rig.node(1).url())) {
@@ -290,12 +322,13 @@ class DashboardIT {
         return import(new URL("live.js", app)).then(({ live, nowMs }) => {
           const realFetch = fetch;
           const isLate = () => nowMs() - (live.latest + 2) * 1000 > 300 + 1000;
+          const isOfDelayed = (url) => live.delaysMs.has(Number(url.split("v1/windows/")[1]));
           let mayMove = isLate();
           window.needless = [];
           window.fetch = (url, options) => {
             if (isLate() && url.endsWith(`v1/windows/${live.latest + 1}`)) mayMove = true;
             else if (mayMove && url.includes("v1/stream?")) mayMove = false;
-            else if (!url.endsWith("v1/status")) needless.push(url);
+            else if (!url.endsWith("v1/status") && !isOfDelayed(url)) needless.push(url);
             return realFetch(url, options);
           };
         });

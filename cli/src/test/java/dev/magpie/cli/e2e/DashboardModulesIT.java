@@ -14,7 +14,6 @@ import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The dashboard's modules in Chromium, with no cluster. scripted-cluster.js makes up the answers
@@ -81,9 +80,6 @@ class DashboardModulesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An episode keeps only its last window's figures",
-      withExceptions = AssertionError.class)
   void aFindingInARangeHasTheFiguresOfAllItsWindows() throws Exception {
     onAPage(
         page -> {
@@ -94,26 +90,96 @@ class DashboardModulesIT {
               return test.start();
               """);
           page.follow("from=999&to=1000");
-          page.awaitWindow(-1);
-          assertThat(page.text("#incidents")).contains("399 failed");
+          page.await("#incidents", "399 failed of at most 399");
+          page.follow("");
+          page.await("#incidents", "44 failed of at most 44", "in this window");
+          page.run("test.cluster.publish(1001)");
+          page.await("#incidents", "399 failed of at most 399");
+          page.run("test.cluster.oddResults[1002] = test.cluster.oddResults[1000]");
+          page.run("test.cluster.publish(1002, 1003)");
+          page.await("#incidents", "443 failed of at most 443 in the 3 windows that name it");
         });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The page takes a range's findings for known once it has stopped loading",
-      withExceptions = AssertionError.class)
+  void aChangeThatAResultOnlyRepeatsHasTheTimeOfItsFigures() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const changes = [{ kind: "region_slow", name: "eu", since: 400, usual: 100_000, now: 545_900 }];
+              const repeated = { changes, suspects: [], cut_short: true, sources: { behind_names: [] } };
+              test.cluster.oddResults = { 500: repeated, 998: { changes, suspects: [] }, 999: repeated, 1000: repeated };
+              return test.start();
+              """);
+          page.await("#incidents", ":38: p99 at least 545 ms");
+          assertThat(page.texts("#region-charts .chip")).isEmpty();
+          page.follow("at=500");
+          page.await("#incidents", "In an earlier window: p99");
+        });
+  }
+
+  /** It skips one window, as small suspects do. */
+  @Test
+  void aSuspectThatMayBeOlderThanTheChartsSaysSo() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const suspect = { source: "api-7", kind: "failed", lower: 44, upper: 44, events_upper: 44, at_least_times: 21 };
+              for (let window = 1; window <= 1000; window++) {
+                test.cluster.oddResults[window] = { changes: [], suspects: window >= 690 && window !== 701 ? [suspect] : [] };
+              }
+              return test.start();
+              """);
+          page.await("#incidents", ":42 or before");
+          page.follow("at=900");
+          page.await("#incidents", ":30");
+          eventually(() -> assertThat(page.text("#incidents")).doesNotContain("or before"));
+          page.follow("from=600&to=650");
+          page.await("#incidents", "No change or suspect found");
+        });
+  }
+
+  @Test
+  void theNodesAreNotCalledReadyOnceNoneAnswers() throws Exception {
+    onAPage(
+        page -> {
+          page.run("location.hash = 'view=nodes'; return test.start()");
+          page.await("#nodes", "none down");
+          page.await("#connection", "Live");
+          page.run("window.fetch = () => new Promise(() => {}); test.cluster.endStream()");
+          page.await("#outage", "Connection lost");
+          assertThat(page.text("#nodes")).contains("not known").doesNotContain("none down");
+        });
+  }
+
+  @Test
+  void aWindowThatAnotherNodeHadInTimeLosesItsMark() throws Exception {
+    onAPage(
+        page -> {
+          page.run("test.cluster.nowMs = 110_000; test.stayConnected()");
+          await(page, "test.overdueMs()", "8000");
+          // Its node catches up before the page has moved. The other had 102 in time, but not 101.
+          page.run(
+              """
+              test.cluster.publish(101, 102, 109);
+              Object.assign(test.cluster, { otherNodeIsAhead: true, arrivedThereMs: 106_000 });
+              """);
+          await(page, "[test.live.latest, ...test.live.delaysMs.keys()]", "[109,101]");
+        });
+  }
+
+  @Test
   void aRangeWhoseFindingsWereNotReadDeniesNone() throws Exception {
     onAPage(
         page -> {
           page.run("return test.start()");
           page.follow("from=995&to=1000");
           page.awaitWindow(-1);
-          // The time is for the page to finish loading.
-          for (int look = 0; look < 300; look++) {
-            assertThat(page.text("#incidents")).doesNotContain("No change");
-            Thread.sleep(100);
-          }
+          page.await("#moment", "6 windows", "Complete");
+          page.await("#timeline-note", "Click for a window");
+          assertThat(page.text("#incidents")).contains("not known").doesNotContain("No change");
         });
   }
 
@@ -274,8 +340,11 @@ class DashboardModulesIT {
           eventually(() -> assertThat(page.texts("#ranking tbody a")).containsExactly("cafe"));
           page.follow("q=shop_1");
           page.await("#ranking tbody", "shop_12", "Look up this exact name");
+          assertThat(page.text("#ranking")).doesNotContain("is not in the top 100");
           page.click("#ranking td.empty a");
           page.await("#detail-heading", "shop_1", "20 to 22 requests");
+          page.follow("merchant=CAFE");
+          page.await("#detail-heading", "“cafe” is another merchant");
 
           page.await("#silent-regions", "sa");
           page.await("#region-charts article:last-child", "sa", "0 requests");

@@ -109,7 +109,7 @@ public final class ResultFeed {
   private final AtomicLong latest;
   private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
   // When each of the last runs of results became known here, by its first window.
-  private final NavigableMap<Long, Long> arrivalsMs = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, OptionalLong> arrivalsMs = new ConcurrentSkipListMap<>();
   // Readers share the connections to storage with appends, and must leave them room.
   private final Throttle reads;
   // These may keep their turns for seconds and then fail, so they wait in a line of their own.
@@ -381,7 +381,11 @@ public final class ResultFeed {
     if (before < window) {
       if (learnedMs != Long.MIN_VALUE) {
         freshnessMs = OptionalLong.of(context.timeMs() - context.layout().endOf(window));
-        arrivalsMs.put(before + 1, context.timeMs());
+        arrivalsMs.put(
+            before + 1,
+            context.clock().mayBeBehind()
+                ? OptionalLong.empty()
+                : OptionalLong.of(context.timeMs()));
         if (arrivalsMs.size() > ARRIVALS_KEPT) {
           arrivalsMs.pollFirstEntry();
         }
@@ -394,12 +398,12 @@ public final class ResultFeed {
   }
 
   /**
-   * When a published window became known here, unless that was long ago or before this node
-   * started.
+   * When a published window became known here, unless that was long ago, before this node started,
+   * or while its time may have been behind.
    */
   public OptionalLong arrivalMs(long window) {
-    Map.Entry<Long, Long> run = arrivalsMs.floorEntry(window);
-    return run == null ? OptionalLong.empty() : OptionalLong.of(run.getValue());
+    Map.Entry<Long, OptionalLong> run = arrivalsMs.floorEntry(window);
+    return run == null ? OptionalLong.empty() : run.getValue();
   }
 
   /** Whether the newest result at hand had a source that was done before its window closed. */

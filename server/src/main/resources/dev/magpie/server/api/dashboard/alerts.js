@@ -1,5 +1,6 @@
 // Whatever makes the page's figures less than whole and current is said in words, above them.
 
+import { workingLink } from "./api.js";
 import { byId, h, show, svg, visible } from "./dom.js";
 import { clock, counted, duration, lacksOf, listed, percent, period, runs, whole } from "./format.js";
 import { lost } from "./history.js";
@@ -216,6 +217,11 @@ function earlierTrouble({ charts, answer, isLive, range }, mark, what) {
   );
 }
 
+/** A page cannot put another node into the address bar without leaving itself. */
+const movedAway = () =>
+  new URL(workingLink()).origin !== location.origin &&
+  h("p.notice", `This page has moved to ${live.node}, but its address has not. `, h("a", { href: workingLink() }, "Open it there"));
+
 /**
  * The header is always in sight, so it repeats the worst that the alerts say.
  * @param {Scene} scene
@@ -278,5 +284,6 @@ export function drawAlerts(scene) {
       alert("idle", "Waiting for the first result", reasons(status)),
     scene.charts && earlierTrouble(scene, "partial", "with shards missing"),
     scene.charts && earlierTrouble(scene, "cut-short", "cut short"),
+    !live.lost && movedAway(),
   );
 }

@@ -101,7 +101,7 @@ export async function request(path, newSignal = () => AbortSignal.timeout(TIMEOU
 
 export function reasonOf(error) {
   if (!(error instanceof Refusal)) return "the node does not answer";
-  const [, longest] = /must end a range of .*: (.+)$/.exec(error.message) ?? [];
+  const [, longest] = /must end a range of .*?: ([^.]+)/.exec(error.message) ?? [];
   if (longest) return `a range can cover at most ${longest}`;
   return error.message.endsWith("the cluster that the request names")
     ? "the node has not joined the cluster that this page shows (reload if that was replaced)"
@@ -142,6 +142,12 @@ export class Remote {
   /** The next get asks again. */
   expire() {
     this.#staleAt = 0;
+  }
+
+  /** The same, and until the answer has come, it has none. */
+  forget() {
+    this.#held = {};
+    this.expire();
   }
 
   /** The last answer, whichever question it was for. */

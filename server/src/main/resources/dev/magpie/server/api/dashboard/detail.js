@@ -72,6 +72,15 @@ function totalOf(answer, name) {
 }
 
 /**
+ * The search ignores capitals, but a merchant's name does not.
+ * @type {(answer: Answer, name: string) => string | undefined}
+ */
+function namesakeOf({ top_merchants }, name) {
+  const other = top_merchants.find(({ merchant }) => merchant !== name && merchant.toLowerCase() === name.toLowerCase());
+  return other && ` · “${visible(other.merchant)}” is another merchant.`;
+}
+
+/**
  * @param {Answer[]} points
  * @param {string} band
  */
@@ -117,7 +126,7 @@ function merchantPanel(name) {
     drawBreakdown(scene);
     const { points, error } = countsOf(name, scene);
     requests.draw(scene, error ? `From the top 100 alone: ${error}.` : truthIn(points, "the band"), points);
-    return scene.answer && totalOf(scene.answer, name);
+    return scene.answer && [totalOf(scene.answer, name), namesakeOf(scene.answer, name)];
   };
   return { charts: [requests.chart], draw };
 }
@@ -176,7 +185,8 @@ function regionPanel(name) {
   ].map(([label, colour, field]) =>
     rateFigure(label, colour, name, (point) => {
       const count = point[field] === undefined ? undefined : (regionIn(point, name)?.[field] ?? 0);
-      return count === undefined ? undefined : { count };
+      const doubtful = regionIn(point, name)?.doubtful_events ?? 0;
+      return count === undefined ? undefined : { count, lower: Math.max(0, count - doubtful) };
     }),
   );
   const draw = (scene) => {
@@ -194,7 +204,8 @@ function regionPanel(name) {
     });
     if (!scene.answer) return "";
     const requests = `${isWhole(scene.answer) ? "" : "At least "}${counted(region?.events ?? 0, "request")}`;
-    return `${requests}. ${truthIn([...scene.charts.points, scene.answer], "each band")}`;
+    const repeats = region?.doubtful_events ? `, of which ${whole(region.doubtful_events)} may be repeats` : "";
+    return `${requests}${repeats}. ${truthIn([...scene.charts.points, scene.answer], "each band")}`;
   };
   return { charts: [...figures, ...counts].map(({ chart }) => chart), draw };
 }

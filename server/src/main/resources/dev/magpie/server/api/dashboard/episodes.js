@@ -1,6 +1,6 @@
 // Follows each change and each suspect from the result that first states it to the last.
 
-import { isWhole } from "./format.js";
+import { isJudged, isWhole } from "./format.js";
 
 /** A small suspect is not proven in every window, so it has ended only after so many whole ones without it. */
 const QUIET_WINDOWS = 3;
@@ -24,6 +24,60 @@ export function resultsIn({ charts, answer }) {
 }
 
 /**
+ * Whether a result that leaves this suspect out shows anything by that.
+ * @type {(result: Answer, suspect: Suspect) => boolean}
+ */
+const clears = (result, { kind, source }) =>
+  isWhole(result) &&
+  result.suspects?.filter((other) => other.kind === kind && (other.source == null) === (source == null)).length < MOST_LISTED;
+
+/**
+ * Whether the results before this one show that an earlier episode of the suspect had ended.
+ * @type {(results: Answer[], at: number, suspect: Suspect) => boolean}
+ */
+function isNew(results, at, suspect) {
+  let quiet = 0;
+  for (let i = at - 1; quiet < QUIET_WINDOWS && results[i]?.window === results[i + 1].window - 1; i--) {
+    if (clears(results[i], suspect)) quiet++;
+  }
+  return quiet === QUIET_WINDOWS;
+}
+
+/** @type {(before: Episode | undefined, suspect: Suspect, results: Answer[], at: number) => Episode} */
+function withSuspect(before, suspect, results, at) {
+  const { window } = results[at];
+  const sum = (field) => suspect[field] + (before?.total[field] ?? 0);
+  return {
+    kind: suspect.kind,
+    subject: subjectOfSuspect(suspect),
+    from: before?.from ?? window,
+    to: window,
+    mayBeOlder: before?.mayBeOlder ?? !isNew(results, at, suspect),
+    quiet: 0,
+    suspect,
+    total: {
+      kind: suspect.kind,
+      lower: sum("lower"),
+      upper: sum("upper"),
+      events_upper: sum("events_upper"),
+      at_least_times: Math.min(suspect.at_least_times, before?.total.at_least_times ?? Infinity),
+    },
+    windows: (before?.windows ?? 0) + 1,
+    lacksRequests: before?.lacksRequests || !isWhole(results[at]),
+  };
+}
+
+/** @type {(before: Episode | undefined, change: Change, result: Answer) => Episode} */
+const withChange = (before, change, result) => ({
+  kind: change.kind,
+  subject: subjectOfChange(change),
+  from: change.since,
+  to: isJudged(result) ? result.window : before?.change.now === change.now ? before.to : null,
+  quiet: 0,
+  change,
+});
+
+/**
  * @param {Answer[]} results oldest first
  * @returns {{open: Episode[], ended: Episode[]}} the second in the order of their ends
  */
@@ -32,25 +86,23 @@ export function episodesIn(results) {
   let open = new Map();
   /** @type {Episode[]} */
   const ended = [];
-  for (const result of results) {
-    const stated = [
-      ...(result.changes ?? []).map((change) => ({ change, kind: change.kind, subject: subjectOfChange(change), since: change.since })),
-      ...(result.suspects ?? []).map((suspect) => ({ suspect, kind: suspect.kind, subject: subjectOfSuspect(suspect), since: null })),
-    ];
+  results.forEach((result, at) => {
     const before = open;
     open = new Map();
-    for (const { since, ...finding } of stated) {
-      const key = `${finding.kind} ${finding.subject.type} ${finding.subject.name}`;
-      const from = since ?? before.get(key)?.from ?? result.window;
-      open.set(key, { ...finding, from, to: result.window, quiet: 0 });
+    for (const change of result.changes ?? []) {
+      const key = JSON.stringify([change.kind, change.name, change.since]);
+      open.set(key, withChange(before.get(key), change, result));
+    }
+    for (const suspect of result.suspects ?? []) {
+      const key = JSON.stringify([suspect.kind, subjectOfSuspect(suspect)]);
+      open.set(key, withSuspect(before.get(key), suspect, results, at));
     }
     for (const [key, episode] of before) {
       if (open.has(key)) continue;
-      const alike = stated.filter(({ kind, subject }) => kind === episode.kind && subject.type === episode.subject.type);
-      if (isWhole(result) && alike.length < MOST_LISTED) episode.quiet++;
+      if (episode.suspect && clears(result, episode.suspect)) episode.quiet++;
       if (episode.change || episode.quiet >= QUIET_WINDOWS) ended.push(episode);
       else open.set(key, episode);
     }
-  }
+  });
   return { open: [...open.values()], ended };
 }

@@ -3,6 +3,10 @@ const dates = (options) => new Intl.DateTimeFormat("en-GB", options);
 
 export const whole = numbers({ maximumFractionDigits: 0 });
 export const compact = numbers({ notation: "compact", maximumSignificantDigits: 3 });
+/** A bound is rounded away from the truth, so that it is still one. */
+export const compactDown = numbers({ notation: "compact", maximumSignificantDigits: 3, roundingMode: "floor" });
+export const compactUp = numbers({ notation: "compact", maximumSignificantDigits: 3, roundingMode: "ceil" });
+const roundedDown = numbers({ maximumSignificantDigits: 3, roundingMode: "floor" });
 export const percent = numbers({ style: "percent", maximumSignificantDigits: 2 });
 export const share = numbers({ style: "percent", minimumFractionDigits: 2 });
 export const tenths = numbers({ style: "percent", minimumFractionDigits: 1 });
@@ -17,6 +21,7 @@ function inUnits(us, digits) {
 }
 
 export const latency = (us) => inUnits(us, rounded);
+export const latencyDown = (us) => inUnits(us, roundedDown);
 
 /** For the ends of an interval, which would no longer be bounds if they were rounded. */
 export const exactLatency = (us) => inUnits(us, unrounded);
@@ -40,6 +45,18 @@ export function lacksOf({ status, cut_short, sampled_events }) {
  * @param {Answer} answer
  */
 export const isWhole = (answer) => lacksOf(answer).length === 0;
+
+/**
+ * Any other result only repeats the changes of the one before.
+ * @param {Answer} result
+ */
+export const isJudged = ({ status, cut_short }) => status !== "partial" && !cut_short;
+
+/**
+ * So many of an answer's requests may be further spans of others.
+ * @param {Answer} answer
+ */
+export const doubtfulIn = ({ regions }) => regions.reduce((sum, region) => sum + (region.doubtful_events ?? 0), 0);
 
 /**
  * Bounds that meet say nothing of what is missing, so only a whole answer's are exact.

@@ -1,8 +1,9 @@
 // The first card of the overview: what failed, what changed, and who is to blame.
 
+import { announce } from "./api.js";
 import { byId, chip, h, nameOf, show } from "./dom.js";
 import { episodesIn, resultsIn } from "./episodes.js";
-import { clock, compact, counted, day, isWhole, latency, percent, whole } from "./format.js";
+import { clock, compact, compactDown, compactUp, counted, day, isWhole, latency, latencyDown, percent, whole } from "./format.js";
 import { CLOSED, LIVE, linkTo } from "./link.js";
 
 /** Of each kind. One cause may make ten suspects, which must not push another cause off the screen. */
@@ -22,25 +23,34 @@ const TITLES = {
 const titleOf = ({ kind, subject, change }) =>
   change ? (TITLES[kind] ?? kind) : `${kind === "slow" ? "Slow" : "Failing"} ${subject.type}`;
 
-/**
- * @param {Episode} episode
- * @param {Scene} scene
- * @returns {string}
- */
-function evidenceOf({ kind, change, suspect }, { layout }) {
-  if (suspect) {
-    const { lower, upper, events_upper, at_least_times } = suspect;
-    const count = lower === upper ? whole(lower) : `${whole(lower)} to ${whole(upper)}`;
-    return `${count} ${kind} of at most ${whole(events_upper)}: at least ${whole(at_least_times)}× the overall rate`;
-  }
-  const { now, usual } = change;
+/** @type {(suspect: Suspect, where: string) => string} */
+function figuresOfSuspect({ kind, lower, upper, events_upper, at_least_times }, where) {
+  const count = lower === upper ? whole(lower) : `${whole(lower)} to ${whole(upper)}`;
+  return `${count} ${kind} of at most ${whole(events_upper)}${where}: at least ${whole(at_least_times)}× the overall rate`;
+}
+
+/** @type {(change: Change, scene: Scene) => string} */
+function figuresOfChange({ kind, now, usual }, { layout }) {
   if (kind === "region_failing") return `${percent(now)} failed, usually ${percent(usual)}`;
-  if (kind === "region_slow") return `p99 ${latency(now)}, usually ${latency(usual)}`;
+  if (kind === "region_slow") return `p99 at least ${latencyDown(now)}, usually ${latency(usual)}`;
   if (kind === "sources_silent") return `${whole(now)} report, usually ${whole(usual)}`;
-  const rate = (count) => compact((count * 1000) / layout.window_ms);
+  const [rate, usualRate] = [now, usual].map((count) => (count * 1000) / layout.window_ms);
   // An unlisted merchant's count is known only by the bound on all such merchants.
-  const atMost = (/** @type {string} */ ofKind) => (kind === ofKind ? "at most " : "");
-  return `${atMost("merchant_vanished")}${rate(now)} requests a second, usually ${atMost("merchant_surged")}${rate(usual)}`;
+  if (kind === "merchant_surged") return `at least ${compactDown(rate)} requests a second, usually at most ${compactUp(usualRate)}`;
+  return `${kind === "merchant_vanished" ? "at most " : ""}${compactUp(rate)} requests a second, usually ${compact(usualRate)}`;
+}
+
+/**
+ * The figures of the window that is shown. If it has none, they come with the time that they are of.
+ * @type {(episode: Episode, scene: Scene) => string}
+ */
+function evidenceOf({ from, to, change, suspect, total, windows, lacksRequests }, scene) {
+  if (to === scene.answer.window) {
+    return change ? figuresOfChange(change, scene) : figuresOfSuspect(suspect, " in this window");
+  }
+  if (change) return `${to === null ? "In an earlier window" : `At ${startOf(to, scene)}`}: ${figuresOfChange(change, scene)}`;
+  const where = `${lacksRequests ? " included" : ""}${windows <= to - from ? ` in the ${whole(windows)} windows that name it` : ""}`;
+  return `${figuresOfSuspect(total, where)}${windows > 1 ? " in each window" : ""}`;
 }
 
 /** @type {(window: number, scene: Scene) => string} */
@@ -50,10 +60,11 @@ function startOf(window, { layout, answer }) {
 }
 
 /** @type {(episode: Episode, scene: Scene) => string} */
-function timeOf({ from, to, suspect }, scene) {
-  if (to !== scene.answer.window) return `${startOf(from, scene)} – ${startOf(to + 1, scene)}`;
-  const isOlder = suspect && from === resultsIn(scene)[0].window;
-  return `since ${startOf(from, scene)}${isOlder ? " or before" : ""}`;
+function timeOf({ from, to, mayBeOlder }, scene) {
+  const start = `${startOf(from, scene)}${mayBeOlder ? " or before" : ""}`;
+  if (to === null) return `began ${start}`;
+  if (to === scene.answer.window) return `since ${start}`;
+  return `${startOf(from, scene)} – ${startOf(to + 1, scene)}${mayBeOlder ? ", and perhaps before" : ""}`;
 }
 
 /** @type {(subject: Subject) => object} */
@@ -95,21 +106,31 @@ const failuresIn = ({ events, failed_events }) =>
     : `${percent(failed_events / events)} failed: ${whole(failed_events)} of ${counted(events, "request")}.`;
 
 /** @type {(scene: Scene, found: number) => string} */
-function headline({ answer, charts }, found) {
-  if (found > 0) return counted(found, "finding");
-  const isKnown = answer.window === undefined ? charts.step === 1 && !charts.loading : answer.changes;
-  return isKnown && isWhole(answer) ? "No change or suspect found" : "Changes and suspects are not known";
+function headline(scene, found) {
+  const { from, to } = scene.answer;
+  const read = resultsIn(scene).filter((result) => result.window >= from && result.changes);
+  const hasAll = read.length === to - from + 1;
+  if (found > 0) return `${hasAll ? "" : "At least "}${counted(found, "finding")}`;
+  return hasAll && read.every(isWhole) ? "No change or suspect found" : "Changes and suspects are not known";
 }
 
 /** @type {(episodes: Episode[]) => Episode[][]} */
 const byKind = (episodes) =>
   [...new Set(episodes.map(titleOf))].map((title) => episodes.filter((episode) => titleOf(episode) === title));
 
+let namesAll = false;
+byId("incidents").addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLButtonElement) {
+    namesAll = true;
+    announce();
+  }
+});
+
 /** @type {(episodes: Episode[], most: number, draw: (episode: Episode) => HTMLElement) => HTMLElement[]} */
-const firstOf = (episodes, most, draw) => [
-  ...episodes.slice(0, most).map(draw),
-  episodes.length > most && h("span", `and ${episodes.length - most} more`),
-];
+const firstOf = (episodes, most, draw) =>
+  namesAll || episodes.length <= most
+    ? episodes.map(draw)
+    : [...episodes.slice(0, most).map(draw), h("button", `and ${episodes.length - most} more`)];
 
 /** @param {Scene} scene */
 export function drawIncidents(scene) {
@@ -121,7 +142,7 @@ export function drawIncidents(scene) {
   const lastSeen = (episode) =>
     h(
       "a",
-      { href: linkTo({ ...LIVE, at: episode.to, end: range.to }), title: timeOf(episode, scene) },
+      { href: linkTo({ ...LIVE, at: episode.to ?? episode.from, end: range.to }), title: timeOf(episode, scene) },
       `${titleOf(episode)} `,
       episode.subject.type in CLOSED && nameOf(episode.subject.name),
     );

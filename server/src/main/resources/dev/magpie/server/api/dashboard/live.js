@@ -17,6 +17,9 @@ const MOST_WINDOWS_RESUMED = 30;
 /** Browsers allow six connections to a host, which forgotten tabs should not use up. */
 const HIDDEN_FOR_MS = 60_000;
 
+/** The page's own address, and three nodes. */
+const MOST_ASKED = 4;
+
 const MOVED = new Error("moved to another node");
 
 export const live = {
@@ -42,6 +45,8 @@ let reconnect = () => {};
 let firstOpenedMs = null;
 /** What ended by then is never marked: a node that the page has left may have been late alone. */
 let unjudgedUntilMs = -Infinity;
+/** The delayed windows about which the nodes have not been asked yet. */
+const unconfirmed = new Set();
 let skewMs = 0;
 let latestIsPartial = false;
 let hiddenSince = Date.now();
@@ -68,6 +73,25 @@ export const isBehind = () => live.openedMs === null || overdueMs() > 0;
 function noteDelay(window, sinceEndMs) {
   if ((window + 1) * live.settings.layout.window_ms > unjudgedUntilMs) {
     live.delaysMs.set(window, sinceEndMs);
+    unconfirmed.add(window);
+  }
+}
+
+/** Only this browser or its node may have been late. Then another node had the result in time. */
+async function keepConfirmingDelays() {
+  for (;;) {
+    await new Promise((wake) => setTimeout(wake, jittered(ELSEWHERE_MS)));
+    for (const window of [...unconfirmed].filter((one) => one <= live.latest).reverse()) {
+      if (isBehind()) break;
+      unconfirmed.delete(window);
+      const endMs = (window + 1) * live.settings.layout.window_ms;
+      const answers = await Promise.all(
+        nodes.slice(0, MOST_ASKED).map(({ url }) => lookFor(url, window, ELSEWHERE_MS)),
+      );
+      if (answers.some((found) => found?.arrivedMs >= endMs && !isDelay(found.arrivedMs - endMs))) {
+        live.delaysMs.delete(window);
+      }
+    }
   }
 }
 
@@ -201,6 +225,7 @@ async function keepLookingElsewhere() {
 export async function stayConnected() {
   document.addEventListener("visibilitychange", () => (hiddenSince = Date.now()));
   keepLookingElsewhere();
+  keepConfirmingDelays();
   for (let retryMs = 0; ;) {
     try {
       await listen();

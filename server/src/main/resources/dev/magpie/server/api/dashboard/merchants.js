@@ -1,5 +1,5 @@
 import { byId, empty, h, nameOf, row, show, table, visible } from "./dom.js";
-import { interval, isWhole, share, tenths, whole } from "./format.js";
+import { doubtfulIn, interval, isWhole, share, tenths, whole } from "./format.js";
 import { CLOSED, linkTo } from "./link.js";
 
 const COLUMNS = [
@@ -47,13 +47,14 @@ function change(now, { answer, previous }, before) {
  * The total is exact, so the listed merchants' bounds also bound the rest.
  * @param {Answer} answer
  */
-function restOf({ events, top_merchants }) {
-  const without = (field) =>
+function restOf(answer) {
+  const { events, top_merchants } = answer;
+  const without = (field, total = events) =>
     Math.max(
       0,
-      top_merchants.reduce((rest, merchant) => rest - merchant[field], events),
+      top_merchants.reduce((rest, merchant) => rest - merchant[field], total),
     );
-  return { count: without("count"), lower: without("upper"), upper: without("lower") };
+  return { count: without("count"), lower: without("upper", events - doubtfulIn(answer)), upper: without("lower") };
 }
 
 /** The interval around the count. Its two ends in full would leave no room for names. */
@@ -126,7 +127,7 @@ function ranking(scene) {
     h(
       "td.empty",
       { colspan: COLUMNS.length },
-      `“${visible(sought)}” is not in the top 100. `,
+      rows.length > 0 ? `Or do you mean a merchant named just “${visible(sought)}”? ` : `“${visible(sought)}” is not in the top 100. `,
       open(sought, "Look up this exact name"),
     ),
   );

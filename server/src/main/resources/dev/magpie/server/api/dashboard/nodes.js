@@ -1,6 +1,7 @@
 import { alert } from "./alerts.js";
 import { byId, chip, empty, h, row, show, table, tile } from "./dom.js";
 import { bytes, counted, duration, whole } from "./format.js";
+import { live } from "./live.js";
 
 const COLUMNS = [
   ["Node"],
@@ -108,7 +109,7 @@ function clusterOf(status) {
       tile(
         "Cluster",
         ready ? "Ready" : "Not ready",
-        `as ${status.node} sees it now`,
+        `as ${status.node} sees it`,
         ready ? "" : "partial",
       ),
       countTile("Nodes up", nodes, (node) => node.up, "down"),
@@ -137,10 +138,7 @@ function clusterOf(status) {
 
 /** @param {Scene} scene */
 export function drawNodes({ status: { value, error } = {} }) {
-  const status = value ?? samples.at(-1)?.status;
-  show(
-    byId("nodes"),
-    error && alert("partial", "The status is not up to date", [`The reason: ${error}.`]),
-    status ? clusterOf(status) : empty("Loading…"),
-  );
+  const reason = error ?? live.lost;
+  const otherwise = reason ? alert("partial", "The state of the nodes is not known", [`The reason: ${reason}.`]) : empty("Loading…");
+  show(byId("nodes"), value ? clusterOf(value) : otherwise);
 }

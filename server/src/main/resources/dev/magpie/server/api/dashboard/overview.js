@@ -1,7 +1,7 @@
 import { missingShardsOf, shardMap } from "./alerts.js";
 import { Chart } from "./chart.js";
 import { byId, h, show, tile } from "./dom.js";
-import { compact, counted, duration, lacksOf, percent, whole } from "./format.js";
+import { compact, counted, doubtfulIn, duration, lacksOf, percent, whole } from "./format.js";
 import { drawIncidents } from "./incidents.js";
 import { drawMerchants } from "./merchants.js";
 import { PERCENTILES, drawRegions } from "./regions.js";
@@ -49,6 +49,7 @@ function tiles({ answer, layout }) {
   const missing = missingShardsOf(answer);
   const marks = marksOf(answer);
   const [lack = ""] = lacksOf(answer);
+  const doubtful = doubtfulIn(answer);
   const small = (text) => h("small", text);
   const leftOut = answer.to - answer.from + 1 - (answer.windows ?? 1);
   const gaps = [
@@ -59,7 +60,7 @@ function tiles({ answer, layout }) {
   return [
     [
       [compact(rate), small("a second")],
-      `${whole(events)} in all${lack && ", perhaps too few"}`,
+      `${whole(events)} in all${lack && ", perhaps too few"}${doubtful ? `; ${whole(doubtful)} may be repeats` : ""}`,
       lack,
     ],
     [

@@ -1,7 +1,7 @@
 import { Remote } from "./api.js";
 import { Chart } from "./chart.js";
 import { byId, chip, h, nameOf, show, visible } from "./dom.js";
-import { compact, exactLatency, interval, isWhole, latency, listed } from "./format.js";
+import { compact, exactLatency, interval, isJudged, isWhole, latency, listed } from "./format.js";
 import { CLOSED, linkTo } from "./link.js";
 
 /** A cluster may have a thousand regions. The busiest get a chart, and a list opens the others. */
@@ -71,7 +71,7 @@ function newCard(name) {
 /** @type {(name: string, answer?: Answer) => HTMLElement | undefined} */
 function worstChange(name, answer) {
   const change = answer?.changes?.find((one) => one.name === name && one.kind.startsWith("region_"));
-  return change && chip(change.kind === "region_slow" ? "degraded" : "failing", change.kind.replace("region_", ""));
+  return change && isJudged(answer) && chip(change.kind === "region_slow" ? "degraded" : "failing", change.kind.replace("region_", ""));
 }
 
 function headingOf(name, scene) {

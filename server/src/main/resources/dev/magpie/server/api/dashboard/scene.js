@@ -14,6 +14,7 @@ const FEWEST_DRAWN = 18;
 const status = new Remote();
 /** The node that was read when the status was last looked at. */
 let statusNode = null;
+let wasLost = false;
 
 /**
  * What is wrong with a window or a range, the worst first.
@@ -31,11 +32,14 @@ export function marksOf(answer, isDelayed = live.delaysMs.has(answer.window)) {
 
 /**
  * A move is the first sign that a node has died, so the next node is asked at once.
+ * What a node said before the connection was lost says nothing about now.
  * @returns {Scene["status"]}
  */
 function currentStatus() {
   if (statusNode !== live.node) status.expire();
+  if (live.lost && !wasLost) status.forget();
   statusNode = live.node;
+  wasLost = live.lost !== null;
   return status.get("v1/status", FRESH_MS);
 }
 

@@ -21,6 +21,7 @@ interface Region {
   region: string;
   events: number;
   failed_events?: number;
+  doubtful_events?: number;
   slow_us?: number;
   percentiles: { q: number; value_us: number; lower_us: number; upper_us: number }[];
 }
@@ -47,12 +48,20 @@ interface Subject {
   name: string;
 }
 
-/** The windows in which a change or a suspect was stated, and what the last of them said. */
+/**
+ * The windows that showed a change or a suspect, and what the last of them said. `to` is null if the
+ * results in hand only repeat a change.
+ */
 interface Episode extends Windows {
   kind: string;
   subject: Subject;
   change?: Change;
   suspect?: Suspect;
+  /** A suspect's figures in all the windows that name it, and how many those are. */
+  total?: Suspect;
+  windows?: number;
+  lacksRequests?: boolean;
+  mayBeOlder?: boolean;
   /** The whole windows since then. */
   quiet: number;
 }
