@@ -8,7 +8,7 @@ Status: fixed. Found by [an outside check of odd input](../audit/checks/2027-01-
 |---|---|---|---|
 | The latency `1,234,567` in a file without a header. We also found `1,234,true`, which lost its failure too | 1 | Any row with seven fields passed for one of a replay. | Refused. The further fields must be two whole numbers, and must not read as the thousands of the latency. |
 | The time `20270108093000`, also without seconds or with their thousandths | the year 2612, 1976, or later still | Any digits passed for milliseconds. | Refused, since it has no zone. |
-| A spreadsheet's day `46395`, or `20270108` | 1970 | Only what looked like today in another unit got a warning. | Any time outside 2001 to 2286 gets a warning with the date that it gives. It cannot be refused, since a file may count from 0. |
+| A spreadsheet's day `46395`, or `20270108` | 1970 | Only what looked like today in another unit got a warning. | A warning with the date that it gives, if it is the first time. It cannot be refused, since a file may count from 0. We first warned of every time before 2001, and `FileCommandsIT` showed that such files then get noise. |
 | A file that is cut within its last latency | 82 for 8265 | A last line needs no line end. | A warning, if the file ends with a digit. |
 | A column `is_failed` | No request failed | Other columns are ignored. | A warning, if none is named `failed`. |
 

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 /** Tells, once each, of what a file says clearly but may not mean. */
 final class Cautions {
   private final Consumer<String> warnings;
+  private boolean hadRow;
   private boolean toldOfTime;
   private boolean toldOfColumn;
   private int lastByte;
@@ -29,12 +30,21 @@ final class Cautions {
     };
   }
 
-  /** From 2001 to 2286, a time has 13 digits. In seconds it has 10, and in microseconds 16. */
+  /** From 2001 to 2286, a time has 13 digits. A file may also count from 0. */
+  private static boolean mayBeAnotherUnit(long time) {
+    return time >= 1_000_000_000L && (time < 1_000_000_000_000L || time >= 10_000_000_000_000L);
+  }
+
+  /** A day of this century, as a spreadsheet numbers it or as 20270108. */
+  private static boolean mayBeADay(long time) {
+    return (time >= 36_526 && time <= 73_050) || time / 1_000_000 == 20;
+  }
+
   void checkTime(long timeMs, long line) {
-    // Zero is the same in every unit.
-    if (toldOfTime
-        || timeMs == 0
-        || (timeMs >= 1_000_000_000_000L && timeMs < 10_000_000_000_000L)) {
+    // A file that counts from 0 passes through the numbers of days later.
+    boolean odd = mayBeAnotherUnit(timeMs) || (!hadRow && mayBeADay(timeMs));
+    hadRow = true;
+    if (toldOfTime || !odd) {
       return;
     }
     toldOfTime = true;
@@ -64,7 +74,9 @@ final class Cautions {
   /** A file that was cut within its last number reads as a whole one. */
   void checkEnd(long lastLine) {
     if (lastByte >= '0' && lastByte <= '9' && lastLine > 1) {
-      warn(lastLine, "the file ends without a line end. If it was cut, so may its last number be");
+      warn(
+          lastLine,
+          "the file ends without a line end. If it was cut, its last number may lack digits");
     }
     lastByte = 0;
   }

@@ -241,8 +241,12 @@ class EventCsvTest {
   @Test
   void readsExactNumbersInOtherSpellings() throws IOException {
     String text =
-        "1799000000123,s,m,r,100000,true\n\uFEFF1799000000123.000,s,m,r,1e+05,true\n"
-            + "time_ms,source,merchant,region,latency_us,failed\n1799000000123,s,m,r,1e5,1.0\n";
+        """
+        1799000000123,s,m,r,100000,true
+        \uFEFF1799000000123.000,s,m,r,1e+05,true
+        time_ms,source,merchant,region,latency_us,failed
+        1799000000123,s,m,r,1e5,1.0
+        """;
     assertThat(read(text.getBytes(UTF_8)))
         .hasSize(3)
         .containsOnly(new Row("s", new Event(1_799_000_000_123L, "m", "r", 100_000, true)));
