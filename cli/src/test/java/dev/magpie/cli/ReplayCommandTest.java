@@ -24,6 +24,7 @@ class ReplayCommandTest {
   private final List<String> askedToReplay = new CopyOnWriteArrayList<>();
   private final HttpServer storage = newServer();
   private final HttpServer api = newServer();
+  private volatile String storageRole = "storage";
 
   ReplayCommandTest() throws IOException {
     storage.createContext("/", request -> answer("storage", request));
@@ -48,6 +49,14 @@ class ReplayCommandTest {
     assertThat(askedToReplay).containsExactly("api");
   }
 
+  /** As one that is cut off from the others does. */
+  @Test
+  void itTurnsToAnotherNodeIfOneGivesItsStatusButNoEvents() {
+    storageRole = "api";
+    replay(urlOf(storage) + "," + urlOf(api));
+    assertThat(askedToReplay).containsExactly("storage", "api");
+  }
+
   private static void replay(String urls) {
     Magpie.commandLine().execute("replay", "--from", "1", "--to", "1", "--url", urls);
   }
@@ -55,7 +64,7 @@ class ReplayCommandTest {
   private void answer(String node, HttpExchange request) throws IOException {
     try (request) {
       if (request.getRequestURI().getPath().equals("/v1/status")) {
-        List<?> nodes = List.of(member("storage", storage), member("api", api));
+        List<?> nodes = List.of(member("storage", storageRole, storage), member("api", "api", api));
         request.sendResponseHeaders(200, 0);
         request
             .getResponseBody()
@@ -67,9 +76,8 @@ class ReplayCommandTest {
     }
   }
 
-  /** Each node is named after its only role. */
-  private static Map<String, Object> member(String role, HttpServer node) {
-    return Map.of("id", role, "url", urlOf(node), "up", true, "roles", List.of(role));
+  private static Map<String, Object> member(String id, String role, HttpServer node) {
+    return Map.of("id", id, "url", urlOf(node), "up", true, "roles", List.of(role));
   }
 
   private static String urlOf(HttpServer node) {

@@ -22,8 +22,12 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
@@ -59,6 +63,8 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Puts ' before each name, so that a spreadsheet keeps it as text.")
   private boolean spreadsheet;
 
+  // The nodes that are known to have the role api.
+  private final Set<NodeApi> readers = new HashSet<>();
   private EventFilter filter;
   private long first;
   private long last;
@@ -68,27 +74,26 @@ public final class ReplayCommand implements Callable<Integer> {
     WindowOptions named = WindowOptions.parse(from, to);
     filter = filters.filter();
     ClusterApi cluster = url.discover();
-    // One node for all of it: rows that are already printed could not be taken back for a retry.
-    NodeApi node = cluster.readOnce(ReplayCommand::servingReaders);
     WindowOptions.Windows windows = named.resolve(cluster);
     first = Objects.requireNonNull(windows.from());
     last = Objects.requireNonNull(windows.to());
-    Layout layout = node.settings().layout();
+    Layout layout = cluster.readOnce(node -> servingReaders(node).settings()).layout();
     // System.out would hide a full disk or a closed pipe.
     OutputStream out = new FileOutputStream(FileDescriptor.out);
     if (spreadsheet || Terminal.OUT.isWatched()) {
-      printForPeople(node, layout, out);
+      printForPeople(cluster, layout, out);
     } else {
-      printAsSaved(node, layout, out);
+      printAsSaved(cluster, layout, out);
     }
     return 0;
   }
 
-  private void printAsSaved(NodeApi node, Layout layout, OutputStream out) throws IOException {
+  private void printAsSaved(ClusterApi cluster, Layout layout, OutputStream out)
+      throws IOException {
     byte[] header = ReplayRows.HEADER.getBytes(UTF_8);
     ByteSink text = new ByteSink(2 * WRITE_BYTES).raw(header, 0, header.length);
     replay(
-        node,
+        cluster,
         layout,
         saved -> {
           ReplayRows rows = new ReplayRows(saved, layout, first, last);
@@ -109,35 +114,64 @@ public final class ReplayCommand implements Callable<Integer> {
   }
 
   /** With names that neither a terminal nor a spreadsheet acts on. */
-  private void printForPeople(NodeApi node, Layout layout, OutputStream out) throws IOException {
+  private void printForPeople(ClusterApi cluster, Layout layout, OutputStream out)
+      throws IOException {
     UnaryOperator<String> names =
         Terminal.OUT.isWatched() ? TextTable::printable : UnaryOperator.identity();
     EventCsv.Writer csv =
         spreadsheet
             ? EventCsv.Writer.forSpreadsheet(out, EventCsv.REPLAY_COLUMNS, names)
             : new EventCsv.Writer(out, EventCsv.REPLAY_COLUMNS, names);
-    replay(node, layout, saved -> write(saved, layout, csv));
+    replay(cluster, layout, saved -> write(saved, layout, csv));
     csv.flush();
   }
 
-  private void replay(NodeApi node, Layout layout, Consumer<SavedBatch> sink) throws IOException {
+  private void replay(ClusterApi cluster, Layout layout, Consumer<SavedBatch> sink)
+      throws IOException {
     // Rows on the screen are progress enough.
     try (Activity activity = Terminal.OUT.isWatched() ? null : new Activity("Replaying")) {
       for (int group = 0; group < layout.groups(); group++) {
         if (activity != null) {
           activity.update("Replaying group " + (group + 1) + " of " + layout.groups());
         }
-        node.replay(group, first, last, filter, sink);
+        replayGroup(cluster, group, sink);
       }
     }
   }
 
-  private static NodeApi servingReaders(NodeApi node) throws IOException {
+  /** Turns to another node only before the group's first row, since none can be taken back. */
+  private void replayGroup(ClusterApi cluster, int group, Consumer<SavedBatch> sink)
+      throws IOException {
+    AtomicBoolean begun = new AtomicBoolean();
+    Optional<IOException> breakOff =
+        cluster.readOnce(
+            node -> {
+              try {
+                servingReaders(node)
+                    .replay(group, first, last, filter, sink.andThen(saved -> begun.set(true)));
+                return Optional.empty();
+              } catch (IOException | Refusal failure) {
+                if (begun.get()) {
+                  return Optional.of(new IOException(failure.getMessage(), failure));
+                }
+                throw failure;
+              }
+            });
+    if (breakOff.isPresent()) {
+      throw breakOff.get();
+    }
+  }
+
+  private NodeApi servingReaders(NodeApi node) throws IOException {
+    if (readers.contains(node)) {
+      return node.patient();
+    }
     ClusterStatus status = node.joinedStatus();
     if (status.nodes().stream()
         .anyMatch(its -> its.id().equals(status.node()) && !its.has("api"))) {
       throw Refusal.unavailable(status.node() + " does not have the role api");
     }
+    readers.add(node);
     return node.patient();
   }
 

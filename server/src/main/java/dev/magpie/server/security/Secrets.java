@@ -39,6 +39,9 @@ public final class Secrets {
       }
     }
     if (!Files.exists(secrets.tokens())) {
+      // The file appears last, so that a run which is killed leaves the next one all to do.
+      Path draft = dir.resolve(SecurityFiles.TOKENS + ".new");
+      Files.deleteIfExists(draft);
       for (Scope scope : Scope.values()) {
         Set<Scope> scopes =
             switch (scope) {
@@ -47,10 +50,11 @@ public final class Secrets {
               case REPLAY -> EnumSet.of(Scope.REPLAY, Scope.READ);
               default -> EnumSet.of(scope);
             };
-        String token =
-            TokenFile.add(secrets.tokens(), scope.toString(), scopes, Secrets::withAllRegions);
+        String token = TokenFile.add(draft, scope.toString(), scopes, Secrets::withAllRegions);
         write(secrets.token(scope), token + "\n", PRIVATE);
       }
+      Files.move(draft, secrets.tokens(), StandardCopyOption.ATOMIC_MOVE);
+      syncFolderOf(draft);
     }
     return secrets;
   }

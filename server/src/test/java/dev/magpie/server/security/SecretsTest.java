@@ -3,9 +3,11 @@ package dev.magpie.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Pem;
 import dev.magpie.server.config.SecurityFiles;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -34,6 +36,20 @@ class SecretsTest {
     for (Path file : List.of(dir.resolve("ca.key"), first.key(), secrets.token(Scope.ADMIN))) {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
           .isEqualTo("rw-------");
+    }
+  }
+
+  @Test
+  void aRunThatEndsAmongTheTokensIsMadeGoodByTheNext(@TempDir Path dir) throws Exception {
+    Path obstacle = Files.createDirectory(dir.resolve("read.token"));
+    assertThatThrownBy(() -> Secrets.open(dir)).isInstanceOf(IOException.class);
+    Files.delete(obstacle);
+
+    Secrets secrets = Secrets.open(dir);
+
+    for (Scope scope : Scope.values()) {
+      assertThat(Files.readString(secrets.tokens()))
+          .contains(TokenFile.hashOf(Files.readString(secrets.token(scope)).strip()));
     }
   }
 
