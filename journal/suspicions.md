@@ -19,9 +19,6 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 - A group that refuses its senders for lack of memory counts as [quiet at a clean stop](bug-stop-lets-sender-hold-window.md), so its next owner may wait less for their backlog.
 - The bridge looks for further nodes only when it starts, as `top` [once did](bug-top-listens-to-one-node.md).
 - Nodes of 0.2 that still run can write their presence into a new cluster's metadata at the same addresses, which a tester saw. They might write a manifest too. That was [tested and closed](bug-old-nodes-write-into-new-cluster.md).
-- `magpie secrets` may never make its other tokens if it is killed after the first.
-- A dashboard whose cut-off node catches up before it has moved may [mark windows that were on time](bug-dashboard-forgets-delay-it-saw.md).
-- `replay` fails if the first node that is named is cut off from its peers, even with a good one named second. A tester saw that in passing.
 
 ## The closing rule
 
