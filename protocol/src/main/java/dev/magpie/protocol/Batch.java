@@ -133,11 +133,11 @@ public final class Batch implements BatchHead {
       listed = new ListedMerchants(in, bytes, size);
       checkPadding(bytes, in.position(), size);
       merchants = listed.names;
-      // Pieces and replays are rows, so columns may hold no more than those can.
-      rowBytes = listed.checkPlaces(size) + MAX_ROW_OVERHEAD * size;
-      if (rowBytes > MAX_BYTES) {
+      int nameBytes = listed.checkPlaces(size);
+      if (nameBytes > MAX_BYTES) {
         throw tooLarge();
       }
+      rowBytes = nameBytes + MAX_ROW_OVERHEAD * size;
       survey =
           given != null || id.isRaw()
               ? EventSurvey.withoutDigest(numbers, size, regionCount)
@@ -155,7 +155,10 @@ public final class Batch implements BatchHead {
     if (given == null && id.isRaw()) {
       survey = survey.withDigestOf(bytes, regionsOffset, version >= COLUMNS_VERSION);
     }
-    label = given != null ? given : labelOf(id, stampMs, watermarkMs, survey);
+    label =
+        given != null
+            ? given
+            : labelOf(id, stampMs, watermarkMs, survey.digest(), survey.latestMs());
   }
 
   private Batch(Batch same, BatchLabel label, TokenLimits limits, SpanIds spans) {
@@ -220,15 +223,16 @@ public final class Batch implements BatchHead {
   }
 
   private static BatchLabel labelOf(
-      BatchId id, long stampMs, long watermarkMs, EventSurvey survey) {
+      BatchId id, long stampMs, long watermarkMs, int digest, long eventMs) {
     long statedMs = id.isTimed() ? id.sequence() : id.isStamped() ? stampMs : NO_STAMP;
     boolean stamped = statedMs != NO_STAMP;
     return new BatchLabel(
-        survey.digest(),
+        digest,
         false,
-        stamped ? statedMs : survey.latestMs(),
+        stamped ? statedMs : eventMs,
         0,
         stamped,
+        false,
         false,
         BatchLabel.NO_TOKEN,
         watermarkMs);
@@ -239,7 +243,17 @@ public final class Batch implements BatchHead {
     if (bytes.length > MAX_BYTES) {
       throw tooLarge();
     }
-    return new Batch(bytes, null, TokenLimits.NONE);
+    Batch batch = new Batch(bytes, null, TokenLimits.NONE);
+    return batch.rowBytes > MAX_BYTES ? batch.inRows() : batch;
+  }
+
+  /** Pieces and replays are rows, so columns may hold what those can, and no more. */
+  private Batch inRows() {
+    Batch rows = new BatchSplitter(this, 1, event -> 0).piece(0);
+    if (rows.bytes.length > MAX_BYTES) {
+      throw tooLarge();
+    }
+    return rows;
   }
 
   /**
@@ -248,7 +262,20 @@ public final class Batch implements BatchHead {
    * @param events 0 if the bytes at hand end before they show it
    * @param firstMs the time of the first event, or the least long if there is none at hand
    */
-  public record Head(BatchId id, long watermarkMs, int events, long firstMs) {}
+  public record Head(BatchId id, long stampMs, long watermarkMs, int events, long firstMs) {
+    /** One without a stamp. */
+    public Head(BatchId id, long watermarkMs, int events, long firstMs) {
+      this(id, NO_STAMP, watermarkMs, events, firstMs);
+    }
+
+    /**
+     * A batch without events that passes for any try of this one, and so can withdraw it unread.
+     */
+    public Batch standIn() {
+      BatchLabel label = labelOf(id, stampMs, NO_WATERMARK, 0, firstMs).allowedToDiffer(0);
+      return parsePiece(new BatchBuilder().toBytes(id, 0), label, TokenLimits.NONE);
+    }
+  }
 
   /**
    * Reads as much of a sender's frame as has come, up to its first event, or throws a {@link
@@ -260,9 +287,7 @@ public final class Batch implements BatchHead {
     long version = readVersion(in);
     BatchId id = new BatchId(in.name("source"), in.name("session"), in.unsigned());
     in.unsigned();
-    if (version >= STAMPED_VERSION) {
-      in.signed();
-    }
+    long stampMs = version >= STAMPED_VERSION ? in.signed() : NO_STAMP;
     long watermarkMs = version >= WATERMARKED_VERSION ? in.signed() : NO_WATERMARK;
     long regions = in.unsigned();
     if (regions > MAX_LISTED_REGIONS) {
@@ -279,12 +304,12 @@ public final class Batch implements BatchHead {
           in.skip(in.count());
           in.unsigned();
         }
-        return new Head(id, watermarkMs, events, in.signed());
+        return new Head(id, stampMs, watermarkMs, events, in.signed());
       }
     } catch (Refusal cutShort) {
       // The rest is yet to come, or else parsing will refuse it.
     }
-    return new Head(id, watermarkMs, events, Long.MIN_VALUE);
+    return new Head(id, stampMs, watermarkMs, events, Long.MIN_VALUE);
   }
 
   private static long readVersion(ByteSource in) {

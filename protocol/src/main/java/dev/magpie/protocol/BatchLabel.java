@@ -13,6 +13,8 @@ package dev.magpie.protocol;
  *     this one. It is zero unless tries may differ and are known by their events
  * @param stamped whether the sender gave that time on purpose, as a stamp or a timed sequence
  * @param withdrawal whether the sender asks that the batch is never saved
+ * @param leavesNumber whether that withdrawal bars only these very events, so that a mended batch
+ *     can still take their number
  * @param token the name of the token that it came with, or {@link #NO_TOKEN}
  * @param watermarkMs no later batch of the session is expected to hold an event dated before this
  *     time; or {@link Batch#NO_WATERMARK}. It is only a hint, so tries of one batch may differ in
@@ -25,6 +27,7 @@ public record BatchLabel(
     long spreadMs,
     boolean stamped,
     boolean withdrawal,
+    boolean leavesNumber,
     String token,
     long watermarkMs) {
   /** Stands for every sender of a cluster that is not secured. */
@@ -34,35 +37,58 @@ public record BatchLabel(
   private static final int WITHDRAWAL = 2;
   private static final int MAY_DIFFER = 4;
   private static final int WATERMARKED = 8;
+  private static final int LEAVES_NUMBER = 16;
 
   /** {@code spanMs} is the time from the batch's earliest event to its latest. */
   BatchLabel allowedToDiffer(long spanMs) {
     return new BatchLabel(
-        digest, true, madeMs, stamped ? 0 : spanMs, stamped, withdrawal, token, watermarkMs);
+        digest,
+        true,
+        madeMs,
+        stamped ? 0 : spanMs,
+        stamped,
+        withdrawal,
+        leavesNumber,
+        token,
+        watermarkMs);
   }
 
   /** For asking whether these very events are saved. */
   public BatchLabel notAllowedToDiffer() {
-    return new BatchLabel(digest, false, madeMs, spreadMs, stamped, withdrawal, token, watermarkMs);
+    return new BatchLabel(
+        digest, false, madeMs, spreadMs, stamped, withdrawal, leavesNumber, token, watermarkMs);
   }
 
   BatchLabel withDigest(int other) {
     return new BatchLabel(
-        other, mayDiffer, madeMs, spreadMs, stamped, withdrawal, token, watermarkMs);
+        other, mayDiffer, madeMs, spreadMs, stamped, withdrawal, leavesNumber, token, watermarkMs);
   }
 
   public BatchLabel withToken(String name) {
     return new BatchLabel(
-        digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, name, watermarkMs);
+        digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, leavesNumber, name, watermarkMs);
   }
 
   public BatchLabel asWithdrawal() {
+    return asWithdrawal(false);
+  }
+
+  public BatchLabel asWithdrawal(boolean leavingNumber) {
     return new BatchLabel(
-        digest, mayDiffer, madeMs, spreadMs, stamped, true, token, Batch.NO_WATERMARK);
+        digest,
+        mayDiffer,
+        madeMs,
+        spreadMs,
+        stamped,
+        true,
+        leavingNumber,
+        token,
+        Batch.NO_WATERMARK);
   }
 
   public BatchLabel withWatermark(long timeMs) {
-    return new BatchLabel(digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, token, timeMs);
+    return new BatchLabel(
+        digest, mayDiffer, madeMs, spreadMs, stamped, withdrawal, leavesNumber, token, timeMs);
   }
 
   /** Whether the whole batch, and not just one piece of it, has neither events nor a time. */
@@ -79,6 +105,7 @@ public record BatchLabel(
     out.unsigned(
         (stamped ? STAMPED : 0)
             | (withdrawal ? WITHDRAWAL : 0)
+            | (leavesNumber ? LEAVES_NUMBER : 0)
             | (mayDiffer ? MAY_DIFFER : 0)
             | (hasWatermark() ? WATERMARKED : 0));
     out.fixed(digest).signed(madeMs - nearMs);
@@ -100,6 +127,7 @@ public record BatchLabel(
         (flags & MAY_DIFFER) != 0 ? in.unsigned() : 0,
         (flags & STAMPED) != 0,
         (flags & WITHDRAWAL) != 0,
+        (flags & LEAVES_NUMBER) != 0,
         in.text(),
         (flags & WATERMARKED) != 0 ? nearMs + in.signed() : Batch.NO_WATERMARK);
   }

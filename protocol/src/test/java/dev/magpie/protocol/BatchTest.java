@@ -11,7 +11,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchTest {
   static final BatchId ID = new BatchId("a", "s", 300);
@@ -136,9 +135,6 @@ class BatchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Columns are charged the most that their rows could take",
-      withExceptions = Refusal.class)
   void aBatchThatFitsInRowsIsNotTooLargeInColumns() {
     BatchBuilder builder = new BatchBuilder();
     for (int i = 0; i < 48_000; i++) {
@@ -230,7 +226,8 @@ class BatchTest {
 
     assertThat(label)
         .isEqualTo(
-            new BatchLabel(digestOf(events), false, 77, 0, true, false, "", Batch.NO_WATERMARK));
+            new BatchLabel(
+                digestOf(events), false, 77, 0, true, false, false, "", Batch.NO_WATERMARK));
     assertThat(label.digest()).as("logs hold it, so it must not change").isEqualTo(939998968);
   }
 

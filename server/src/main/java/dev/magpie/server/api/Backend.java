@@ -93,6 +93,12 @@ public interface Backend {
   /** Ends a batch's chance of being saved, and tells which of its events already are. */
   CompletableFuture<Withdrawal> withdraw(Batch batch);
 
+  /**
+   * Withdraws a batch that is too large to read, by its {@linkplain Batch.Head#standIn stand-in}.
+   * Fails with 413 if no try of it is saved.
+   */
+  CompletableFuture<Receipt> refuseUnread(Batch standIn, String why);
+
   /** By which to read a trace export. None of it may be saved before they are confirmed. */
   AttributeSchedule proposeAttributes();
 

@@ -127,6 +127,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public CompletableFuture<Receipt> refuseUnread(Batch standIn, String why) {
+    return coreAs(Role.INGEST).ingest().refuseUnread(standIn, why);
+  }
+
+  @Override
   public TimeOfDay clock() {
     return parts().core().context().clock();
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Frames;
@@ -144,6 +145,16 @@ class BinaryTest extends ServedApi {
     assertThat(assertRefused(socket, 2, 429).betterNode()).isEqualTo(OTHER_NODE);
     slow.complete(ONE);
     assertThat(((Reply.Saved) read(socket)).sequence()).isZero();
+  }
+
+  @Test
+  void aBatchThatIsTooLargeToReadGetsTheAnswerOfItsGroups() throws Exception {
+    backend.saver = standIn -> failedFuture(Refusal.conflict("another try is saved"));
+
+    BatchBuilder events = new BatchBuilder();
+    IntStream.rangeClosed(0, Batch.MAX_EVENTS).forEach(i -> events.add(new Event(0, "m", "r", 1)));
+
+    assertRefused(say(open(), frame(events.toBytes(new BatchId("a", "s", 7), 0))), 7, 409);
   }
 
   @Test

@@ -105,6 +105,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
+  public CompletableFuture<Receipt> refuseUnread(Batch standIn, String why) {
+    return save(standIn);
+  }
+
+  @Override
   public CompletableFuture<Long> lookForRestored(long window) {
     return CompletableFuture.completedFuture(firstWindow());
   }

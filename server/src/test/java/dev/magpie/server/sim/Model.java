@@ -78,6 +78,9 @@ final class Model {
   // The batches that a sender has asked to withdraw. Only they may have pieces that lack their
   // events.
   final Set<BatchId> withdrawn = new HashSet<>();
+
+  private final Set<BatchId> barred = new HashSet<>();
+  private final Set<BatchId> neverSaved = new HashSet<>();
   boolean lackedRoom;
 
   /** If so, the windows just before the first count as lost. */
@@ -510,13 +513,36 @@ final class Model {
     return pieces;
   }
 
+  /** Its sender was told that none of it is saved, which must hold for good. */
+  void noteNeverSaved(Sent batch) {
+    neverSaved.add(batch.id());
+    scheduler.check(
+        Arrays.stream(batch.windows()).allMatch(window -> window == UNSAVED),
+        Promise.TRUE_RECEIPT,
+        () -> batch.id() + " is refused, but saved");
+  }
+
+  /** Whether a node has withdrawn it by itself, because a region of it was retired. */
+  boolean isBarred(BatchId id) {
+    return barred.contains(id);
+  }
+
   /** Returns the last window that gets an event. */
   private long save(int group, Piece piece, long oldest, long newest) {
     BatchId id = piece.id();
-    if (piece.withdrawal() && piece.events().isEmpty() && withdrawn.contains(id)) {
-      return UNSAVED;
-    }
     Sent batch = sent.getOrDefault(id, new Sent(id, List.of(), new long[0], Batch.NO_WATERMARK));
+    if (piece.withdrawal() && piece.events().isEmpty()) {
+      if (batch.events().stream().anyMatch(event -> event.region().equals(Regions.RETIRING))) {
+        barred.add(id);
+      }
+      if (withdrawn.contains(id) || barred.contains(id)) {
+        return UNSAVED;
+      }
+    }
+    scheduler.check(
+        piece.events().isEmpty() || !neverSaved.contains(id),
+        Promise.TRUE_RECEIPT,
+        () -> id + " is saved after its refusal");
     if (!Fingerprint.namesSpans(id)) {
       groups
           .get(group)

@@ -161,6 +161,55 @@ class RegionScenariosTest {
     assertThat(late).isCompletedWithValue(OpenWindows.WITHDRAWN);
   }
 
+  @Test
+  void aTryThatWasLetInBeforeItsRegionWasRetiredIsNotSavedAfterARefusal() {
+    BatchId id = new BatchId(SOURCE, "session", 0);
+    world.model.withdrawn.add(id);
+    List<Event> events = List.of(eventIn(0, "eu"), eventIn(1, Regions.RETIRING));
+    Batch batch = Batch.of(id, world.model.send(id, events).events());
+    world.regions.retired.lastFor(60_000);
+    assertThat(answerTo(batch)).isEqualTo(Refusal.INVALID);
+
+    int group = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE));
+    Core owner = requireNonNull(world.ownerOf(Context.groupLog(group)).core());
+    var late = owner.groups().save(group, firstPieceOf(batch));
+    world.scheduler.runFor(FRESH_MS);
+
+    assertThat(late).isCompletedWithValue(OpenWindows.WITHDRAWN);
+    assertThat(answerTo(batch)).isEqualTo(Refusal.INVALID);
+  }
+
+  @Test
+  void aBatchWithARetiredRegionCanBeMendedUnderItsNumber() {
+    BatchId id = new BatchId(SOURCE, "session", 0);
+    world.model.withdrawn.add(id);
+    world.regions.retired.lastFor(60_000);
+    Event good = eventIn(0, "eu");
+    assertThat(answerTo(Batch.of(id, List.of(good, eventIn(1, Regions.RETIRING)))))
+        .isEqualTo(Refusal.INVALID);
+
+    assertThat(answerTo(Batch.of(id, world.model.send(id, List.of(good)).events())))
+        .isEqualTo(SAVED);
+  }
+
+  @Test
+  void anUnreadBatchIsCalledTooLargeOnlyIfNoTryOfItIsEverSaved() {
+    assertThat(answerToUnread(savedInOneGroup("eu", "eu"))).isEqualTo(Refusal.TOO_OLD);
+
+    Batch delayed = Batch.of(new BatchId(SOURCE, "session", 1), List.of(eventIn(1, "eu")));
+    assertThat(answerToUnread(delayed)).isEqualTo(Refusal.TOO_LARGE);
+    assertThat(answerTo(delayed)).isEqualTo(Refusal.TOO_OLD);
+    assertThat(answerToUnread(delayed)).isEqualTo(Refusal.TOO_LARGE);
+  }
+
+  private int answerToUnread(Batch batch) {
+    world.model.withdrawn.add(batch.id());
+    var answer =
+        statusOf(core().ingest().refuseUnread(Batch.headOf(batch.bytes()).standIn(), "large"));
+    world.scheduler.runFor(FRESH_MS);
+    return answer.getNow(0);
+  }
+
   /** Its region was refused, that answer was lost, and the region is allowed now. */
   @Test
   void theRetryOfAStampedBatchIsToldThatItIsWhollyWithdrawn() {
@@ -292,10 +341,12 @@ class RegionScenariosTest {
   }
 
   private CompletableFuture<Integer> send(Batch batch) {
-    return core()
-        .ingest()
-        .save(batch)
-        .handle((receipt, failure) -> failure == null ? SAVED : ((Refusal) failure).status());
+    return statusOf(core().ingest().save(batch));
+  }
+
+  private static CompletableFuture<Integer> statusOf(CompletableFuture<Receipt> answer) {
+    return answer.handle(
+        (receipt, failure) -> failure == null ? SAVED : ((Refusal) Loop.cause(failure)).status());
   }
 
   private Core core() {

@@ -312,6 +312,13 @@ final class Source {
       unanswered.remove(sequence);
       return;
     }
+    if (refusal.status() == Refusal.INVALID || Batch.WITHDRAWN.equals(refusal.field())) {
+      model.noteNeverSaved(batch);
+    }
+    if (refusal.status() == Refusal.TOO_OLD && model.isBarred(batch.id())) {
+      unanswered.remove(sequence);
+      return;
+    }
     boolean tooOld = refusal.status() == Refusal.TOO_OLD;
     scheduler.reach(tooOld ? Rare.TOO_OLD_TO_TELL : Rare.REGION_REFUSED);
     scheduler.check(

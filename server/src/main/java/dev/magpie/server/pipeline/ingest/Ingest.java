@@ -23,6 +23,7 @@ import dev.magpie.server.pipeline.shard.Arbitrate;
 import dev.magpie.server.pipeline.shard.Groups;
 import dev.magpie.server.pipeline.shard.session.HeldSpans;
 import dev.magpie.server.pipeline.shard.session.NewSpans;
+import dev.magpie.server.pipeline.shard.session.Sessions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -189,7 +190,7 @@ public final class Ingest {
       // An export cannot be withdrawn, so its exporter must not be asked to send anything again.
       throw Refusal.conflict(why).because(Reason.TOO_LARGE);
     }
-    return datingsAfterWithdrawal(batch)
+    return datingsAfterWithdrawal(batch, false)
         .thenCompose(
             datings -> {
               int saved = withdrawalOf(batch, datings).saved().size();
@@ -197,13 +198,29 @@ public final class Ingest {
                 return savePieces(batch, pieces);
               }
               if (saved == 0) {
-                String advice = "; none of it is saved, so split it, and use new sequence numbers";
-                throw new Refusal(Refusal.TOO_LARGE, "events", why + advice);
+                throw tooLargeAndWithdrawn(why);
               }
               String advice = "; some of it is saved, and POST /v1/withdrawals tells which events";
               throw partlySaved(
                   Refusal.conflict(why + advice).because(Reason.TOO_LARGE), batch, datings);
             });
+  }
+
+  /** Likewise for a batch of which only a {@linkplain Batch.Head#standIn stand-in} is at hand. */
+  public CompletableFuture<Receipt> refuseUnread(Batch standIn, String why) {
+    return datingsAfterWithdrawal(standIn, false)
+        .thenApply(
+            saved -> {
+              throw saved.isEmpty()
+                  ? tooLargeAndWithdrawn(why)
+                  : Refusal.conflict(why + "; but another try of it is saved, wholly or in part")
+                      .because(Reason.TOO_LARGE);
+            });
+  }
+
+  private static Refusal tooLargeAndWithdrawn(String why) {
+    String advice = "; none of it is saved, so split it, and use new sequence numbers";
+    return new Refusal(Refusal.TOO_LARGE, "events", why + advice);
   }
 
   /** About the most memory that a batch takes on its way, with the pieces that it is cut into. */
@@ -222,19 +239,21 @@ public final class Ingest {
 
   /** Makes sure that no more of the batch is ever saved, and tells what already is. */
   public CompletableFuture<Withdrawal> withdraw(Batch sent) {
-    return withdrawPieces(withSecretDigest(sent));
+    return withdrawPieces(withSecretDigest(sent), false);
   }
 
-  private CompletableFuture<Withdrawal> withdrawPieces(Batch batch) {
-    return datingsAfterWithdrawal(batch).thenApply(datings -> withdrawalOf(batch, datings));
+  private CompletableFuture<Withdrawal> withdrawPieces(Batch batch, boolean leavesNumber) {
+    return datingsAfterWithdrawal(batch, leavesNumber)
+        .thenApply(datings -> withdrawalOf(batch, datings));
   }
 
   /** How each group that has saved its piece dated it. The others will never save theirs. */
-  private CompletableFuture<Map<Integer, OpenWindows>> datingsAfterWithdrawal(Batch batch) {
+  private CompletableFuture<Map<Integer, OpenWindows>> datingsAfterWithdrawal(
+      Batch batch, boolean leavesNumber) {
     Map<Integer, CompletableFuture<OpenWindows>> datings = new HashMap<>();
     for (Piece piece : Piece.split(batch, layout)) {
       if (piece.hasEvents() || batch.size() == 0) {
-        datings.put(piece.group(), savePiece(piece.withdrawal()));
+        datings.put(piece.group(), savePiece(piece.withdrawal(leavesNumber)));
       }
     }
     return Futures.all(datings.values())
@@ -347,20 +366,24 @@ public final class Ingest {
   }
 
   /**
-   * The Java client, which stamps its batches, wants to send the other regions again. But an
-   * earlier try may yet be saved, so it can do that only once the batch is withdrawn.
+   * A sender may send the other regions again under a new number. But an earlier try may yet be
+   * saved, so the batch is withdrawn first. That is spared if no try can have been let in, so that
+   * the same batch can come again once its region is allowed. A stamped session never does that,
+   * and never mends a batch under its old number either.
    */
   private CompletableFuture<Void> refuseRegions(Batch batch, Refusal refusal) {
-    if (!batch.id().isStamped()) {
+    boolean stamped = batch.id().isStamped();
+    if (!stamped
+        && (context.format() < Sessions.FORMAT || !regions.knewAllLately(batch.regions()))) {
       throw refusal;
     }
-    return withdrawPieces(batch)
+    return withdrawPieces(batch, !stamped && !batch.label().mayDiffer())
         .thenAccept(
             withdrawal -> {
               throw withdrawal.saved().isEmpty()
                   ? new Refusal(
                           refusal.status(),
-                          Batch.WITHDRAWN_REGIONS,
+                          stamped ? Batch.WITHDRAWN_REGIONS : refusal.field(),
                           refusal.detail(),
                           refusal.reason())
                       .barring(refusal.barredRegions())
@@ -524,7 +547,7 @@ public final class Ingest {
       }
     }
     boolean wholly = withdrawalOf(batch, saved).saved().isEmpty();
-    String field = wholly && batch.id().isStamped() ? Batch.WITHDRAWN : null;
+    String field = wholly ? Batch.WITHDRAWN : null;
     Refusal refusal = new Refusal(Refusal.TOO_OLD, field, "the batch was withdrawn");
     return wholly ? refusal : partlySaved(refusal, batch, saved);
   }

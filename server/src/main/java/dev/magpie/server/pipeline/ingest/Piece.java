@@ -45,9 +45,12 @@ record Piece(int group, Batch batch) {
     return pieces;
   }
 
-  /** Takes this piece's name in its group, so that no later try is saved there. */
-  Piece withdrawal() {
-    return withoutEvents(batch.label().asWithdrawal());
+  /**
+   * Takes this piece's name in its group, so that no later try is saved there. See {@link
+   * BatchLabel#leavesNumber}.
+   */
+  Piece withdrawal(boolean leavesNumber) {
+    return withoutEvents(batch.label().asWithdrawal(leavesNumber));
   }
 
   /** Gets the answer of the piece that its group has saved, and can never save an event. */

@@ -3,6 +3,7 @@ package dev.magpie.server.pipeline.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
@@ -145,6 +146,7 @@ final class BatchSaver {
     OpenWindows open = state.openWindows();
     List<Runnable> answers = new ArrayList<>(letters.size());
     NextEntry entry = new NextEntry(open);
+    List<BatchId> retried = new ArrayList<>();
     Batch lacksMemory = null;
     long nowMs = context.timeMs();
     if (firstStep) {
@@ -159,8 +161,8 @@ final class BatchSaver {
           added = saveSpans(letter, open, hasRoom, mayBeBehind, answers);
         } else {
           OpenWindows earlier = state.sessions().datingOf(batch.id(), batch.label());
-          if (earlier != null) {
-            state.noteRetry(batch);
+          if (earlier != null && state.noteRetry(batch)) {
+            retried.add(batch.id());
           }
           OpenWindows dating = earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
           answers.add(() -> letter.answer().complete(dating));
@@ -178,6 +180,9 @@ final class BatchSaver {
       }
     }
     entry.finish();
+    if (!retried.isEmpty() && hasRoom) {
+      state.logRetries(retried, retries -> send(retries.toBytes(), false));
+    }
     checkState(answers.size() == letters.size(), "each batch gets one answer");
     // Retries wait too: the entry that holds their first try may not be durable yet.
     term.afterAppends(
@@ -368,7 +373,7 @@ final class BatchSaver {
       throw Refusal.unavailable("storage is full");
     }
     checkTime(batch, open, mayBeBehind);
-    state.sessions().checkRoom(batch, open);
+    state.sessions().checkRoom(batch, open, context.format());
     admission.admit(batch, open);
     return state.sessions().add(batch, open, term.nextIndex());
   }

@@ -1,9 +1,12 @@
 package dev.magpie.server.pipeline.shard;
 
+import com.google.common.collect.Lists;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Names;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
@@ -89,7 +92,7 @@ final class GroupState {
   private long checkpointBytes;
   // The batches since the last checkpoint, and a small checkpoint's worth for each seal.
   private long bytesSinceCheckpoint;
-  private boolean retriedSinceCheckpoint;
+  private long unloggedRetries;
   private long lastEntryMs;
   // The windows below this one may have had events in entries that are lost.
   private long lostBelow = Long.MIN_VALUE;
@@ -189,6 +192,12 @@ final class GroupState {
         case ATTRIBUTES ->
             sessions.setSpanAttributes(
                 AttributeSchedule.readFrom(new ByteSource(entry.items().get(0))));
+        case RETRIES -> {
+          bytesSinceCheckpoint += entry.itemBytes();
+          for (ByteSource in = new ByteSource(entry.items().get(0)); in.hasMore(); ) {
+            sessions.endSilenceOf(in.text(), in.text());
+          }
+        }
         case CHECKPOINT_PART -> parts.put(next, entry.items().get(0));
         case CHECKPOINT_END -> {
           parts.put(next, entry.items().get(0));
@@ -333,13 +342,31 @@ final class GroupState {
     return leftMs > 0 && leftMs <= CLOSE_LEAD_MS;
   }
 
+  /** Returns whether it ends a session's silence, of which the next owner must learn. */
+  boolean noteRetry(BatchHead batch) {
+    boolean wasSilent = sessions.noteRetry(batch);
+    unloggedRetries += wasSilent ? 1 : 0;
+    return wasSilent;
+  }
+
   /**
-   * A retry gets no entry, so the next owner learns of it from a checkpoint. One that does not may
-   * forget the session's batches sooner, which is always safe.
+   * Gives the log the entries that tell of such retries. Without them only a checkpoint does, and
+   * an owner that misses a retry may forget the session's batches sooner, which is always safe.
    */
-  void noteRetry(BatchHead batch) {
-    sessions.noteRetry(batch);
-    retriedSinceCheckpoint = true;
+  void logRetries(List<BatchId> retried, Consumer<GroupEntry> log) {
+    if (context.format() < Sessions.FORMAT) {
+      return;
+    }
+    unloggedRetries -= retried.size();
+    for (List<BatchId> some :
+        Lists.partition(retried, GroupEntry.FULL_BYTES / (2 * Names.MAX_BYTES))) {
+      ByteSink item = new ByteSink(64);
+      some.forEach(id -> item.text(id.source()).text(id.session()));
+      bytesSinceCheckpoint += item.size();
+      log.accept(
+          newEntry(
+              GroupEntry.Kind.RETRIES, openWindows(), SourcesBehind.NONE, List.of(item.toBytes())));
+    }
   }
 
   /** The entry that makes this the schedule of the spans' attributes. */
@@ -430,8 +457,8 @@ final class GroupState {
 
   /**
    * Senders decide how large a checkpoint is. So a large one waits until as much else has been
-   * logged, which at most doubles both what is written and what a new owner reads. Retries shorten
-   * that wait to five minutes.
+   * logged, which at most doubles both what is written and what a new owner reads. Retries without
+   * an entry shorten that wait to five minutes.
    *
    * <p>The disks' reserve must last until events expire. So without room a checkpoint is written
    * only if the last one keeps them from being trimmed, or so rarely that it adds under 300 bytes
@@ -439,7 +466,7 @@ final class GroupState {
    */
   private boolean isCheckpointDue(boolean hasRoom) {
     long ageMs = stamp.servedMs() - checkpointServedMs;
-    boolean retriesAreDue = retriedSinceCheckpoint && ageMs >= RETRIES_LOGGED_WITHIN_MS;
+    boolean retriesAreDue = unloggedRetries > 0 && ageMs >= RETRIES_LOGGED_WITHIN_MS;
     if (hasRoom && retriesAreDue) {
       return true;
     }
@@ -454,7 +481,7 @@ final class GroupState {
     checkpointServedMs = stamp.servedMs();
     checkpointBytes = bytesOf(parts);
     bytesSinceCheckpoint = 0;
-    retriedSinceCheckpoint = false;
+    unloggedRetries = 0;
   }
 
   private static long bytesOf(Collection<byte[]> parts) {

@@ -8,7 +8,6 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.pipeline.baseline.SlowLimits;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender decides how large the table of sessions is, so it must not be written at every seal. */
 class CheckpointTest {
@@ -151,14 +149,12 @@ class CheckpointTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A retry reaches the log only with the next checkpoint",
-      withExceptions = Refusal.class)
   void aRetryJustBeforeATakeoverCountsToo() {
     Batch retried = batchOf("api");
     save(List.of(retried));
     IntStream.range(0, 80).forEach(i -> seal(true));
-    owner.noteRetry(retried);
+    assertThat(owner.noteRetry(retried)).isTrue();
+    owner.logRetries(List.of(retried.id()), log::add);
     owner = replay();
     IntStream.range(0, 20).forEach(i -> seal(true));
 

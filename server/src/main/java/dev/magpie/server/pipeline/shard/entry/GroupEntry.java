@@ -56,7 +56,9 @@ public record GroupEntry(
     /** Has no items, and makes no session older. */
     UNTIMELY_SEAL,
     /** Its one item is the whole schedule of the spans' attributes, as it is decided now. */
-    ATTRIBUTES
+    ATTRIBUTES,
+    /** Its one item has the source and name of each session whose silence a retry has ended. */
+    RETRIES
   }
 
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */

@@ -5,6 +5,7 @@ import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a group has room for a new session or for more spans. No token or source can take
@@ -25,6 +26,9 @@ final class Quotas {
   private static final double LEAST_SHARE = 1.0 / 2048;
   private static final double RESERVE = 128 * LEAST_SHARE;
   private static final double LITTLE_FREE = 1.0 / 8;
+
+  /** The account or source that holds too much for another session, and what its sender is told. */
+  record Lack(Object holder, Refusal refusal) {}
 
   private final Accounts accounts;
   private final SpanMemory spanMemory;
@@ -51,23 +55,33 @@ final class Quotas {
         0, accounts.sessionBytes() + spanMemory.bytes() - (long) (SHARE_OF_BOTH * budgetBytes));
   }
 
-  void checkRoomForSession(String sourceName, String token, TokenLimits limits) {
+  /** Null if there is room. Throws a {@link Refusal} if fewer sessions would not help. */
+  @Nullable Lack lackForSession(Batch batch) {
+    String token = batch.label().token();
+    TokenLimits limits = batch.limits();
     Account account = accounts.accountOrEmpty(token);
-    Account.Source source = account.sources.get(sourceName);
+    Account.Source source = account.sources.get(batch.id().source());
     if (account.sessions >= limits.sessions()) {
-      throw overTokenLimit(token, "its limit of " + limits.sessions() + " sessions");
+      return new Lack(
+          account, overTokenLimit(token, "its limit of " + limits.sessions() + " sessions"));
     }
     if (source == null && account.sources.size() >= limits.sources()) {
       throw overTokenLimit(token, "its limit of " + limits.sources() + " sources");
     }
     long free = freeFor(accounts.sessionBytes());
-    checkShare(token, free, "sessions", Reason.SESSIONS_FULL);
-    if (source != null && source.bytes >= SOURCE_PER_FREE * free) {
-      throw Refusal.overloaded(
-              "too many sessions, %s of them this source's; a sender should keep one for as long as it runs"
-                  .formatted(source.sessions))
-          .because(Reason.SOURCE_LIMIT);
+    Refusal overShare = overShare(token, free, "sessions", Reason.SESSIONS_FULL);
+    if (overShare != null) {
+      return new Lack(account, overShare);
     }
+    if (source != null && source.bytes >= SOURCE_PER_FREE * free) {
+      return new Lack(
+          source,
+          Refusal.overloaded(
+                  "too many sessions, %s of them this source's; a sender should keep one for as long as it runs"
+                      .formatted(source.sessions))
+              .because(Reason.SOURCE_LIMIT));
+    }
+    return null;
   }
 
   /**
@@ -77,7 +91,10 @@ final class Quotas {
    */
   void checkRoomForSpans(Batch batch, long presentMs) {
     String token = batch.label().token();
-    checkShare(token, freeFor(spanMemory.bytes()), "spans", Reason.EXPORTS_FULL);
+    Refusal overShare = overShare(token, freeFor(spanMemory.bytes()), "spans", Reason.EXPORTS_FULL);
+    if (overShare != null) {
+      throw overShare;
+    }
     Account account = accounts.accountOrEmpty(token);
     Account.Exporter exporter = account.exporters.get(ForgottenTimes.hashOf(batch.id().source()));
     double room = SHARE_OF_EACH * budgetBytes;
@@ -127,9 +144,9 @@ final class Quotas {
     return Math.max(largest / mostOfSource, account.exportBytes / (account.exportBytes + free));
   }
 
-  private void checkShare(String token, long free, String what, Reason whenFull) {
+  private @Nullable Refusal overShare(String token, long free, String what, Reason whenFull) {
     if (free <= 0) {
-      throw Refusal.overloaded(
+      return Refusal.overloaded(
               "too many %s: the group's memory for them is full until old ones expire"
                   .formatted(what))
           .because(whenFull);
@@ -137,8 +154,9 @@ final class Quotas {
     Account account = accounts.accountOrEmpty(token);
     if (!token.equals(BatchLabel.NO_TOKEN)
         && account.sessionBytes + account.exportBytes >= TOKEN_PER_FREE * free) {
-      throw overTokenLimit(token, "its share of the memory for " + what);
+      return overTokenLimit(token, "its share of the memory for " + what);
     }
+    return null;
   }
 
   private static Refusal overTokenLimit(String token, String limit) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the history holds every batch that the group ever saved under this name whose
  * sequence is at least {@code floor}, and whose time is at least {@code knownFromMs}. So it is
  * always safe to raise the floor.
+ *
+ * <p>Until a batch has taken a sequence, the history may hold any number of bars for it. Each keeps
+ * out the events with one digest.
  */
 final class Session {
   static final int REMEMBERED = 1024;
@@ -30,10 +33,15 @@ final class Session {
   private static final int SEQUENCE_BITS = Integer.numberOfTrailingZeros(REMEMBERED);
   static final int MAX_DATINGS = 1 << (Integer.SIZE - SEQUENCE_BITS);
 
+  /** In place of a dating's number, marks a bar. */
+  static final int BAR = MAX_DATINGS - 1;
+
   // What a checkpoint says of whether the session is live.
   private static final int SILENT = 0;
   private static final int TRACKED = 1;
   private static final int UNTRACKED = 2;
+  // It is added to any of those.
+  private static final int LEAVING = 4;
 
   private static final long[] NOTHING = {};
 
@@ -43,6 +51,7 @@ final class Session {
   private long highest;
   private long newestMs;
   private int idleSeals;
+  private boolean leaving;
   // In order of sequence, all within [floor, floor + REMEMBERED).
   private long[] history = NOTHING;
   private int size;
@@ -87,7 +96,20 @@ final class Session {
   /** The batch's place in the history, or {@link #ABSENT}. */
   int find(long sequence) {
     int place = placeOf(sequence);
-    return place < size && sequenceAt(place) == sequence ? place : ABSENT;
+    return isBatchAt(place, sequence) ? place : ABSENT;
+  }
+
+  private boolean isBatchAt(int place, long sequence) {
+    return place < size && sequenceAt(place) == sequence && datingAt(place) != BAR;
+  }
+
+  boolean bars(long sequence, int digest) {
+    for (int place = placeOf(sequence); place < size && sequenceAt(place) == sequence; place++) {
+      if (history[place] == pack(sequence, digest, BAR)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -98,7 +120,7 @@ final class Session {
   long firstMissingFrom(long sequence, IntPredicate toComeAgain) {
     long missing = Math.max(sequence, floor);
     for (int place = placeOf(missing);
-        place < size && sequenceAt(place) == missing && !toComeAgain.test(datingAt(place));
+        isBatchAt(place, missing) && !toComeAgain.test(datingAt(place));
         place++) {
       missing++;
     }
@@ -116,6 +138,7 @@ final class Session {
   /** Notes a batch that is not saved yet. */
   void add(BatchHead batch, int dating) {
     long sequence = batch.id().sequence();
+    leaving = sequence < highest ? leaving : batch.label().watermarkMs() == Long.MAX_VALUE;
     highest = Math.max(highest, sequence);
     idleSeals = 0;
     raiseFloor(Math.max(batch.settledBelow(), highest - REMEMBERED + 1));
@@ -136,7 +159,16 @@ final class Session {
     return untrackedWindow == LiveSessions.NOT_LIVE ? null : Laggard.untracked(source.name);
   }
 
-  void noteRetry() {
+  /** Whether its last watermark says that no more will come, and no batch before it is missing. */
+  boolean hasLeft() {
+    return leaving && firstMissingFrom(floor, dating -> false) > highest;
+  }
+
+  int idleSeals() {
+    return idleSeals;
+  }
+
+  void endSilence() {
     idleSeals = 0;
   }
 
@@ -163,11 +195,13 @@ final class Session {
 
   void renumberDatings(IntUnaryOperator renumbering) {
     for (int i = 0; i < size; i++) {
-      history[i] = pack(sequenceAt(i), digestAt(i), renumbering.applyAsInt(datingAt(i)));
+      if (datingAt(i) != BAR) {
+        history[i] = pack(sequenceAt(i), digestAt(i), renumbering.applyAsInt(datingAt(i)));
+      }
     }
   }
 
-  void writeTo(ByteSink out) {
+  void writeTo(ByteSink out, int format) {
     out.unsigned(floor).unsigned(knownFromMs).unsigned(highest + 1 - floor);
     out.unsigned(newestMs).unsigned(idleSeals).unsigned(size);
     long previous = floor;
@@ -175,12 +209,13 @@ final class Session {
       out.unsigned(sequenceAt(i) - previous).fixed(digestAt(i)).unsigned(datingAt(i));
       previous = sequenceAt(i);
     }
+    int leaves = leaving && format >= Sessions.FORMAT ? LEAVING : 0;
     if (progress != null) {
-      progress.writeTo(out.unsigned(TRACKED), this);
+      progress.writeTo(out.unsigned(TRACKED | leaves), this);
     } else if (untrackedWindow != LiveSessions.NOT_LIVE) {
-      out.unsigned(UNTRACKED).signed(untrackedWindow);
+      out.unsigned(UNTRACKED | leaves).signed(untrackedWindow);
     } else {
-      out.unsigned(SILENT);
+      out.unsigned(SILENT | leaves);
     }
   }
 
@@ -196,7 +231,9 @@ final class Session {
       sequence += in.unsigned();
       session.history[i] = pack(sequence, in.fixed(), (int) in.unsigned());
     }
-    long liveness = in.unsigned();
+    long state = in.unsigned();
+    long liveness = state & ~LEAVING;
+    session.leaving = state != liveness;
     session.progress = liveness == TRACKED ? Progress.readFrom(in, session) : null;
     session.untrackedWindow = liveness == UNTRACKED ? in.signed() : LiveSessions.NOT_LIVE;
     return session;
@@ -207,7 +244,10 @@ final class Session {
       history = Arrays.copyOf(history, capacityFor(size + 1));
     }
     int place = placeOf(sequence);
-    System.arraycopy(history, place, history, place + 1, size++ - place);
+    // A batch replaces the bars of its sequence, since it keeps all other events out.
+    int next = dating == BAR || place == size ? place : placeOf(sequence + 1);
+    System.arraycopy(history, next, history, place + 1, size - next);
+    size += place + 1 - next;
     history[place] = pack(sequence, digest, dating);
   }
 

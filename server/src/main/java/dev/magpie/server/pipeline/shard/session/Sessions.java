@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * exists is never refused for room; it remembers fewer batches instead ({@link HistoryBudget}).
  */
 public final class Sessions {
+  /** The first in which a log may hold bars and retries, and a group may retire sessions early. */
+  public static final int FORMAT = 10;
+
   static final long IDLE_MS = 15 * 60_000;
 
   /** A session is kept until the time of its newest batch has passed, so that time must be near. */
@@ -51,8 +55,15 @@ public final class Sessions {
   private static final long MAX_BUDGET_BYTES =
       (long) Datings.BYTES_EACH * (Session.MAX_DATINGS - 8);
 
+  /**
+   * No sender can use this name. Its session stands for all of a source's that were retired to make
+   * room, and has the time of their newest batch. That time may be recent, so until it expires it
+   * is kept apart from the {@link ForgottenTimes}, which other sources may come to share.
+   */
+  private static final String RETIRED = "";
+
   /** Comparable, so that names chosen to collide cost a tree's depth and no more. */
-  private record Key(String source, String session) implements Comparable<Key> {
+  record Key(String source, String session) implements Comparable<Key> {
     Key(BatchId id) {
       this(id.source(), id.session());
     }
@@ -77,6 +88,7 @@ public final class Sessions {
   private final HistoryBudget histories =
       new HistoryBudget(sessions.values(), accounts, datings, this::freeForHistories);
   private final LiveSessions live;
+  private final Departed departed;
   private final Tombstones tombstones;
   private final SpanMemory spanMemory;
   private Roster roster;
@@ -97,6 +109,7 @@ public final class Sessions {
     tombstones = new Tombstones(budgetBytes);
     liveWindows = 1 + settings.graceMs() / layout.windowMs();
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
+    departed = new Departed(sessions, shrinkAfterSeals);
     long shrunkMs = Math.min(settings.retentionMs(), MAX_SHRUNK_MS);
     expireAfterSeals = shrinkAfterSeals + shrunkMs / layout.windowMs() + 1;
   }
@@ -126,16 +139,15 @@ public final class Sessions {
         return last;
       }
       checkNotForgotten(
-          id,
-          label,
-          tombstones.floorOf(id.source(), id.session()),
-          tombstones.forgottenBelowMs(id.source()));
+          id, label, tombstones.floorOf(id.source(), id.session()), forgottenBelowMs(id));
       return null;
     }
     int place = session.find(id.sequence());
     if (place == Session.ABSENT) {
       checkNotForgotten(id, label, session.floor(), session.knownFromMs());
-      return null;
+      // A whole withdrawal must still take the number.
+      boolean repeats = !label.withdrawal() || label.leavesNumber();
+      return repeats && session.bars(id.sequence(), label.digest()) ? OpenWindows.WITHDRAWN : null;
     }
     if (session.digestAt(place) != label.digest() && !label.mayDiffer()) {
       throw new Refusal(
@@ -148,15 +160,33 @@ public final class Sessions {
     return datings.get(session.datingAt(place));
   }
 
-  /** A session that repeats a known batch, with the same events, is not silent. */
-  public void noteRetry(BatchHead batch) {
+  private long forgottenBelowMs(BatchId id) {
+    Session retired = id.isStamped() ? sessions.get(new Key(id.source(), RETIRED)) : null;
+    return Math.max(
+        tombstones.forgottenBelowMs(id.source()), retired == null ? 0 : retired.newestMs() + 1);
+  }
+
+  /**
+   * A session that repeats a known batch, with the same events, is not silent. Returns whether it
+   * was.
+   */
+  public boolean noteRetry(BatchHead batch) {
     Session session = sessions.get(new Key(batch.id()));
-    if (session == null) {
-      return;
+    if (session == null || session.idleSeals() == 0) {
+      return false;
     }
     int place = session.find(batch.id().sequence());
     if (place != Session.ABSENT && session.digestAt(place) == batch.label().digest()) {
-      session.noteRetry();
+      session.endSilence();
+    }
+    return session.idleSeals() == 0;
+  }
+
+  /** For a retry that the log records. */
+  public void endSilenceOf(String source, String name) {
+    Session session = sessions.get(new Key(source, name));
+    if (session != null) {
+      session.endSilence();
     }
   }
 
@@ -258,6 +288,11 @@ public final class Sessions {
 
   /** Throws a {@link Refusal} unless a batch that is not known as saved can be added. */
   public void checkRoom(Batch batch, OpenWindows open) {
+    checkRoom(batch, open, FORMAT);
+  }
+
+  /** Likewise in this format. It may retire {@link Departed} sessions to make the room. */
+  public void checkRoom(Batch batch, OpenWindows open, int format) {
     BatchId id = batch.id();
     BatchLabel label = batch.label();
     if (Fingerprint.namesSpans(id)) {
@@ -281,8 +316,38 @@ public final class Sessions {
       if (id.isTimed() && !label.withdrawal() && id.sequence() < horizonMs(open.oldest())) {
         throw tooOld(id, "sequence");
       }
-      quotas().checkRoomForSession(id.source(), label.token(), batch.limits());
+      makeRoomForSession(batch, open, format);
     }
+  }
+
+  /** A replay retires nothing, and so knows more than the owner did until the next checkpoint. */
+  private void makeRoomForSession(Batch batch, OpenWindows open, int format) {
+    for (Quotas.Lack lack; (lack = quotas().lackForSession(batch)) != null; ) {
+      Key key =
+          format < FORMAT ? null : departed.nextOf(lack.holder(), layout.startOf(open.oldest()));
+      if (key == null) {
+        throw lack.refusal();
+      }
+      retire(key);
+    }
+  }
+
+  private void retire(Key key) {
+    Session session = Objects.requireNonNull(sessions.remove(key));
+    Session retired = sessions.get(new Key(key.source, RETIRED));
+    if (retired == null) {
+      retired = new Session(session.source, 0, 0);
+      remember(RETIRED, retired);
+    }
+    retired.noteTime(session.newestMs());
+    retired.endSilence();
+    release(key, session);
+  }
+
+  private void release(Key key, Session session) {
+    histories.keepLatest(session, 0);
+    accounts.chargeSession(session.source, key.session, -1);
+    live.count(session, -1);
   }
 
   private static Refusal tooFarAhead(BatchId id, BatchLabel label) {
@@ -327,12 +392,15 @@ public final class Sessions {
     OpenWindows dating = datingFor(batch, open);
     Session session = sessionOf(batch);
     long bytesBefore = session.historyBytes();
-    session.add(batch, datings.numberOf(dating));
+    boolean bar = batch.label().leavesNumber();
+    session.add(batch, bar ? Session.BAR : datings.numberOf(dating));
     histories.charge(session, bytesBefore);
     long madeMs = batch.label().madeMs();
     lasting.noteTime(session, madeMs, farAheadMs(open));
     session.noteTime(madeMs);
-    live.add(session, batch, open, budgetBytes);
+    if (!bar) {
+      live.add(session, batch, open, budgetBytes);
+    }
     fitIntoBudget();
     return dating;
   }
@@ -352,7 +420,7 @@ public final class Sessions {
           new Session(
               accounts.sourceOf(batch.label().token(), id.source()),
               tombstones.floorOf(id.source(), id.session()),
-              tombstones.forgottenBelowMs(id.source()));
+              forgottenBelowMs(id));
       remember(id.session(), session);
     }
     return session;
@@ -386,6 +454,9 @@ public final class Sessions {
 
   /** Tells the roster of a batch that was added, in an entry of this time. */
   public void noteSaved(BatchHead batch, OpenWindows open, long timeMs) {
+    if (batch.label().leavesNumber()) {
+      return;
+    }
     BatchId id = batch.id();
     Session session = sessions.get(new Key(id));
     Progress progress = session == null ? null : session.progress;
@@ -478,6 +549,7 @@ public final class Sessions {
     live.noteSeal(oldestOpen - 1, liveFrom);
     spanMemory.age(layout.startOf(oldestOpen), liveFrom);
     lasting.noteSeal();
+    departed.noteSeal();
     for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, Session> named = all.next();
       Key key = named.getKey();
@@ -488,11 +560,8 @@ public final class Sessions {
       histories.keepLatest(
           session, idleSeals >= shrinkAfterSeals ? keptWhenIdle : Session.REMEMBERED);
       if (idleSeals >= expireAfterSeals && session.newestMs() < horizonMs(oldestOpen)) {
-        int last = session.find(session.highest());
-        OpenWindows dating = last == Session.ABSENT ? null : datings.get(session.datingAt(last));
-        tombstones.add(key.source, key.session, session, dating);
-        accounts.chargeSession(session.source, key.session, -1);
-        live.count(session, -1);
+        bury(key, session);
+        release(key, session);
         all.remove();
       }
     }
@@ -500,6 +569,16 @@ public final class Sessions {
     accounts.dropEmpty();
     accounts.checkChargedFor(sessions.size());
     histories.allowLonger();
+  }
+
+  private void bury(Key key, Session session) {
+    if (key.session.equals(RETIRED)) {
+      tombstones.forget(key.source, session.newestMs());
+      return;
+    }
+    int last = session.find(session.highest());
+    OpenWindows dating = last == Session.ABSENT ? null : datings.get(session.datingAt(last));
+    tombstones.add(key.source, key.session, session, dating);
   }
 
   /** The whole table, in at least one part. Each fits an entry. They must be loaded in order. */
@@ -530,7 +609,7 @@ public final class Sessions {
         (key, session) -> {
           ByteSink out = checkpoint.begin(Checkpoint.Item.SESSION);
           out.text(session.source.account.token).text(key.source).text(key.session);
-          session.writeTo(out);
+          session.writeTo(out, format);
         });
     return checkpoint.finish();
   }

@@ -70,6 +70,11 @@ final class Tombstones {
         new Tombstone(ForgottenTimes.hashOf(source), session.highest(), newestMs, lastDating));
   }
 
+  /** For sessions that leave no tombstone, and whose newest batch was made at this time. */
+  void forget(String source, long newestMs) {
+    forgotten.add(ForgottenTimes.hashOf(source), newestMs);
+  }
+
   long bytes() {
     return latestBytes + forgotten.bytes();
   }

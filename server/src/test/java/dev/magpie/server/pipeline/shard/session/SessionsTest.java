@@ -105,6 +105,27 @@ class SessionsTest {
   }
 
   @Test
+  void barsKeepTheirEventsOutAndLeaveTheNumberToAMendedBatch() {
+    List<Batch> refused = List.of(batch("s", 5, 0, 1), batch("s", 5, 0, 2));
+    Batch redated = batch("s", 6, 0, 3);
+    offer(redated);
+    for (Batch batch : refused) {
+      byte[] none = new BatchBuilder().toBytes(batch.id(), 0);
+      offer(Batch.parsePiece(none, batch.label().asWithdrawal(true), TokenLimits.NONE));
+    }
+    age(2);
+    refused.forEach(batch -> assertThat(datingOf(batch)).isEqualTo(OpenWindows.WITHDRAWN));
+
+    Batch mended = batch("s", 5, 0, oldestOpen);
+    offer(mended);
+    reload();
+
+    assertThat(datingOf(mended)).isEqualTo(OpenWindows.ALL);
+    assertThat(datingOf(redated)).isEqualTo(OPEN);
+    refused.forEach(batch -> assertRefused(() -> datingOf(batch), Reason.SEQUENCE_REUSED));
+  }
+
+  @Test
   void anIdleSessionShrinksAndLeavesATombstoneAfterTheRetention() {
     sessions.add(batch("s", 6, 0, 10), OPEN);
     age(15);
@@ -122,9 +143,6 @@ class SessionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A session keeps its room for over an hour after its sender has left",
-      withExceptions = Refusal.class)
   void workersThatHaveLeftDoNotLockOutTheirSource() {
     sessions = new Sessions(SETTINGS, 100_000);
     for (int worker = 0; worker < 2000; worker++) {
@@ -136,6 +154,54 @@ class SessionsTest {
         sessions.age(++oldestOpen);
       }
     }
+  }
+
+  @Test
+  void aRetiredSessionsBatchIsNeverTakenAgainAndNoOtherSenderPaysForIt() {
+    budgetBytes = 100_000;
+    reload();
+    long beganMs = oldestOpen * WINDOW_MS;
+    Batch staying = ofWorker(id("stamped:stays", 0), beganMs, beganMs);
+    offer(staying);
+    offer(ofWorker(id("stamped:overtaken", 1), beganMs, Long.MAX_VALUE));
+    List<Batch> saved = new ArrayList<>();
+    for (int worker = 0; worker < 200; worker++) {
+      saved.add(
+          ofWorker(id("stamped:" + worker, 0), oldestOpen * WINDOW_MS + worker, Long.MAX_VALUE));
+      offer(saved.get(worker));
+      age(worker % 20 == 19 ? 1 : 0);
+    }
+
+    assertThat(datingOf(staying)).isNotNull();
+    assertThat(datingOf(saved.get(170))).isNotNull();
+    assertThat(datingOf(ofWorker(id("stamped:overtaken", 0), beganMs, beganMs))).isNull();
+    assertThat(datingOf(ofWorker(new BatchId("other", "stamped:0", 0), beganMs, beganMs))).isNull();
+    assertThat(datingOf(batch("plain", 0, 0, 1))).isNull();
+    for (int round = 0; round < 2; round++) {
+      saved.subList(0, 100).forEach(batch -> assertRefused(() -> datingOf(batch), Reason.TOO_OLD));
+      age(100);
+    }
+    assertThat(sessions.usage().all()).isZero();
+  }
+
+  @Test
+  void workersThatWereKilledMakeRoomAfterFifteenMinutesButNotBesideTheLastRelease() {
+    sessions = new Sessions(SETTINGS, 100_000);
+    fill(i -> ofWorker(id("stamped:" + i, 0), oldestOpen * WINDOW_MS, 0), Reason.SOURCE_LIMIT);
+    pass(15);
+    Batch next = ofWorker(id("stamped:next", 0), oldestOpen * WINDOW_MS, 0);
+    assertRefused(() -> offer(next), Reason.SOURCE_LIMIT);
+    pass(2);
+
+    OpenWindows open = new OpenWindows(oldestOpen, oldestOpen + 1);
+    assertRefused(() -> sessions.checkRoom(next, open, Sessions.FORMAT - 1), Reason.SOURCE_LIMIT);
+    offer(next);
+  }
+
+  private static Batch ofWorker(BatchId id, long stampMs, long watermarkMs) {
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(new Event(stampMs, "m", "r", 1));
+    return Batch.parse(builder.toBytes(id, 0, stampMs, watermarkMs));
   }
 
   @Test
