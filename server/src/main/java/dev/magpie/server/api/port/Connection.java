@@ -57,6 +57,12 @@ final class Connection extends ChannelDuplexHandler {
   /** Input that waits takes memory, so requests of this size are taken once they have been read. */
   private static final int WORTHWHILE_REQUEST_BYTES = 512;
 
+  /**
+   * Reading stops while input waits, so more comes only from a caller that has hung up: Netty then
+   * reads its socket to the end. That would push out the connections of others.
+   */
+  static final int MAX_BACKLOG_BYTES = 256 << 10;
+
   private static final int LINGER_SECONDS = 5;
   private static final int FIRST_READ_BYTES = 2048;
 
@@ -162,15 +168,23 @@ final class Connection extends ChannelDuplexHandler {
     holders.add(holder);
   }
 
-  /** Closes at once, past TLS, which would wait to say goodbye to a caller that does not read. */
+  /**
+   * Netty tells the handlers of a close only after it has read from every other socket that is
+   * ready. That can be thousands, so they must let go of their memory now.
+   */
   void evict(Connection atWork) {
     refusals.ofConnection();
-    channel.pipeline().firstContext().close();
+    abort();
     if (!equals(atWork)) {
-      // Netty tells the handlers only after it has read from every other socket that is ready.
-      // That can be thousands, so they must let go of their memory now.
       channel.pipeline().fireChannelInactive();
     }
+  }
+
+  /** Closes at once, past TLS, which would wait to say goodbye to a caller that does not read. */
+  private void abort() {
+    finished = true;
+    channel.pipeline().firstContext().close();
+    feed();
   }
 
   /** Stops or resumes input. It also stops while the caller is not reading its answers. */
@@ -260,7 +274,19 @@ final class Connection extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     backlog.add((ByteBuf) message);
-    feed();
+    if (backlog.size() > 1 && backlogBytes() > MAX_BACKLOG_BYTES) {
+      abort();
+    } else {
+      feed();
+    }
+  }
+
+  private long backlogBytes() {
+    long bytes = 0;
+    for (ByteBuf waiting : backlog) {
+      bytes += waiting.readableBytes();
+    }
+    return bytes;
   }
 
   @Override

@@ -234,6 +234,9 @@ final class Gate implements HeldBytes.Holder {
         in.skipBytes(in.readableBytes());
         context.writeAndFlush(Unpooled.wrappedBuffer(ADVICE));
         context.close();
+      } else if (in.readableBytes() > Connection.MAX_BACKLOG_BYTES) {
+        in.skipBytes(in.readableBytes());
+        context.close();
       } else if (!queued) {
         queued = true;
         handshakes.enqueue(channel, this::giveWay);

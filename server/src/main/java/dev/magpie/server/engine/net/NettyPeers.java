@@ -76,6 +76,8 @@ public final class NettyPeers implements Peers, AutoCloseable {
   private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
   private final Map<Lane, PeerLink> links = new ConcurrentHashMap<>();
   private final LongAdder requests = new LongAdder();
+  private final FrameBudget unsent;
+  private final FrameBudget arriving;
   private final ChannelGroup incoming;
   private final Channel listener;
   // Looking up a name blocks, so it is kept off the event loops.
@@ -88,6 +90,13 @@ public final class NettyPeers implements Peers, AutoCloseable {
   /** Starts listening. {@code ownAddress} is the {@code host:port} by which this node is known. */
   public NettyPeers(EventLoops loops, InetSocketAddress listen, String ownAddress)
       throws IOException {
+    this(loops, listen, ownAddress, DirectShares.ofThisProcess());
+  }
+
+  NettyPeers(EventLoops loops, InetSocketAddress listen, String ownAddress, DirectShares memory)
+      throws IOException {
+    unsent = new FrameBudget(memory.messages());
+    arriving = new FrameBudget(memory.messages());
     this.loops = loops;
     this.ownAddress = ownAddress;
     incoming = new DefaultChannelGroup(loops.group().next(), true);
@@ -154,13 +163,11 @@ public final class NettyPeers implements Peers, AutoCloseable {
       return;
     }
     incoming.add(channel);
-    int limit = PeerFrames.MAX_QUEUED_BYTES + PeerFrames.MAX_BYTES;
-    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limit, limit));
     channel
         .pipeline()
         .addLast(new IdleStateHandler(INCOMING_IDLE_SECONDS, 0, 0))
-        .addLast(PeerFrames.codec())
-        .addLast(new PeerResponder(ownAddress, requests, services, this::clusterId));
+        .addLast(PeerFrames.codec(arriving))
+        .addLast(new PeerResponder(ownAddress, requests, services, this::clusterId, unsent.newShare()));
   }
 
   @Override
@@ -228,6 +235,9 @@ public final class NettyPeers implements Peers, AutoCloseable {
       }
     } catch (RuntimeException failure) {
       reply.completeExceptionally(failure);
+    } catch (OutOfMemoryError noRoom) {
+      // This is direct memory. A full heap has ended the process before it gets here.
+      reply.completeExceptionally(new NoAnswer(address, "this node has no memory for the request"));
     }
     return reply;
   }
@@ -262,7 +272,7 @@ public final class NettyPeers implements Peers, AutoCloseable {
     int port = Integer.parseInt(lane.address.substring(colon + 1));
     // Small requests go to several nodes at a time, and one thread wakes once for all of them.
     EventLoop loop = lane.bulky ? loops.group().next() : listener.eventLoop();
-    PeerLink link = new PeerLink(lane.address, loop);
+    PeerLink link = new PeerLink(lane.address, loop, unsent.newShare(), arriving);
     link.broken()
         .thenRun(
             () -> loop.schedule(() -> links.remove(lane, link), REDIAL_PAUSE_MS, MILLISECONDS));

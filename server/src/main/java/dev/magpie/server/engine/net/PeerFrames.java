@@ -49,9 +49,6 @@ final class PeerFrames {
   /** Room for 32 MiB of payload and what describes it. */
   static final int MAX_BYTES = 33 << 20;
 
-  /** A connection takes no further frame while more than this waits to be sent. */
-  static final int MAX_QUEUED_BYTES = 32 << 20;
-
   static final String ANY_CLUSTER = "";
 
   private static final ObjectMapper CBOR =
@@ -63,9 +60,10 @@ final class PeerFrames {
   private PeerFrames() {}
 
   /** Check a channel's frames, and pass on those that arrive without their lengths. */
-  static ChannelHandler[] codec() {
+  static ChannelHandler[] codec(FrameBudget arriving) {
     return new ChannelHandler[] {
       new FlushConsolidationHandler(64, true),
+      new FrameGatherer(MAX_BYTES + Transcript.TRAILER_BYTES, arriving),
       CheckedFrames.ofAtMost(MAX_BYTES),
       new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES)
     };
@@ -138,6 +136,9 @@ final class PeerFrames {
     } catch (IOException | IndexOutOfBoundsException e) {
       frame.release();
       throw new IllegalArgumentException("a message is too large or cannot be encoded", e);
+    } catch (OutOfMemoryError noRoom) {
+      frame.release();
+      throw noRoom;
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.magpie.server.engine.net;
 
+import java.util.LinkedHashMap;
+import java.util.Iterator;
 import dev.magpie.server.contracts.runtime.NoAnswer;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Refused;
@@ -50,17 +52,21 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
   private final EventLoop loop;
   private final Map<Long, Call<?>> calls = new ConcurrentHashMap<>();
   private final AtomicLong lastId = new AtomicLong();
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private final FrameBudget.Share room;
+  private final FrameBudget arriving;
   private final CompletableFuture<NoAnswer> broken = new CompletableFuture<>();
   private final CompletableFuture<Void> misnamed = new CompletableFuture<>();
-  private final Queue<ByteBuf> awaitingConnection = new ArrayDeque<>();
+  // By the id of their calls, in order. They wait here until the socket has room.
+  private final Map<Long, ByteBuf> unsent = new LinkedHashMap<>();
   private @Nullable Channel channel;
   private boolean connected;
   // Stays true when a call times out, or short timeouts would hide a dead connection for ever.
   private boolean owedBytes;
   private int silentTicks;
 
-  PeerLink(String address, EventLoop loop) {
+  PeerLink(String address, EventLoop loop, FrameBudget.Share room, FrameBudget arriving) {
+    this.room = room;
+    this.arriving = arriving;
     this.address = address;
     this.loop = loop;
   }
@@ -97,7 +103,7 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void setUp(Channel fresh) {
     channel = fresh;
-    fresh.pipeline().addLast(PeerFrames.codec()).addLast(this);
+    fresh.pipeline().addLast(PeerFrames.codec(arriving)).addLast(this);
   }
 
   private void dialled(Future<?> attempt) {
@@ -112,10 +118,8 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     }
     connected = true;
     // CheckedFrames needs a small first frame.
-    channel.write(PeerFrames.heartbeat());
-    while (!awaitingConnection.isEmpty()) {
-      write(awaitingConnection.remove());
-    }
+    channel.writeAndFlush(PeerFrames.heartbeat());
+    writeWhileWritable();
     TickSchedule.atNext(loop, TICK_MS, dueMs -> tick());
   }
 
@@ -140,31 +144,56 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     if (broken.isDone()) {
       throw broken.join();
     }
-    if (queuedBytes.get() > PeerFrames.MAX_QUEUED_BYTES) {
-      throw new NoAnswer(address, "too much already waits to be sent");
-    }
     long id = lastId.incrementAndGet();
     ByteBuf frame = PeerFrames.request(id, format, clusterId, asker, request);
-    queuedBytes.addAndGet(frame.readableBytes());
+    if (!room.tryTake(frame.capacity())) {
+      frame.release();
+      throw new NoAnswer(address, "too much already waits to be sent");
+    }
     calls.put(id, new Call<>(request.replyType(), reply));
     reply.whenComplete((value, failure) -> calls.remove(id));
-    loop.execute(() -> write(frame));
+    loop.execute(() -> enqueue(id, frame, reply));
   }
 
-  private void write(ByteBuf frame) {
+  /** A frame that waits ends with its call. Or each retry would queue behind its stale copies. */
+  private void enqueue(long id, ByteBuf frame, CompletableFuture<?> reply) {
     if (broken.isDone()) {
-      frame.release();
+      discard(frame);
       failCalls();
-    } else if (connected && channel != null) {
+      return;
+    }
+    unsent.put(id, frame);
+    writeWhileWritable();
+    if (unsent.containsKey(id)) {
+      reply.whenCompleteAsync((value, failure) -> discard(unsent.remove(id)), loop);
+    }
+  }
+
+  private void discard(@Nullable ByteBuf frame) {
+    if (frame != null) {
+      room.giveBack(frame.capacity());
+      frame.release();
+    }
+  }
+
+  private void writeWhileWritable() {
+    while (connected && channel != null && channel.isWritable() && !unsent.isEmpty()) {
+      Iterator<ByteBuf> frames = unsent.values().iterator();
+      ByteBuf frame = frames.next();
+      frames.remove();
       if (!owedBytes) {
         owedBytes = true;
         silentTicks = 0;
       }
-      int size = frame.readableBytes();
-      channel.writeAndFlush(frame).addListener(sent -> queuedBytes.addAndGet(-size));
-    } else {
-      awaitingConnection.add(frame);
+      int bytes = frame.capacity();
+      channel.writeAndFlush(frame).addListener(sent -> room.giveBack(bytes));
     }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    // This may be called in the middle of a frame's write.
+    loop.execute(this::writeWhileWritable);
   }
 
   private void tick() {
@@ -234,8 +263,8 @@ final class PeerLink extends SimpleChannelInboundHandler<ByteBuf> {
     if (channel != null) {
       channel.close();
     }
-    awaitingConnection.forEach(ByteBuf::release);
-    awaitingConnection.clear();
+    unsent.values().forEach(this::discard);
+    unsent.clear();
     failCalls();
   }
 

@@ -27,6 +27,7 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
   private final LongAdder requests;
   private final Map<String, Service<?, ?>> services;
   private final Supplier<@Nullable String> clusterId;
+  private final FrameBudget.Share room;
   private volatile long lastSentNanos = System.nanoTime();
   private boolean greeted;
   private boolean warned;
@@ -35,7 +36,8 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
       String ownAddress,
       LongAdder requests,
       Map<String, Service<?, ?>> services,
-      Supplier<@Nullable String> clusterId) {
+      Supplier<@Nullable String> clusterId, FrameBudget.Share room) {
+    this.room = room;
     this.ownAddress = ownAddress;
     this.clusterId = clusterId;
     this.requests = requests;
@@ -118,18 +120,36 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void send(Channel channel, byte kind, long id, @Nullable Object body) {
-    if (!channel.isWritable()) {
-      // The asker is gone, or far behind with its reading. Closing fails its calls at once.
-      channel.close();
-      return;
-    }
-    lastSentNanos = System.nanoTime();
+    String fault = "too much already waits to be sent from it";
     try {
-      channel.writeAndFlush(PeerFrames.answer(kind, id, body));
+      if (trySend(channel, kind, id, body)) {
+        return;
+      }
     } catch (IllegalArgumentException unsendable) {
       LOG.warn("A reply cannot be sent", unsendable);
-      channel.writeAndFlush(PeerFrames.answer(PeerFrames.FAILED, id, unsendable.getMessage()));
+      fault = unsendable.getMessage();
     }
+    if (!trySend(channel, PeerFrames.FAILED, id, fault)) {
+      // The asker is far behind with its reading. Closing fails its calls at once.
+      channel.close();
+    }
+  }
+
+  private boolean trySend(Channel channel, byte kind, long id, @Nullable Object body) {
+    ByteBuf frame;
+    try {
+      frame = PeerFrames.answer(kind, id, body);
+    } catch (OutOfMemoryError noRoom) {
+      return false;
+    }
+    int bytes = frame.capacity();
+    if (!room.tryTake(bytes)) {
+      frame.release();
+      return false;
+    }
+    lastSentNanos = System.nanoTime();
+    channel.writeAndFlush(frame, channel.newPromise().addListener(sent -> room.giveBack(bytes)));
+    return true;
   }
 
   /** Any bytes earn a sign of life, since the asker's probe may be stuck behind a large frame. */

@@ -1,5 +1,7 @@
 package dev.magpie.server.engine.net;
 
+import java.io.OutputStream;
+import com.google.common.io.Closer;
 import static dev.magpie.server.FreePorts.freePort;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.Timeout;
 class NettyPeersTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
   private static final long LONG_MS = 120_000;
+  private static final DirectShares SMALL = new DirectShares(48 << 20);
 
   record Parcel(byte[] bytes, List<byte[]> parts, Map<Integer, Long> map, @Nullable String note) {}
 
@@ -126,13 +129,16 @@ class NettyPeersTest {
       out.writeUTF(PeerFrames.ANY_CLUSTER);
       out.writeUTF(""); // The asker.
       out.writeByte(0xA0); // An empty map in CBOR.
-      DataInputStream in = new DataInputStream(socket.getInputStream());
+      return new String(nextMessageIn(new DataInputStream(socket.getInputStream())), ISO_8859_1);
+    }
+  }
+
+  private static byte[] nextMessageIn(DataInputStream in) throws IOException {
       byte[] frame;
       do {
         frame = in.readNBytes(in.readInt());
       } while (frame[0] == PeerFrames.HEARTBEAT);
-      return new String(frame, ISO_8859_1);
-    }
+      return frame;
   }
 
   @Test
@@ -220,6 +226,56 @@ class NettyPeersTest {
               .skipNBytes(PeerFrames.heartbeat().readableBytes() + Transcript.TRAILER_BYTES);
           assertThat(small.getInputStream().readNBytes(5)[4]).isEqualTo(PeerFrames.REQUEST);
         }
+      }
+    }
+  }
+
+  @Test
+  void allSlowLinksTogetherStayWithinOneBudgetAndHoldUpNoPing() throws Exception {
+    NettyPeers small = start(freePort(), SMALL);
+    start(port).serve(Ping.class, ping -> completedFuture(new Pong()));
+    List<CompletableFuture<Parcel>> calls = new ArrayList<>();
+    try (Closer sockets = Closer.create()) {
+      for (int i = 0; i < 4; i++) {
+        int mute = sockets.register(new ServerSocket(0, 8, LOOPBACK)).getLocalPort();
+        calls.add(small.ask(addressOf(mute), Echo.of(12 << 20), LONG_MS));
+      }
+
+      assertThat(failureOf(calls.get(3))).hasMessageContaining("too much");
+      assertThat(small.ask(address, new Ping(), LONG_MS).get()).isEqualTo(new Pong());
+    }
+  }
+
+  @Test
+  void aRequestThatEndsWhileItWaitsIsNeverSent() throws Exception {
+    try (ServerSocket mute = new ServerSocket(port, 8, LOOPBACK)) {
+      asker.ask(address, Echo.of(16 << 20), LONG_MS);
+      assertThat(failureOf(asker.ask(address, Echo.of(1 << 20), 1))).hasMessageContaining("passed");
+      asker.ask(address, Echo.of(1000), LONG_MS);
+
+      try (Socket slow = mute.accept()) {
+        DataInputStream in = new DataInputStream(slow.getInputStream());
+        assertThat(nextMessageIn(in).length).isGreaterThan(16 << 20);
+        assertThat(nextMessageIn(in).length).isBetween(1000, 2000);
+      }
+    }
+  }
+
+  @Test
+  void aStalledFrameKeepsItsRoomOnlyUntilAnotherNeedsIt() throws Exception {
+    NettyPeers small = start(port, SMALL);
+    small.serve(Echo.class, echo -> completedFuture(echo.parcel));
+    small.serve(Ping.class, ping -> completedFuture(new Pong()));
+    try (Socket stalled = new Socket(LOOPBACK, port)) {
+      new DataOutputStream(stalled.getOutputStream()).writeInt(12 << 20);
+      while (failureOf(asker.ask(address, Echo.of(1 << 20), LONG_MS)) == null) {
+        Thread.sleep(10);
+      }
+      assertThat(asker.ask(address, new Ping(), LONG_MS).get()).isEqualTo(new Pong());
+
+      stalled.getInputStream().transferTo(OutputStream.nullOutputStream());
+      while (failureOf(asker.ask(address, Echo.of(1 << 20), LONG_MS)) != null) {
+        Thread.sleep(10);
       }
     }
   }
@@ -315,7 +371,11 @@ class NettyPeersTest {
   }
 
   private NettyPeers start(int at) throws IOException {
-    NettyPeers peers = new NettyPeers(loops, new InetSocketAddress(LOOPBACK, at), addressOf(at));
+    return start(at, DirectShares.ofThisProcess());
+  }
+
+  private NettyPeers start(int at, DirectShares memory) throws IOException {
+    NettyPeers peers = new NettyPeers(loops, new InetSocketAddress(LOOPBACK, at), addressOf(at), memory);
     started.add(peers);
     return peers;
   }

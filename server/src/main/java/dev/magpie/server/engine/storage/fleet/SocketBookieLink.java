@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.storage.fleet;
 
+import dev.magpie.server.engine.net.DirectShares;
 import dev.magpie.server.contracts.runtime.ResumeGuard;
 import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Reply;
@@ -27,7 +28,8 @@ final class SocketBookieLink extends BookieLink {
   private static final Logger LOG = LoggerFactory.getLogger(SocketBookieLink.class);
   private static final int CONNECT_TIMEOUT_MS = 1000;
   // Entries fail at once above this mark, which bounds what a paused bookie costs in memory.
-  private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(24 << 20, 32 << 20);
+  private static final int UNSENT_BYTES = DirectShares.ofThisProcess().entries();
+  private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(UNSENT_BYTES / 4 * 3, UNSENT_BYTES);
 
   private final Queue<ByteBuf> awaitingConnection = new ArrayDeque<>();
   private long awaitingBytes;
