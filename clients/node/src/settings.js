@@ -51,10 +51,20 @@ export function checkNumber(field, number, least, limit) {
   throw new RangeError(`${field} must be a number in [${least}, ${limit})`);
 }
 
+/**
+ * Any other error would repeat the text.
+ * @param {string} text
+ * @param {string} what
+ */
+function refuseToken(text, what) {
+  if (/magpie_[\w-]{43}(?![\w-])/.test(text)) throw new TypeError(`a token was given in ${what}`);
+}
+
 /** @param {string} text */
 function parseUrl(text) {
   const url = URL.parse(text);
   if (url?.username || url?.password) throw new TypeError(`the URL of ${url.hostname} has a user's name, but nodes take only tokens`);
+  refuseToken(text, "a URL");
   if (!url || !/^https?:$/.test(url.protocol) || !/^\/*$/.test(url.pathname) || url.search || url.hash) {
     throw new TypeError(`'${text}' is not a URL like http://127.0.0.1:7401`);
   }
@@ -70,6 +80,7 @@ function parseUrl(text) {
 function credentialsOf(ca, token, tokenFile) {
   if (token === undefined && tokenFile === undefined) [token, tokenFile] = [process.env.MAGPIE_TOKEN || undefined, process.env.MAGPIE_TOKEN_FILE];
   const [caPath, tokenPath] = [ca ?? process.env.MAGPIE_CA, tokenFile].map((path) => (path ? resolve(path) : undefined));
+  refuseToken(`${caPath} ${tokenPath}`, "place of a file's name");
   return () => {
     const secret = (token ?? (tokenPath && readFileSync(tokenPath, "utf8")))?.trim();
     if (secret !== undefined && !/^[!-~]{1,1024}$/.test(secret)) throw new TypeError(`${token === undefined ? tokenPath : "what was given"} is not a token`);

@@ -57,6 +57,7 @@ test("a wrong option is named", () => {
     [/no option clusterId/, { clusterId: "ours" }],
     [/holds no certificate/, { urls: secure, ca: import.meta.filename }],
     [/is not a token/, { urls: secure, tokenFile: import.meta.filename }],
+    [/: a token was given in place of a file's name$/, { urls: secure, tokenFile: `magpie_${"A".repeat(43)}` }],
     [/absent/, { urls: secure, tokenFile: "absent" }],
   ]) {
     assert.throws(() => new MagpieClient({ source: "api-17", urls, ...options }), message);

@@ -58,6 +58,7 @@ class ClientTest(unittest.TestCase):
                 ("batch_interval", {"batch_interval": "1"}),
                 ("prose cannot be read", {"urls": secure, "ca": prose}),
                 ("prose is not a token", {"urls": secure, "token_file": prose}),
+                ("^a token was given in place of a file's name$", {"urls": secure, "token_file": "magpie_" + "A" * 43}),
                 ("absent cannot be read", {"urls": secure, "token_file": Path(folder, "absent")}),
             ]:
                 with self.subTest(settings), self.assertRaisesRegex(ValueError, message):

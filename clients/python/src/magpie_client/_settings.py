@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 FilePath = str | os.PathLike[str]
 
 _PORTS = {"http": 80, "https": 443}
+_TOKEN = re.compile(r"magpie_[\w-]{43}(?![\w-])")
 
 
 class Address(NamedTuple):
@@ -22,10 +23,17 @@ class Address(NamedTuple):
         return f"{self.host} port {self.port}"
 
 
+def _refuse_token(value: object, what: str) -> None:
+    """Any other error would repeat the value."""
+    if _TOKEN.search(str(value)):
+        raise ValueError(f"a token was given in {what}")
+
+
 def parse_url(url: str) -> Address:
     parts = urlsplit(url)
     if parts.username is not None:
         raise ValueError(f"the URL of {parts.hostname} has a user's name, but nodes take only tokens")
+    _refuse_token(url, "a URL")
     if parts.scheme not in _PORTS or not parts.hostname or parts.path.strip("/") or parts.query or parts.fragment:
         raise ValueError(f"{url!r} is not a URL like http://127.0.0.1:7401")
     return Address(parts.scheme, parts.hostname, parts.port or _PORTS[parts.scheme])
@@ -38,6 +46,7 @@ class Credentials:
         if token is None and token_file is None:
             token, token_file = os.environ.get("MAGPIE_TOKEN") or None, os.environ.get("MAGPIE_TOKEN_FILE")
         ca = ca or os.environ.get("MAGPIE_CA")
+        _refuse_token((ca, token_file), "place of a file's name")
         self._ca = Path(ca).absolute() if ca else None
         self._token = token
         self._token_file = Path(token_file).absolute() if token_file else None

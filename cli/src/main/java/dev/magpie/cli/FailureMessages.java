@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.magpie.cli.logging.LogEncoder;
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.cli.terminal.TextTable;
+import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Refusal;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -57,7 +58,11 @@ final class FailureMessages {
 
   private static void say(CommandLine command, String reason) {
     String name = command.getCommandSpec().qualifiedName() + ":";
-    String lines = reason.lines().map(TextTable::printable).collect(Collectors.joining("\n"));
+    String lines =
+        Credentials.withoutTokens(reason)
+            .lines()
+            .map(TextTable::printable)
+            .collect(Collectors.joining("\n"));
     command.getErr().println(Terminal.ERR.paint(Terminal.Style.BAD, name) + " " + lines);
   }
 

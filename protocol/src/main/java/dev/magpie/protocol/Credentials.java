@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,25 @@ import org.jspecify.annotations.Nullable;
  * @param tokenFile read at each use, so that the token can be replaced without a restart
  */
 public record Credentials(@Nullable Path ca, @Nullable String token, @Nullable Path tokenFile) {
+  /** As {@code magpie token} makes them. The name of a metric has no capital. */
+  private static final Pattern TOKEN =
+      Pattern.compile("magpie_(?=[\\w-]{0,42}[A-Z])[\\w-]{43}(?![\\w-])");
+
   public static final Credentials NONE = new Credentials(null, null, null);
 
   private static final Map<Path, String> LAST_READ = new ConcurrentHashMap<>();
+
+  /** An error about a file would name it, so no token may pass for a file's name. */
+  public Credentials {
+    if (TOKEN.matcher(ca + " " + tokenFile).find()) {
+      throw new IllegalArgumentException("a token was given in place of a file's name");
+    }
+  }
+
+  /** For a message that may repeat what a user typed. */
+  public static String withoutTokens(String text) {
+    return TOKEN.matcher(text).replaceAll("magpie_(hidden)");
+  }
 
   /** From MAGPIE_CA, and MAGPIE_TOKEN or else MAGPIE_TOKEN_FILE. */
   public static Credentials fromEnvironment() {

@@ -10,6 +10,7 @@ import dev.magpie.cli.terminal.Activity;
 import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Restore.Kind;
+import dev.magpie.server.security.PrivateFolders;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -51,6 +52,9 @@ public final class BackupCommand implements Callable<Integer> {
     long windowMs = latest.path("end_ms").asLong() - latest.path("start_ms").asLong();
 
     Path lockFile = Files.createDirectories(folder).resolve("backup.lock");
+    if (cluster.<Boolean>read(node -> "https".equals(node.url().getScheme()))) {
+      PrivateFolders.closeToOthers(folder);
+    }
     try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
       if (lock.tryLock() == null) {
         throw new IOException("another backup is writing to " + folder);

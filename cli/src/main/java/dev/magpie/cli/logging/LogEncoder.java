@@ -8,6 +8,7 @@ import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.cli.terminal.Terminal;
+import dev.magpie.protocol.Credentials;
 import dev.magpie.protocol.Json;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -35,7 +36,8 @@ public final class LogEncoder extends PatternLayoutEncoder {
 
   @Override
   public byte[] encode(ILoggingEvent event) {
-    return writesJson() ? (toJson(event) + "\n").getBytes(UTF_8) : super.encode(event);
+    String line = writesJson() ? toJson(event) + "\n" : getLayout().doLayout(event);
+    return Credentials.withoutTokens(line).getBytes(UTF_8);
   }
 
   private static ObjectNode toJson(ILoggingEvent event) {

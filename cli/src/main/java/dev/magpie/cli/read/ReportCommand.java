@@ -7,7 +7,6 @@ import dev.magpie.cli.terminal.Activity;
 import dev.magpie.cli.terminal.Terminal;
 import dev.magpie.cli.terminal.TextTable;
 import dev.magpie.client.http.ClusterApi;
-import dev.magpie.lab.csv.EventCsv;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.MerchantReport;
 import java.io.FileDescriptor;
@@ -50,11 +49,11 @@ public final class ReportCommand implements Callable<Integer> {
   @Option(names = "--top", paramLabel = "N", description = "How many merchants, up to 4000 (100).")
   private int top = 100;
 
-  // As for a replay: off, since other programs would take the mark for a part of the name. Turn it
-  // on for any file that a spreadsheet will open. See journal/files-as-saved.md.
+  // Also covers names that are dates in other languages, and has Excel read UTF-8. Off, since other
+  // programs would take the mark for a part of every name. See journal/files-as-saved.md.
   @Option(
       names = "--spreadsheet",
-      description = "Puts ' before each name, so that a spreadsheet keeps it as text.")
+      description = "Puts ' before every name, not only those like a formula, number or date.")
   private boolean spreadsheet;
 
   @Override
@@ -79,8 +78,8 @@ public final class ReportCommand implements Callable<Integer> {
         Terminal.OUT.isWatched() ? TextTable::printable : UnaryOperator.identity();
     String csv =
         spreadsheet
-            ? "\uFEFF" + report.toCsv(name -> EventCsv.TEXT_MARK + names.apply(name))
-            : report.toCsv(names);
+            ? "\uFEFF" + report.toCsv(name -> MerchantReport.marked(names.apply(name)))
+            : report.toCsv(name -> MerchantReport.asText(names.apply(name)));
     // System.out would hide a full disk or a closed pipe.
     new FileOutputStream(FileDescriptor.out).write(csv.getBytes(UTF_8));
     return 0;

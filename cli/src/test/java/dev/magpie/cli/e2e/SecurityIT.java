@@ -21,6 +21,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +83,34 @@ class SecurityIT {
         intruder.dripUntilAllAreClosed();
         rig.cluster.start();
         senders.finishAndAudit();
+      }
+    }
+  }
+
+  @Test
+  void dataAndBackupsAreForTheirOwnerAloneAndNoErrorShowsAToken(@TempDir Path dir)
+      throws Exception {
+    try (Rig rig = new Rig(1, 16)) {
+      rig.cluster.secure();
+      rig.cluster.start();
+      Path ca = rig.cluster.secrets().ca();
+      Path read = rig.cluster.secrets().token(Scope.READ);
+      String url = rig.node(1).url().toString();
+      Path backup = Files.createDirectory(dir.resolve("backup"));
+      Files.setPosixFilePermissions(backup, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+      eventually(
+          () -> Cli.ok("backup", "--to", backup, "--url", url, "--ca", ca, "--token-file", read));
+
+      for (Path folder : List.of(backup, rig.node(1).config().dataDir())) {
+        assertThat(Files.getPosixFilePermissions(folder))
+            .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+      }
+      String token = Files.readString(read).strip();
+      for (String option : List.of("--token-file", "--ca", "--tokn", "--url")) {
+        assertThat(Cli.run("status", "--url", url, option, token).err())
+            .isNotEmpty()
+            .doesNotContain(token);
       }
     }
   }

@@ -46,6 +46,10 @@ public final class FairBudget {
     share.add(caller.token, caller.host, -amount);
   }
 
+  public synchronized long heldBy(Caller caller) {
+    return share.heldBy(caller.token, caller.host);
+  }
+
   /** See {@link FairShare#heavierThan}. */
   public synchronized Optional<Caller> heavierThan(Caller caller, long more) {
     return share

@@ -31,6 +31,7 @@ import dev.magpie.server.pipeline.query.ScanThreads;
 import dev.magpie.server.pipeline.shard.entry.Packing;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.InnerPorts;
+import dev.magpie.server.security.PrivateFolders;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -86,6 +87,9 @@ public final class Node implements AutoCloseable {
       Identity.of(config.dataDir()).map(Identity::clusterId).ifPresent(peers::belongTo);
       InnerPorts.confirm();
       own(DataDirLock.acquire(config.dataDir()));
+      if (files != null) {
+        PrivateFolders.closeToOthers(config.dataDir());
+      }
       seating = new Seating(config);
       new UpgradeFromFormat8(peers).raiseFolder(config, seating.holders());
       Identity.of(config.dataDir()).ifPresent(folder -> peers.speak(folder::format));

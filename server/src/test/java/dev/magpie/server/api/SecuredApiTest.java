@@ -268,6 +268,18 @@ class SecuredApiTest extends ServedApi {
   }
 
   @Test
+  void aTokenWithSeveralScopesCannotTakeEveryConnection() throws Exception {
+    restartWith(new Limits(40, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
+    for (int i = 0; i < 16; i++) {
+      stream(token(Scope.ADMIN));
+      sender(token(Scope.ADMIN));
+    }
+
+    assertThat(ask("GET /v1/windows/1", bearer(token(Scope.ADMIN)))).startsWith("HTTP/1.1 429");
+    assertThat(ask("GET /v1/windows/1", bearer(token(Scope.READ)))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void readersCannotTakeEveryConnection() throws Exception {
     restartWith(new Limits(40, 1, 1 << 20, LONG_MS, LONG_MS, LONG_MS));
     String request = "GET /v1/windows/1 HTTP/1.1\r\n" + bearer(token(Scope.READ)) + "\r\n";

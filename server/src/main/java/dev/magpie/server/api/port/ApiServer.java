@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.magpie.protocol.Frames;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.Budget;
-import dev.magpie.server.api.FairBudget;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.http.Problems;
 import dev.magpie.server.api.http.Router;
@@ -57,7 +56,7 @@ public final class ApiServer implements AutoCloseable {
   private final Gate.Port port;
   private final RefusalCounts refusals = new RefusalCounts();
   private final Budget slots;
-  private final FairBudget arrivingRequests;
+  private final ArrivingRequests arrivingRequests;
   private final Budget unreadAnswers;
   private final Budget strangersAnswers;
   private final LargeAnswers largeAnswers;
@@ -89,7 +88,7 @@ public final class ApiServer implements AutoCloseable {
     this.limits = limits;
     port = new Gate.Port(listen, security, limits);
     slots = new Budget(limits.connections());
-    arrivingRequests = new FairBudget(limits.bufferBytes(), 7);
+    arrivingRequests = new ArrivingRequests(limits.bufferBytes());
     unreadAnswers = new Budget(limits.bufferBytes());
     strangersAnswers = new Budget(limits.bufferBytes() / 4);
     largeAnswers =
@@ -199,15 +198,17 @@ public final class ApiServer implements AutoCloseable {
         first.release();
         return;
       }
-      RequestBuffer buffer = new RequestBuffer(arrivingRequests, connection.gate()::caller);
+      Supplier<RequestBuffer> buffers =
+          () ->
+              new RequestBuffer(
+                  arrivingRequests, connection.channel().eventLoop(), connection.gate()::caller);
+      RequestBuffer buffer = buffers.get();
       connection.add(buffer);
       if (Frames.startsOpening(first.getByte(first.readerIndex()))) {
         BinarySession session = new BinarySession(connection, backend, buffer, ticker);
         connection.readWith(session);
         context.pipeline().addLast(session);
       } else if (start.equals(GrpcSession.START)) {
-        Supplier<RequestBuffer> buffers =
-            () -> new RequestBuffer(arrivingRequests, connection.gate()::caller);
         GrpcSession session = new GrpcSession.Builder(connection, router, buffers).session();
         connection.readWith(connection.inSlices(session::readSize, session::readSize));
         connection.add(session);
@@ -218,7 +219,7 @@ public final class ApiServer implements AutoCloseable {
                 connection,
                 router,
                 buffer,
-                body -> new SlicedBody(body, largeAnswers),
+                body -> new SlicedBody(body, largeAnswers, connection.token()),
                 resume -> new CreditGate(connection.channel(), backend, buffer, ticker, resume),
                 limits.creditPatienceMs());
         connection.readWith(connection.inSlices(session::readSize, session::sliceBytes));

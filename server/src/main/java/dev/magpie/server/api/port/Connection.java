@@ -2,6 +2,7 @@ package dev.magpie.server.api.port;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps one caller within its {@link Limits}, whatever protocol it speaks. Only TLS stands before
  * it in the pipeline. It belongs to the channel's event loop.
  */
-final class Connection extends ChannelDuplexHandler {
+final class Connection extends ChannelDuplexHandler implements HeldBytes.Owner {
   /** The event by which a protocol learns that it should answer what it has begun, and finish. */
   enum Shutdown {
     BEGUN,
@@ -98,6 +99,7 @@ final class Connection extends ChannelDuplexHandler {
   private long chargedBytes;
   // Strangers have room of their own, or they could get every slow reader cut off.
   private Budget charged;
+  private String chargedToken = BatchLabel.NO_TOKEN;
 
   /** It completes {@code ended} once it is closed, and all work for its caller has ended too. */
   Connection(
@@ -163,6 +165,11 @@ final class Connection extends ChannelDuplexHandler {
     return gate;
   }
 
+  @Override
+  public String token() {
+    return gate.grant().token();
+  }
+
   /** Counts what it keeps as this connection's. */
   void add(HeldBytes.Holder holder) {
     holders.add(holder);
@@ -172,10 +179,11 @@ final class Connection extends ChannelDuplexHandler {
    * Netty tells the handlers of a close only after it has read from every other socket that is
    * ready. That can be thousands, so they must let go of their memory now.
    */
-  void evict(Connection atWork) {
+  @Override
+  public void evict(boolean atWork) {
     refusals.ofConnection();
     abort();
-    if (!equals(atWork)) {
+    if (!atWork) {
       channel.pipeline().fireChannelInactive();
     }
   }
@@ -424,12 +432,17 @@ final class Connection extends ChannelDuplexHandler {
       // Netty's way to say that output has ended, and so holds nothing.
       unread = 0;
     }
-    if (!charged.equals(unreadAnswers) && !gate.isStranger()) {
-      charged.giveBack(chargedBytes);
-      chargedBytes = 0;
-      charged = unreadAnswers;
+    if (unread == chargedBytes) {
+      return;
     }
-    if (charged.tryTake(unread - chargedBytes)) {
+    Budget due = gate.isStranger() ? charged : unreadAnswers;
+    if (!due.equals(charged) || !token().equals(chargedToken)) {
+      charged.giveBack(chargedToken, chargedBytes);
+      chargedBytes = 0;
+      charged = due;
+      chargedToken = token();
+    }
+    if (charged.tryTake(chargedToken, unread - chargedBytes)) {
       chargedBytes = unread;
     } else {
       channel.close();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.FairBudget;
 import dev.magpie.server.api.FairBudget.Caller;
 import dev.magpie.server.api.Limits;
@@ -44,6 +45,8 @@ final class Gate implements HeldBytes.Holder {
     // No scope gets every connection, so that readers cannot shut out senders, nor either an admin.
     // Nor does one token get all of a scope's.
     private final Map<Scope, FairBudget> shares = new EnumMap<>(Scope.class);
+    // Nor does a token with several scopes get all of the port's.
+    private final Budget ofAllScopes;
     // Without tokens there are no shares. But a save waits for as long as an outage lasts, and
     // senders that give up and call again must not use up the slots.
     private final AtomicInteger abandonedSends = new AtomicInteger();
@@ -55,6 +58,7 @@ final class Gate implements HeldBytes.Holder {
       this.address = address;
       this.security = security;
       int quarter = limits.connections() / 4;
+      ofAllScopes = new Budget(limits.connections(), 4);
       strangers = new HandshakeLimiter(quarter);
       mostAbandonedSends = Math.max(1, limits.connections() / 2);
       for (Scope scope : Scope.values()) {
@@ -100,6 +104,9 @@ final class Gate implements HeldBytes.Holder {
       refused = true;
       Tokens.Pass checked = tokens.check(token, scope);
       takeShare(scope, Caller.of(checked.grant().token(), channel.remoteAddress()));
+      if (pass == null) {
+        takeShareOfPort(checked.grant().token());
+      }
       pass = checked;
       refused = false;
       leaveLimiter.run();
@@ -142,6 +149,13 @@ final class Gate implements HeldBytes.Holder {
       used.add(scope);
       ended.thenRun(() -> share.giveBack(caller, 1));
     }
+  }
+
+  private void takeShareOfPort(String token) {
+    if (!port.ofAllScopes.tryTake(token, 1)) {
+      throw Refusal.overloaded("this node has too many connections with this token");
+    }
+    ended.thenRun(() -> port.ofAllScopes.giveBack(token, 1));
   }
 
   /** A web page can point its own name at loopback, and is then no other site to the browser. */

@@ -2,11 +2,15 @@ package dev.magpie.server.api.port;
 
 import dev.magpie.server.api.Limits;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 
 /**
  * Bounds what the connections of one event loop keep between two reads: input that waits for its
@@ -14,7 +18,8 @@ import java.util.Map;
  *
  * <p>Beyond the limit, it closes the connections that cost the most, in bytes times the time for
  * which they have held them. An ordinary caller holds little, or not for long, so it is not shut
- * out by a few that hold much, nor by many that stall.
+ * out by a few that hold much, nor by many that stall. Only the token that holds the most loses
+ * any.
  */
 final class HeldBytes {
   /** A handler in a connection's pipeline that may keep input. */
@@ -22,7 +27,16 @@ final class HeldBytes {
     int heldBytes();
   }
 
-  private record Holding(Connection connection, long bytes, long sinceNanos) {
+  /** A connection. */
+  interface Owner {
+    /** The name of the token with which its caller last got in. */
+    String token();
+
+    /** Closes it. If it is at work, its handlers are in the middle of a call. */
+    void evict(boolean atWork);
+  }
+
+  private record Holding(Owner connection, long bytes, long sinceNanos) {
     /** A millisecond is added, or one that has only just taken megabytes would cost nothing. */
     double costAt(long nowNanos) {
       return bytes * (nowNanos - sinceNanos + 1e6);
@@ -31,7 +45,7 @@ final class HeldBytes {
 
   private final long limit;
   // Invariant: their bytes are positive, and add up to total.
-  private final Map<Connection, Holding> holdings = new HashMap<>();
+  private final Map<Owner, Holding> holdings = new HashMap<>();
   private long total;
 
   HeldBytes(long limit) {
@@ -43,7 +57,7 @@ final class HeldBytes {
     return (buffer.unwrap() == null ? buffer : buffer.unwrap()).capacity();
   }
 
-  void set(Connection connection, long bytes) {
+  void set(Owner connection, long bytes) {
     long excess = Math.max(0, bytes - Limits.FREE_HELD_BYTES);
     if (excess == 0 && holdings.isEmpty()) {
       return;
@@ -60,18 +74,27 @@ final class HeldBytes {
   }
 
   /** Frees a quarter of the limit, so that one sort serves many evictions. */
-  private void evictDearest(Connection atWork) {
+  private void evictDearest(Owner atWork) {
     long nowNanos = System.nanoTime();
     List<Holding> dearestFirst = new ArrayList<>(holdings.values());
     dearestFirst.sort(Comparator.comparingDouble(holding -> -holding.costAt(nowNanos)));
-    List<Connection> victims = new ArrayList<>();
+    Map<String, Queue<Holding>> byToken = new HashMap<>();
+    Map<String, Long> heldByToken = new HashMap<>();
     for (Holding holding : dearestFirst) {
-      if (total > limit / 4 * 3) {
-        holdings.remove(holding.connection);
-        total -= holding.bytes;
-        victims.add(holding.connection);
-      }
+      String token = holding.connection.token();
+      byToken.computeIfAbsent(token, first -> new ArrayDeque<>()).add(holding);
+      heldByToken.merge(token, holding.bytes, Long::sum);
     }
-    victims.forEach(victim -> victim.evict(atWork));
+    List<Owner> victims = new ArrayList<>();
+    while (total > limit / 4 * 3) {
+      String heaviest =
+          Collections.max(heldByToken.entrySet(), Map.Entry.comparingByValue()).getKey();
+      Holding holding = Objects.requireNonNull(byToken.get(heaviest)).remove();
+      heldByToken.merge(heaviest, -holding.bytes, Long::sum);
+      holdings.remove(holding.connection);
+      total -= holding.bytes;
+      victims.add(holding.connection);
+    }
+    victims.forEach(victim -> victim.evict(victim.equals(atWork)));
   }
 }

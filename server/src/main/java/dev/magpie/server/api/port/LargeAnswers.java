@@ -1,5 +1,7 @@
 package dev.magpie.server.api.port;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.magpie.protocol.Refusal;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -9,11 +11,13 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the large answers that wait for their readers. An array that many read counts once. The
  * largest does not count at all, so that any result can be read from a node of any size. When room
- * is short, slow readers give way to a new one. Thread-safe.
+ * is short, slow readers give way to a new one, and so do those of a token that has more.
+ * Thread-safe.
  */
 final class LargeAnswers {
   private static final int SLICE_BYTES = 64 << 10;
@@ -24,11 +28,13 @@ final class LargeAnswers {
   /** One reader's way through some arrays. */
   final class Reading {
     private final long beganNanos = nanos.getAsLong();
+    private final String token;
     private final Queue<byte[]> unsent;
     private int offset;
     private boolean evicted;
 
-    private Reading(List<byte[]> parts) {
+    private Reading(String token, List<byte[]> parts) {
+      this.token = token;
       unsent = new ArrayDeque<>(parts);
     }
 
@@ -86,21 +92,34 @@ final class LargeAnswers {
   }
 
   /** Throws a {@link Refusal} if readers that are not slow have all the room. */
-  synchronized Reading begin(List<byte[]> parts) {
-    Reading reading = new Reading(parts);
+  synchronized Reading begin(String token, List<byte[]> parts) {
+    Reading reading = new Reading(token, parts);
     long before = total;
     parts.forEach(this::hold);
     boolean adds = total > before;
     readings.add(reading);
     while (adds && readings.size() > 1 && total > limit && total - largest() > limit) {
-      Reading oldest = readings.iterator().next();
-      if (reading.beganNanos - oldest.beganNanos < slowNanos) {
+      Reading oldest = oldestThatYieldsTo(reading);
+      if (oldest == null) {
         reading.end();
         throw Refusal.overloaded("too many large answers wait for their readers");
       }
       oldest.end();
     }
     return reading;
+  }
+
+  private @Nullable Reading oldestThatYieldsTo(Reading fresh) {
+    Multiset<String> tokens = HashMultiset.create();
+    readings.forEach(reading -> tokens.add(reading.token));
+    int own = tokens.count(fresh.token);
+    for (Reading other : readings) {
+      boolean slow = fresh.beganNanos - other.beganNanos >= slowNanos;
+      if (!other.equals(fresh) && tokens.count(other.token) >= (slow ? own : own + 1)) {
+        return other;
+      }
+    }
+    return null;
   }
 
   private void hold(byte[] part) {

@@ -1,10 +1,10 @@
 package dev.magpie.server.api.port;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.api.FairBudget;
 import dev.magpie.server.api.FairBudget.Caller;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,18 +18,19 @@ final class RequestBuffer implements HeldBytes.Holder {
 
   private static final byte[] NONE = {};
 
-  private final FairBudget budget;
+  private final ArrivingRequests room;
+  private final Executor loop;
   private final Supplier<Caller> caller;
-  // Who is charged for this request, if anyone is.
-  private @Nullable Caller payer;
+  private ArrivingRequests.@Nullable Charge charge;
   private byte[] bytes = NONE;
   private int size;
   private int charged;
   private boolean prepaid;
 
-  RequestBuffer(FairBudget budget, Supplier<Caller> caller) {
+  RequestBuffer(ArrivingRequests room, Executor loop, Supplier<Caller> caller) {
     this.caller = caller;
-    this.budget = budget;
+    this.room = room;
+    this.loop = loop;
   }
 
   @Override
@@ -48,6 +49,7 @@ final class RequestBuffer implements HeldBytes.Holder {
 
   /** Makes room for the whole request, which its credit covers. */
   void prepay(int length) {
+    checkNotDisplaced();
     prepaid = true;
     bytes = Arrays.copyOf(bytes, length);
   }
@@ -60,6 +62,7 @@ final class RequestBuffer implements HeldBytes.Holder {
 
   /** Takes {@code count} more bytes of a request that will not exceed {@code limit}. */
   void append(ByteBuf source, int count, int limit) {
+    checkNotDisplaced();
     if (size + count > bytes.length) {
       resize(Math.min(limit, Math.max(FREE_BYTES, 2 * (size + count))));
     }
@@ -69,17 +72,39 @@ final class RequestBuffer implements HeldBytes.Holder {
 
   private void resize(int capacity) {
     if (capacity > Math.max(FREE_BYTES, charged)) {
-      payer = payer == null ? caller.get() : payer;
-      if (!budget.tryTake(payer, charged, capacity - charged)) {
-        throw Refusal.overloaded("this node is receiving too much at once");
+      charge =
+          charge == null ? room.begin(caller.get(), () -> loop.execute(this::giveWay)) : charge;
+      if (!charge.tryRaiseTo(capacity)) {
+        throw noRoom();
       }
       charged = capacity;
     }
     bytes = Arrays.copyOf(bytes, capacity);
   }
 
-  /** The request so far. It stays charged until {@link #clear}. */
+  /** Its caller is refused when more of it comes. */
+  private void giveWay() {
+    if (charge != null && charge.isDisplaced()) {
+      bytes = NONE;
+    }
+  }
+
+  private void checkNotDisplaced() {
+    if (charge != null && charge.isDisplaced()) {
+      throw noRoom();
+    }
+  }
+
+  private static Refusal noRoom() {
+    return Refusal.overloaded("this node is receiving too much at once");
+  }
+
+  /** The request so far, unless it has had to give way. It stays charged until {@link #clear}. */
   byte[] toBytes() {
+    if (charge != null) {
+      charge.finish();
+      checkNotDisplaced();
+    }
     if (size != bytes.length) {
       bytes = Arrays.copyOf(bytes, size);
     }
@@ -87,9 +112,9 @@ final class RequestBuffer implements HeldBytes.Holder {
   }
 
   void clear() {
-    if (payer != null) {
-      budget.giveBack(payer, charged);
-      payer = null;
+    if (charge != null) {
+      charge.end();
+      charge = null;
     }
     charged = 0;
     dropBytes();

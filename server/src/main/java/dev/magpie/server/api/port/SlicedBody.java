@@ -20,11 +20,13 @@ final class SlicedBody implements StreamedBody {
 
   private final StreamedBody body;
   private final LargeAnswers room;
+  private final String token;
   private LargeAnswers.@Nullable Reading reading;
   private boolean refused;
   private boolean closed;
 
-  SlicedBody(StreamedBody body, LargeAnswers room) {
+  SlicedBody(StreamedBody body, LargeAnswers room, String token) {
+    this.token = token;
     this.body = body;
     this.room = room;
   }
@@ -57,7 +59,7 @@ final class SlicedBody implements StreamedBody {
       return piece;
     }
     try {
-      reading = room.begin(piece);
+      reading = room.begin(token, piece);
     } catch (Refusal noRoom) {
       refused = true;
       throw noRoom;

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.BatchId;
@@ -88,7 +89,7 @@ final class BatchJson {
   static Batch parseAny(byte[] body) {
     try {
       // Jackson's own decoder lets overlong forms through, and takes some input for UTF-16.
-      return parse(body, UTF_8.newDecoder());
+      return parse(body, UTF_8.newDecoder(), false);
     } catch (CharacterCodingException notUtf8) {
       throw blameEncoding(body);
     } catch (IOException e) {
@@ -100,7 +101,7 @@ final class BatchJson {
   private static Refusal blameEncoding(byte[] body) {
     CharsetDecoder lenient = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
     try {
-      parse(body, lenient.replaceWith(String.valueOf(Character.MIN_LOW_SURROGATE)));
+      parse(body, lenient.replaceWith(String.valueOf(Character.MIN_LOW_SURROGATE)), false);
     } catch (Refusal refusal) {
       if (refusal.field() != null) {
         return refusal;
@@ -108,16 +109,24 @@ final class BatchJson {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return notUtf8();
+  }
+
+  static Refusal notUtf8() {
     return new Refusal(Refusal.INVALID, null, "the body is not UTF-8");
   }
 
-  private static Batch parse(byte[] body, CharsetDecoder decoder) throws IOException {
+  private static Batch parse(byte[] body, CharsetDecoder decoder, boolean pruned)
+      throws IOException {
     try (JsonParser json =
         FACTORY.createParser(new InputStreamReader(new ByteArrayInputStream(body), decoder))) {
       BatchJson reader = new BatchJson(json);
       try {
         return reader.readBatch();
       } catch (JsonProcessingException e) {
+        if (e instanceof StreamConstraintsException && !pruned) {
+          return parse(JsonPruner.prune(body), UTF_8.newDecoder(), true);
+        }
         // Jackson ends some messages with a place in its source, which it says is redacted.
         String reason = e.getOriginalMessage().replaceFirst(" \\([^(]*\\[Source: .*", "");
         throw reader.invalid("is not valid JSON: " + printable(reason));

@@ -12,7 +12,9 @@ import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.api.Backend;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
+import dev.magpie.server.api.http.Router;
 import dev.magpie.server.api.routes.WindowParameters.Range;
+import dev.magpie.server.pipeline.query.Queries;
 import dev.magpie.server.pipeline.rollup.Rollups;
 import dev.magpie.server.pipeline.rollup.Step;
 import java.util.List;
@@ -28,9 +30,20 @@ final class RangeReads {
   private static final int INCOMPLETE = 409;
 
   private final Backend backend;
+  private final TokenPlaces ranges = new TokenPlaces(Rollups.MAX_WAITING, "ranges");
+  private final TokenPlaces queries = new TokenPlaces(Queries.MAX_RUNNING, "queries");
 
   RangeReads(Backend backend) {
     this.backend = backend;
+  }
+
+  /** For a read that waits in the queue of the {@link Rollups}. */
+  Router.Handler fairly(Router.Handler read) {
+    return (request, name) ->
+        ranges.ask(
+            request.grant().token(),
+            List.of(request.path(), request.query()),
+            () -> read.handle(request, name));
   }
 
   CompletableFuture<Response> rollup(Request request) {
@@ -58,8 +71,15 @@ final class RangeReads {
     Range range = new WindowParameters(backend).range(request);
     boolean completeOnly = isCompleteOnly(request);
     CompletableFuture<QueryAnswer> asked =
-        backend.query(
-            range.from(), range.to(), FilterParameters.of(request), LatencyParameters.of(request));
+        queries.ask(
+            request.grant().token(),
+            new Object(),
+            () ->
+                backend.query(
+                    range.from(),
+                    range.to(),
+                    FilterParameters.of(request),
+                    LatencyParameters.of(request)));
     CompletableFuture<byte[]> json =
         asked.thenApplyAsync(
             answer -> {

@@ -32,6 +32,7 @@ final class ReplayBody implements StreamedBody {
 
   private final Executor workers;
   private final Budget replays;
+  private final String token;
   private final ReplayFormat format;
   private final Queue<Backend.Replay> groups = new ArrayDeque<>();
   private final Queue<Predicate<ByteBuf>> batches = new ArrayDeque<>();
@@ -42,7 +43,8 @@ final class ReplayBody implements StreamedBody {
   private volatile boolean closed;
   private volatile CompletableFuture<?> making = completedFuture(null);
 
-  private ReplayBody(Executor workers, Budget replays, ReplayFormat format) {
+  private ReplayBody(Executor workers, Budget replays, String token, ReplayFormat format) {
+    this.token = token;
     this.workers = workers;
     this.replays = replays;
     this.format = format;
@@ -53,10 +55,11 @@ final class ReplayBody implements StreamedBody {
       Request request, Backend backend, Executor workers, Budget replays) {
     WindowParameters.Range range = new WindowParameters(backend).range(request);
     Layout layout = backend.layout();
-    ReplayBody body = new ReplayBody(workers, replays, formatOf(request, layout, range));
+    ReplayBody body =
+        new ReplayBody(workers, replays, request.grant().token(), formatOf(request, layout, range));
     List<Integer> groups = groupsOf(request, layout);
     EventFilter filter = FilterParameters.of(request);
-    if (!replays.tryTake(1)) {
+    if (!replays.tryTake(body.token, 1)) {
       throw Refusal.overloaded("this node is serving too many replays");
     }
     return completedFuture(range.from())
@@ -215,6 +218,6 @@ final class ReplayBody implements StreamedBody {
     making
         .handle((piece, failure) -> ahead)
         .thenCompose(step -> step == null ? completedFuture(null) : step)
-        .whenComplete((last, failure) -> replays.giveBack(1));
+        .whenComplete((last, failure) -> replays.giveBack(token, 1));
   }
 }

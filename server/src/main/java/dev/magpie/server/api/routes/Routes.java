@@ -96,12 +96,12 @@ public final class Routes {
     router.read("/v1/windows", (request, none) -> results.range(request));
     router.read("/v1/changes", (request, none) -> results.changes());
     router.read("/v1/stream", (request, none) -> results.stream(request));
-    router.read("/v1/rollup", (request, none) -> ranges.rollup(request));
-    router.read("/v1/summary", (request, none) -> ranges.summary(request));
-    router.read("/v1/series", (request, none) -> ranges.series(request));
-    router.read("/v1/report", (request, none) -> ranges.report(request));
-    router.read("/v1/merchants", ranges::merchant);
-    router.read("/v1/merchants/*", ranges::merchant);
+    router.read("/v1/rollup", ranges.fairly((request, none) -> ranges.rollup(request)));
+    router.read("/v1/summary", ranges.fairly((request, none) -> ranges.summary(request)));
+    router.read("/v1/series", ranges.fairly((request, none) -> ranges.series(request)));
+    router.read("/v1/report", ranges.fairly((request, none) -> ranges.report(request)));
+    router.read("/v1/merchants", ranges.fairly(ranges::merchant));
+    router.read("/v1/merchants/*", ranges.fairly(ranges::merchant));
     // Narrow filters single out one request, so a query needs the scope of the events themselves.
     router.replay("/v1/query", (request, none) -> ranges.query(request, workers));
     router.replay(
@@ -122,7 +122,7 @@ public final class Routes {
     router.admin("PUT", "/v1/regions", (request, none) -> replaceRegions(request));
     router.admin("DELETE", "/v1/regions/*", (request, region) -> retire(region));
     router.admin("POST", "/v1/nodes/*/give-up", (request, node) -> giveUpOn(node));
-    router.read(drain, (request, node) -> drainStatus(node));
+    router.read(drain, (request, node) -> drainStatus(request.grant().token(), node));
     router.admin("PUT", drain, (request, node) -> json(backend.nodes().drain(node)));
     router.admin("DELETE", drain, (request, node) -> json(backend.nodes().cancelDrain(node)));
     router.admin("DELETE", "/v1/nodes/*", (request, node) -> remove(node));
@@ -181,12 +181,12 @@ public final class Routes {
     return json(backend.regions().retire(Names.check("region", region)));
   }
 
-  private CompletableFuture<Response> drainStatus(String node) {
-    if (!drainReads.tryTake(1)) {
+  private CompletableFuture<Response> drainStatus(String token, String node) {
+    if (!drainReads.tryTake(token, 1)) {
       throw Refusal.overloaded("this node is answering too many questions about drains");
     }
     return json(completedFuture(node).thenCompose(same -> backend.nodes().drainStatus(node)))
-        .whenComplete((answer, failure) -> drainReads.giveBack(1));
+        .whenComplete((answer, failure) -> drainReads.giveBack(token, 1));
   }
 
   private CompletableFuture<Response> giveUpOn(String node) {

@@ -6,8 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * Bounds the frames that all connections between nodes hold in one direction. Thread-safe.
  *
  * <p>A connection may take another frame while it holds less than is free. So slow links leave room
- * for the others, a frame of any size can pass, and only the last frame can exceed the budget. Small
- * frames have a part of their own, so that pings and refusals pass when large ones do not.
+ * for the others, a frame of any size can pass, and only the last frame can exceed the budget.
+ * Small frames have a part of their own, so that pings and refusals pass when large ones do not.
  */
 final class FrameBudget {
   private static final int SMALL_BYTES = 4 << 10;

@@ -10,7 +10,6 @@ import dev.magpie.server.contracts.runtime.NoAnswer;
 import dev.magpie.server.contracts.runtime.Peers;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -167,7 +166,8 @@ public final class NettyPeers implements Peers, AutoCloseable {
         .pipeline()
         .addLast(new IdleStateHandler(INCOMING_IDLE_SECONDS, 0, 0))
         .addLast(PeerFrames.codec(arriving))
-        .addLast(new PeerResponder(ownAddress, requests, services, this::clusterId, unsent.newShare()));
+        .addLast(
+            new PeerResponder(ownAddress, requests, services, this::clusterId, unsent.newShare()));
   }
 
   @Override

@@ -36,7 +36,8 @@ final class PeerResponder extends SimpleChannelInboundHandler<ByteBuf> {
       String ownAddress,
       LongAdder requests,
       Map<String, Service<?, ?>> services,
-      Supplier<@Nullable String> clusterId, FrameBudget.Share room) {
+      Supplier<@Nullable String> clusterId,
+      FrameBudget.Share room) {
     this.room = room;
     this.ownAddress = ownAddress;
     this.clusterId = clusterId;

@@ -31,7 +31,7 @@ public final class Queries {
   /** Even the smallest heap gives the scans this much for summaries, and the folds as well. */
   static final long MIN_BYTES = 4 << 20;
 
-  private static final int MAX_RUNNING = 16;
+  public static final int MAX_RUNNING = 16;
 
   /** Of one query. The last names the shards whose windows expire under it, and goes on. */
   private static final int MAX_RUNS = 4;

@@ -59,18 +59,20 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
 
   @Override
   public byte[] encode(MerchantReport answer) {
-    return asCsv ? answer.toCsv(name -> name).getBytes(UTF_8) : Json.toBytes(answer);
+    return asCsv ? answer.toCsv(MerchantReport::asText).getBytes(UTF_8) : Json.toBytes(answer);
   }
 
   private long pointsOf(Grid grid) {
     return grid.pointAt(span.keptEnd() - 1) - grid.pointAt(span.keptFrom()) + 1;
   }
 
-  /** Each row repeats its name, in which a control character takes six bytes of JSON. */
-  private static void checkBytes(List<KeyCount> top, long points, HeapShares heap) {
+  /** Each row repeats its name, in which a control character takes six bytes. */
+  private void checkBytes(List<KeyCount> top, long points, HeapShares heap) {
     long room = Math.max(LEAST_ROOM_BYTES, heap.rangeFold());
     for (int fitting = 0; fitting < top.size(); fitting++) {
-      room -= points * (ROW_BYTES + Json.toBytes(new String(top.get(fitting).key(), UTF_8)).length);
+      String name = new String(top.get(fitting).key(), UTF_8);
+      room -=
+          points * (ROW_BYTES + Json.toBytes(asCsv ? MerchantReport.asText(name) : name).length);
       if (room < 0) {
         throw Refusal.invalid(
             "top", "must be at most " + fitting + " for these names to fit this node's memory");

@@ -38,7 +38,7 @@ public final class Rollups {
   private static final int MAX_REPORTED = 4000;
 
   public static final int MAX_DAYS = 400;
-  private static final int MAX_WAITING = 32;
+  public static final int MAX_WAITING = 32;
   private static final long ANSWER_CACHE_BYTES = 4 << 20;
 
   /** It is encoded once, here, however many readers ask or leave without waiting for it. */

@@ -45,7 +45,24 @@ class LargeAnswersTest {
     assertThatThrownBy(this::begin).isInstanceOf(Refusal.class);
   }
 
+  @Test
+  void oneTokensReadersNeitherKeepOutNorDisplaceAnothers() {
+    begin("flood");
+    begin("flood");
+    LargeAnswers.Reading other = begin("other");
+    for (int i = 0; i < 3; i++) {
+      nanos += SLOW_NANOS;
+      begin("flood");
+    }
+
+    assertThat(other.nextSlice()).isNotEmpty();
+  }
+
   private LargeAnswers.Reading begin() {
-    return room.begin(List.of(new byte[BYTES]));
+    return begin("");
+  }
+
+  private LargeAnswers.Reading begin(String token) {
+    return room.begin(token, List.of(new byte[BYTES]));
   }
 }

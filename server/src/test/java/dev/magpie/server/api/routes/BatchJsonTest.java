@@ -4,17 +4,18 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Refusal;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchJsonTest {
   static final String VALID =
@@ -37,12 +38,44 @@ class BatchJsonTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The parser's limits also hold in the fields that it skips",
-      withExceptions = Refusal.class)
   void anUnknownFieldIsIgnoredHoweverDeepItIs() {
     String json = VALID.replace("77", "77,\"x\":" + "[".repeat(70) + "]".repeat(70));
     assertThat(BatchJson.parse(json.getBytes(UTF_8)).events()).hasSize(2);
+  }
+
+  @Test
+  void anUnknownFieldMayHoldAnyValidJsonButNothingElse() {
+    String key = "\"" + "k\\n".repeat(100_000) + "\"";
+    for (String value :
+        List.of(
+            "{" + key + ": 1}", "-1." + "5".repeat(5000) + "e+3", "[{}, [ ], null, \"]\\\"ü\"]")) {
+      for (int depth : List.of(0, 5, 100_000)) {
+        assertThat(BatchJson.parse(withUnknown(value, depth)).events()).hasSize(2);
+      }
+    }
+    for (String value :
+        List.of(
+            "[1,]",
+            "{\"a\"}",
+            "{\"a\":1,}",
+            "[}",
+            "01",
+            "1.",
+            "tru",
+            "\"\\x\"",
+            "\"\t\"",
+            "1 2",
+            "[",
+            "{1:2}")) {
+      assertThatThrownBy(() -> BatchJson.parse(withUnknown(value, 100)))
+          .as(value)
+          .hasMessageContaining("not valid JSON");
+    }
+  }
+
+  private static byte[] withUnknown(String value, int depth) {
+    String nested = "[{\"a\":".repeat(depth) + value + "}]".repeat(depth);
+    return VALID.replace("77", "77,\"x\":" + nested).getBytes(UTF_8);
   }
 
   @Test

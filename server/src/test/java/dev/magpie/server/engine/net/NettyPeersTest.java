@@ -1,13 +1,12 @@
 package dev.magpie.server.engine.net;
 
-import java.io.OutputStream;
-import com.google.common.io.Closer;
 import static dev.magpie.server.FreePorts.freePort;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.contracts.runtime.NoAnswer;
@@ -18,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -134,11 +134,11 @@ class NettyPeersTest {
   }
 
   private static byte[] nextMessageIn(DataInputStream in) throws IOException {
-      byte[] frame;
-      do {
-        frame = in.readNBytes(in.readInt());
-      } while (frame[0] == PeerFrames.HEARTBEAT);
-      return frame;
+    byte[] frame;
+    do {
+      frame = in.readNBytes(in.readInt());
+    } while (frame[0] == PeerFrames.HEARTBEAT);
+    return frame;
   }
 
   @Test
@@ -273,10 +273,10 @@ class NettyPeersTest {
       }
       assertThat(asker.ask(address, new Ping(), LONG_MS).get()).isEqualTo(new Pong());
 
-      stalled.getInputStream().transferTo(OutputStream.nullOutputStream());
       while (failureOf(asker.ask(address, Echo.of(1 << 20), LONG_MS)) != null) {
         Thread.sleep(10);
       }
+      stalled.getInputStream().transferTo(OutputStream.nullOutputStream());
     }
   }
 
@@ -375,7 +375,8 @@ class NettyPeersTest {
   }
 
   private NettyPeers start(int at, DirectShares memory) throws IOException {
-    NettyPeers peers = new NettyPeers(loops, new InetSocketAddress(LOOPBACK, at), addressOf(at), memory);
+    NettyPeers peers =
+        new NettyPeers(loops, new InetSocketAddress(LOOPBACK, at), addressOf(at), memory);
     started.add(peers);
     return peers;
   }

@@ -1,7 +1,7 @@
 package dev.magpie.server.engine.storage.fleet;
 
-import dev.magpie.server.engine.net.DirectShares;
 import dev.magpie.server.contracts.runtime.ResumeGuard;
+import dev.magpie.server.engine.net.DirectShares;
 import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Reply;
 import io.netty.bootstrap.Bootstrap;
@@ -29,7 +29,8 @@ final class SocketBookieLink extends BookieLink {
   private static final int CONNECT_TIMEOUT_MS = 1000;
   // Entries fail at once above this mark, which bounds what a paused bookie costs in memory.
   private static final int UNSENT_BYTES = DirectShares.ofThisProcess().entries();
-  private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(UNSENT_BYTES / 4 * 3, UNSENT_BYTES);
+  private static final WriteBufferWaterMark UNSENT =
+      new WriteBufferWaterMark(UNSENT_BYTES / 4 * 3, UNSENT_BYTES);
 
   private final Queue<ByteBuf> awaitingConnection = new ArrayDeque<>();
   private long awaitingBytes;

@@ -1,7 +1,6 @@
 package dev.magpie.server.pipeline.shard.session;
 
 import dev.magpie.protocol.BatchId;
-import dev.magpie.server.pipeline.shard.session.Sessions.Key;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * that they leave, or have been silent for too long to be owed a receipt. Not thread-safe.
  */
 final class Departed {
-  private final Map<Key, Session> sessions;
+  private final Map<Sessions.Key, Session> sessions;
   private final long silentSeals;
   // By source and by account, oldest first. They are listed at most once between two seals.
-  private @Nullable Map<Object, Queue<Key>> byHolder;
+  private @Nullable Map<Object, Queue<Sessions.Key>> byHolder;
 
   /** Takes a view of all the group's sessions. */
-  Departed(Map<Key, Session> sessions, long silentSeals) {
+  Departed(Map<Sessions.Key, Session> sessions, long silentSeals) {
     this.sessions = sessions;
     this.silentSeals = silentSeals;
   }
@@ -35,11 +34,11 @@ final class Departed {
    *
    * @param holder an {@link Account}, or one of its sources
    */
-  @Nullable Key nextOf(Object holder, long beforeMs) {
+  Sessions.@Nullable Key nextOf(Object holder, long beforeMs) {
     byHolder = byHolder == null ? list(beforeMs) : byHolder;
-    Queue<Key> keys = byHolder.get(holder);
+    Queue<Sessions.Key> keys = byHolder.get(holder);
     while (keys != null && !keys.isEmpty()) {
-      Key key = keys.remove();
+      Sessions.Key key = keys.remove();
       if (mayGo(key, beforeMs)) {
         return key;
       }
@@ -47,8 +46,8 @@ final class Departed {
     return null;
   }
 
-  private Map<Object, Queue<Key>> list(long beforeMs) {
-    Map<Object, Queue<Key>> listed = new HashMap<>();
+  private Map<Object, Queue<Sessions.Key>> list(long beforeMs) {
+    Map<Object, Queue<Sessions.Key>> listed = new HashMap<>();
     sessions.entrySet().stream()
         .filter(named -> mayGo(named.getKey(), beforeMs))
         .sorted(Comparator.comparingLong(named -> named.getValue().newestMs()))
@@ -63,7 +62,7 @@ final class Departed {
   }
 
   /** What a source's only session would leave behind takes as much room as it does. */
-  private boolean mayGo(Key key, long beforeMs) {
+  private boolean mayGo(Sessions.Key key, long beforeMs) {
     Session session = sessions.get(key);
     return session != null
         && key.session().startsWith(BatchId.STAMPED)
