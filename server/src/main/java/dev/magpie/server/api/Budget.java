@@ -4,8 +4,8 @@ import dev.magpie.protocol.BatchLabel;
 import dev.magpie.server.contracts.runtime.FairShare;
 
 /**
- * An amount that many connections draw on. A token may hold only a multiple of what it leaves free, so it
- * cannot shut out another. Thread-safe.
+ * An amount that many connections draw on. A token may hold only a multiple of what it leaves free,
+ * so it cannot shut out another. Thread-safe.
  */
 public final class Budget {
   private final long limit;

@@ -74,8 +74,8 @@ class PlantedBugsTest {
             List.of(TRUE_RECEIPT),
             new Edit(
                 SERVER + "pipeline/shard/session/Session.java",
-                "sequenceAt(place) == sequence ? place",
-                "sequenceAt(place) >= sequence ? place")),
+                "isBatchAt(place, sequence) ? place",
+                "place < size && sequenceAt(place) >= sequence ? place")),
         new Bug(
             "a receipt for other events under a used number",
             List.of(TRUE_RECEIPT),

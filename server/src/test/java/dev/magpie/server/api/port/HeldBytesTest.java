@@ -1,12 +1,12 @@
 package dev.magpie.server.api.port;
 
-import io.netty.channel.ChannelHandlerContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
