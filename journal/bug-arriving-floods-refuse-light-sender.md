@@ -1,6 +1,6 @@
 # Several floods leave no room for a lighter sender's large request to arrive
 
-Status: open.
+Status: fixed.
 
 Found by a tester of the fixes to the clients.
 
@@ -16,14 +16,13 @@ A request that does not fit is refused, however little its caller holds. The `Pa
 
 ## Fix
 
-None has been tried. The newest unfinished request of a heavier caller could be refused in place of the lighter one's. That request may belong to another event loop.
-
-[Credit](flow-control.md) narrows it: a frame or a JSON body that shows its source, and comes at over 1.3 MB/s, no longer needs this room. Trace exports and slow uploads still do.
+`ArrivingRequests` now displaces the newest unfinished request of the heaviest caller, for as long as that caller would still hold more. A caller's only request stays, or large ones would end each other before any is whole.
+The displaced request may belong to another event loop. Its room passes on at once, its own loop drops its bytes, and it gets 429 when more of it comes. Locking the buffers instead could deadlock two that displace each other.
 
 ## Cost
 
-None.
+A heavy caller can get 429 for a request that it has nearly sent. The room is exceeded until the other loop has had its turn. Requests that have arrived whole are not displaced here; [credit](flow-control.md) keeps those to half of the room.
 
 ## Test
 
-`RequestBufferTest.threeFloodsLeaveRoomForALighterCaller` is expected to fail.
+`RequestBufferTest.threeFloodsLeaveRoomForALighterCaller` was expected to fail, and passes. `aRequestThatHasGivenWayIsRefusedAndTheOthersFitTheRoom` checks the accounts. The finder's run on a real node was not repeated.

@@ -1,6 +1,6 @@
 # A valid event is refused if a field that should be ignored exceeds the JSON parser's limits
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -14,13 +14,14 @@ By reading, the Kafka bridge sets a record aside in the same way at Jackson's ow
 
 ## Fix
 
-No fix was tried. The limits cannot simply be lifted: the parser keeps an object for each open level, so a body of 16 MiB of brackets would take hundreds of megabytes of heap.
-A fix needs a skipper of its own that checks the syntax with one bit for each level. That is new code on the path of hostile input, and was not worth the risk just before a release.
+The limits cannot simply be lifted: the parser keeps an object for each open level, so a body of 16 MiB of brackets would take hundreds of megabytes of heap.
+When the parser meets a limit, `JsonPruner` now checks the whole body's syntax with one bit for each level. It blanks out what is over eight deep, and cuts long keys and numbers, none of which a batch's own fields can be. The parser then begins again.
+It knows nothing of the fields, so their rules stay in one place, and ordinary bodies never reach it. The bridge's limits are unchanged.
 
 ## Cost
 
-Senders must leave such fields out.
+Such a body is read up to three times, and copied twice, which fits the threefold room of a parser. Nothing was measured.
 
 ## Test
 
-`BatchJsonTest.anUnknownFieldIsIgnoredHoweverDeepItIs` is marked as expected to fail.
+`BatchJsonTest.anUnknownFieldIsIgnoredHoweverDeepItIs` was expected to fail, and passes. `anUnknownFieldMayHoldAnyValidJsonButNothingElse` has 200,000 levels, long keys and numbers, and twelve faults of syntax.

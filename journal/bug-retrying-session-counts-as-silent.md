@@ -1,6 +1,6 @@
 # A retry just before a takeover does not end a session's silence
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -17,16 +17,16 @@ The owner notes a retry in its table, which ends the session's silence. Checkpoi
 An owner that has missed a retry only forgets sooner, which is always safe. A sender that keeps retrying now keeps its receipt, also through takeovers.
 A try with other events under a used number does not count. The first version counted it, and `RegionScenariosTest` objected. The bridge sends such tries, but its timed sessions keep their last batch anyway.
 
-What stays open is a takeover between a retry and the next checkpoint, which forgets that retry. It shows only if the session is otherwise silent for 15 minutes.
-To close it, a retry would need an entry of its own before it is answered, which is a new kind of entry in the log. A checkpoint at every seal would only shorten the gap, and would let a sender multiply what is written.
+That left a takeover between a retry and the next checkpoint, which forgot the retry. From format 10 on, a retry that ends a silence gets an entry of the kind `RETRIES` before it is answered. The early checkpoint remains for format 9, and for disks without room.
+A checkpoint at every seal would only have shortened the gap, and let a sender multiply what is written. Restarting all silences at a takeover would let frequent takeovers keep sessions for ever.
 
 ## Cost
 
-While retries come, a table of over about 1 MB is written every five minutes, which is more often than its size alone would allow. A session that keeps retrying does not expire.
+A session's names are logged at most once in a window, which is less than an empty batch takes. A session that keeps retrying does not expire.
 
 ## Test
 
-`RetryScenariosTest.aSessionThatKeepsRetryingIsNotSilent` and `CheckpointTest.retriesReachTheNextOwnerHoweverLargeTheTableIs` failed before the fix. `CheckpointTest.aRetryJustBeforeATakeoverCountsToo` shows what is left, and is expected to fail.
+`RetryScenariosTest.aSessionThatKeepsRetryingIsNotSilent` and `CheckpointTest.retriesReachTheNextOwnerHoweverLargeTheTableIs` failed before the fix. `CheckpointTest.aRetryJustBeforeATakeoverCountsToo` failed until retries got their entry.
 `RetryScenariosTest.aReceiptRepeatsForFifteenMinutesAndThenTheRetryIsRefused` expected a refusal half a minute after a retry, which was this bug. It now checks the same two moments with two sessions.
 
 ## Review

@@ -1,9 +1,11 @@
 package dev.magpie.server.pipeline.rollup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.MerchantHistory;
 import dev.magpie.protocol.MerchantReport;
 import dev.magpie.protocol.Rollup;
@@ -190,6 +192,24 @@ class LongRangesTest {
                       windows,
                       i == 0 ? "partial" : "complete"));
     }
+  }
+
+  @Test
+  void aReportsCsvKeepsAFormulaAsText() {
+    rig.publish(shard -> shard.add("=1+2", "eu", 1));
+    long window = rig.latest();
+
+    String csv =
+        rig.ask(
+            node ->
+                node.report(window, window, Step.parse("1"), 1, true)
+                    .thenApply(
+                        answer ->
+                            new Rollups.Answer(
+                                Json.toBytes(new String(answer.json(), UTF_8)), answer.lacks())),
+            String.class);
+
+    assertThat(csv).contains(",'=1+2,1,1,");
   }
 
   @Test
