@@ -32,6 +32,8 @@ import java.util.List;
  * windows are dropped after 25 hours, once the folder's history covers them.
  */
 final class SummaryCopier {
+  private static final int SUMMARIES_FORMAT = 9;
+
   private final ClusterApi cluster;
   private final Fetcher fetcher;
   private final BackupFolder backup;
@@ -61,10 +63,16 @@ final class SummaryCopier {
     try {
       cluster.read(summaryOf(spanOf(0)));
     } catch (Refusal refusal) {
-      if (refusal.status() == Refusal.NOT_FOUND) {
-        return;
+      if (refusal.status() != Refusal.NOT_FOUND) {
+        throw refusal;
       }
-      throw refusal;
+      byte[] status = cluster.read(node -> node.get("/v1/status"));
+      if (Json.MAPPER.readTree(status).path("format").asInt() >= SUMMARIES_FORMAT) {
+        throw new IOException(
+            "the cluster has summaries, but /v1/summary gave 404; a proxy must let that path through",
+            refusal);
+      }
+      return;
     }
     ClusterSettings settings = cluster.read(NodeApi::settings);
     backup.setShape(StoredSummary.Shape.of(settings));

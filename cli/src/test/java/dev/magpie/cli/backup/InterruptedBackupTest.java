@@ -24,6 +24,16 @@ class InterruptedBackupTest extends MemoryClusters {
   }
 
   @Test
+  void aRunThatAProxyKeepsFromTheSummariesDoesNotSucceed() throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    publish(old, HOUR, 1);
+    old.hidesSummaries = true;
+
+    assertThatThrownBy(() -> old.backUpTo(folder)).hasMessageContaining("/v1/summary gave 404");
+    assertThat(BackupFolder.open(folder).contents().finished()).isFalse();
+  }
+
+  @Test
   void aLaterRunThatWasKilledLosesNothingAndItsLackOfSummariesIsNamed() throws Exception {
     MemoryCluster old = found(START, MONTH_MS);
     publish(old, HOUR, 1);

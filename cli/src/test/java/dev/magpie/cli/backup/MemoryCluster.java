@@ -73,6 +73,9 @@ final class MemoryCluster implements AutoCloseable {
   /** Runs before each read of results or summaries, and each step of a restore. */
   volatile Runnable beforeRequest = () -> {};
 
+  /** As a proxy does that does not know their path. */
+  volatile boolean hidesSummaries;
+
   private final HurriedLoop loop = new HurriedLoop();
   private final EventLoops sockets = EventLoops.unpaced("memory-cluster", 1);
   private final Map<Object, Function<Object, Object>> handlers = new ConcurrentHashMap<>();
@@ -249,7 +252,12 @@ final class MemoryCluster implements AutoCloseable {
       case "known" -> published;
       case "published" -> completedFuture(published);
       case "results" -> past.results((long) given[0], (long) given[1]);
-      case "rollups" -> rollups;
+      case "rollups" -> {
+        if (hidesSummaries) {
+          throw new Refusal(Refusal.NOT_FOUND, null, "no such path");
+        }
+        yield rollups;
+      }
       case "restores" -> restores;
       case "status" ->
           completedFuture(
