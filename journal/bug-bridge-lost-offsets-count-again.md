@@ -1,9 +1,34 @@
-# The bridge counts records again once its offsets are gone
+# The bridge counted records again once its offsets were gone
 
-Status: open. Known from reading the code of 0.4.0. Who first saw it was not recorded.
+Status: fixed. Found by a review of the known bugs.
 
-A bridge that starts knows its place only from its group's offsets in Kafka. If those were lost or reset, or expired after a week without a bridge, it begins as a new group does. The records that it reads again count twice. [Beside a stale broker](bug-bridge-stale-topic-id.md#what-remains), it can read a deleted topic again in the same way.
+## How it showed
 
-No fix was tried. Magpie could keep each partition's last offset itself.
+A bridge knew its place only from its group's offsets in Kafka. If those were lost, or expired after a week without a bridge, it began as a new group does. It then counted records twice, or with `--since now` skipped the unread ones.
+[Beside a stale broker](bug-bridge-stale-topic-id.md#what-remains), it could read a deleted topic again in the same way.
 
-`BeginningTest.aNewBridgeDoesNotReadAgainAfterTheOffsetsWereLost` is expected to fail. That class has no cluster, so such a fix must give it one. No test has two brokers.
+## Options
+
+| Option | Finding |
+|---|---|
+| Keep each partition's offset in the cluster | The bridge could go on by itself. But a group's log forgets a sender after a day, and the metadata cannot take a write for each batch. |
+| Keep a file beside the bridge | Bridges have no state, and often no lasting disk. |
+| Demand an option for a group's first start | It would stay in the service's command line. |
+| Let the cluster remember only that a partition was begun | Chosen. |
+
+## Fix
+
+A partition that begins without an offset gets a random name in its mark. Before its first batch, the bridge sends that to `POST /v1/feeds`, with the group and the topic's id. The cluster keeps the first name in its metadata. A bridge with another name stops, and asks for a reset.
+An offset that an operator has set, or that 0.4.0 committed, is believed. Such a partition is noted too, so that a later loss shows.
+
+## Cost
+
+A new group's first batch needs a quorum of voters. Whoever deletes a group on purpose must reset its offsets, or take another name. The metadata holds up to 32,768 notes of about 80 bytes, and the token with the most makes room.
+
+## What remains
+
+Offsets that Kafka sets back to older ones look right, as does an operator's reset to a point that was already read. A cluster of 0.4.0, or a proxy that hides the route, keeps no notes; the bridge then warns.
+
+## Test
+
+`DeliveryTest.aNewBridgeDoesNotReadAgainAfterTheOffsetsWereLost` replaces an expected failure that had no cluster. `KafkaBridgeIT.aNewGroupSkipsItsHistoryAndReadsAnAddedPartitionAtOnce` deletes a group in a real broker. It had asserted that the next bridge reads the records again. `FeedsTest` has the bound.

@@ -42,6 +42,7 @@ class FormatShapesTest {
           "Attendance$Notes",
           "Bookies$Extent",
           "ClusterDefinition",
+          "Feeds$Stored",
           "Guidance",
           "Handovers$Leaver",
           "History",

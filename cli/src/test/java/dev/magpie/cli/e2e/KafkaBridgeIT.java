@@ -51,7 +51,6 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init")
 class KafkaBridgeIT {
   private static final String TOPIC = "requests";
-  private static final String GROUP = "magpie-requests";
   private static final TopicPartition FIRST = new TopicPartition(TOPIC, 0);
   private static final String MARK_PREFIX = "magpie1 ";
   private static final List<String> BAD =
@@ -59,6 +58,7 @@ class KafkaBridgeIT {
 
   @TempDir private Path folder;
   private Rig rig;
+  private String group = "magpie-requests";
   private Broker broker;
   private LossyProxy proxy;
   private Path logs;
@@ -253,7 +253,7 @@ class KafkaBridgeIT {
     broker
         .admin
         .alterConsumerGroupOffsets(
-            GROUP, Map.of(FIRST, new OffsetAndMetadata(0, MARK_PREFIX + plan)))
+            group, Map.of(FIRST, new OffsetAndMetadata(0, MARK_PREFIX + plan)))
         .all()
         .get();
     url = rig.node(1).url().toString();
@@ -322,10 +322,16 @@ class KafkaBridgeIT {
     bridge.waitFor();
     assertSavedOnce();
 
-    // By a time, the record that is dated ahead counts too, but not the history behind it.
     awaitMembers(0);
-    broker.admin.deleteConsumerGroups(List.of(GROUP)).all().get();
-    bridge("--since", Instant.ofEpochMilli(now));
+    broker.admin.deleteConsumerGroups(List.of(group)).all().get();
+    Cli withoutOffsets = Cli.run(arguments());
+    assertThat(withoutOffsets.exit()).as(withoutOffsets.err()).isOne();
+    assertThat(withoutOffsets.err()).contains("its offset there was lost or has expired");
+    assertSavedOnce();
+
+    // By a time, the record that is dated ahead counts too, but not the history behind it.
+    group = "second";
+    bridge("--group", group, "--since", Instant.ofEpochMilli(now));
     awaitCounts(new Counts(21, 0, 0));
   }
 
@@ -399,7 +405,7 @@ class KafkaBridgeIT {
       plan.put("sequence", System.currentTimeMillis() + hours * 3_600_000);
       plan.set("counts", Json.MAPPER.valueToTree(new Counts(offset, 0, 0)));
       OffsetAndMetadata planned = new OffsetAndMetadata(offset, MARK_PREFIX + plan);
-      broker.admin.alterConsumerGroupOffsets(GROUP, Map.of(FIRST, planned)).all().get();
+      broker.admin.alterConsumerGroupOffsets(group, Map.of(FIRST, planned)).all().get();
       url = rig.node(1).url().toString();
       Process bridge = bridge("--in-doubt", "skip");
 
@@ -547,7 +553,7 @@ class KafkaBridgeIT {
     awaitMembers(0);
     OffsetAndMetadata offset =
         new OffsetAndMetadata(mark.path("offset").asLong(), MARK_PREFIX + mark);
-    broker.admin.alterConsumerGroupOffsets(GROUP, Map.of(FIRST, offset)).all().get();
+    broker.admin.alterConsumerGroupOffsets(group, Map.of(FIRST, offset)).all().get();
   }
 
   private static void signal(Process process, String name) throws Exception {
@@ -575,11 +581,11 @@ class KafkaBridgeIT {
   private void awaitMembers(int count) throws Exception {
     eventually(
         () -> {
-          ConsumerGroupDescription group =
+          ConsumerGroupDescription found =
               requireNonNull(
-                  broker.admin.describeConsumerGroups(List.of(GROUP)).all().get().get(GROUP));
-          assertThat(group.groupState()).isIn(GroupState.STABLE, GroupState.EMPTY);
-          assertThat(group.members()).hasSize(count);
+                  broker.admin.describeConsumerGroups(List.of(group)).all().get().get(group));
+          assertThat(found.groupState()).isIn(GroupState.STABLE, GroupState.EMPTY);
+          assertThat(found.members()).hasSize(count);
         });
   }
 
@@ -613,7 +619,7 @@ class KafkaBridgeIT {
     for (OffsetAndMetadata committed :
         broker
             .admin
-            .listConsumerGroupOffsets(GROUP)
+            .listConsumerGroupOffsets(group)
             .partitionsToOffsetAndMetadata()
             .get()
             .values()) {

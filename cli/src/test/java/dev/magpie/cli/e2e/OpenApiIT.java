@@ -89,6 +89,9 @@ class OpenApiIT {
     eventually(
         () -> assertThat(caller.call(200, "POST", "/v1/withdrawals", batch)).contains("0,1"));
     caller.call(400, "POST", "/v1/withdrawals", "{}");
+    String feed = "/v1/feeds?source=a&feed=f&reader=";
+    eventually(() -> assertThat(caller.call(200, "POST", feed + "one", "")).contains("true"));
+    eventually(() -> assertThat(caller.call(200, "POST", feed + "two", "")).contains("false"));
     String unnamedSpan = "{\"resourceSpans\":[{\"scopeSpans\":[{\"spans\":[{\"kind\":2}]}]}]}";
     assertThat(caller.call(200, "POST", "/v1/traces", unnamedSpan)).contains("rejectedSpans");
     caller.call(400, "POST", "/v1/traces", "[");

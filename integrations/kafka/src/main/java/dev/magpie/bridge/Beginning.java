@@ -1,6 +1,7 @@
 package dev.magpie.bridge;
 
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a consumer group began to read its topic.
@@ -13,10 +14,21 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *     One record that is dated ahead makes a partition begin early, before many older ones
  * @param aheadMs a record below that end with this time or a later one is history too, and was
  *     dated ahead. With 0, none is
+ * @param reader in the mark of a partition that began without an offset, the name of that
+ *     beginning; see {@link FeedClaims}
  */
-record Beginning(long timeMs, int partitions, long historyEnd, long aheadMs) {
+record Beginning(
+    long timeMs, int partitions, long historyEnd, long aheadMs, @Nullable String reader) {
   /** Of a group that has offsets but no note of it. Any other partition may have been added. */
   static final Beginning UNKNOWN = new Beginning(0, 0, 0, 0);
+
+  Beginning(long timeMs, int partitions, long historyEnd, long aheadMs) {
+    this(timeMs, partitions, historyEnd, aheadMs, null);
+  }
+
+  Beginning withReader(String name) {
+    return new Beginning(timeMs, partitions, historyEnd, aheadMs, name);
+  }
 
   /** Passes over only what both pass over. */
   Beginning earliest(Beginning other) {
@@ -25,7 +37,7 @@ record Beginning(long timeMs, int partitions, long historyEnd, long aheadMs) {
   }
 
   Beginning withHistory(long end, long aheadFromMs) {
-    return new Beginning(timeMs, partitions, end, aheadFromMs);
+    return new Beginning(timeMs, partitions, end, aheadFromMs, reader);
   }
 
   boolean precedes(int partition) {

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * other at most once. A record is set aside, or gets another name, only after the cluster has
  * confirmed a withdrawal without it.
  */
-record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters) {
+record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, FeedClaims claims) {
   private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
 
   private static final long PAUSE_MS = 200;
@@ -48,6 +48,13 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters) 
   PlanOutcome deliver(
       TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
       throws InterruptedException {
+    String source = sourceOf(partition);
+    untilAnswered(
+        source,
+        () -> {
+          claims.check(partition, source, plan);
+          return new byte[0];
+        });
     EventFormat format = new EventFormat(requireNonNull(plan.fields()));
     List<Event> events = new ArrayList<>();
     List<Long> offsets = new ArrayList<>();
@@ -69,7 +76,7 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters) 
         bad.add(new Letter(record, refusal.detail()));
       }
     }
-    Body body = new Body(sourceOf(partition), plan.session(), plan.sequence(), true, events);
+    Body body = new Body(source, plan.session(), plan.sequence(), true, events);
     try {
       if (!events.isEmpty()) {
         post("/v1/events", body, saved -> saved.isInt() && saved.intValue() == events.size());
@@ -151,19 +158,31 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters) 
   private byte[] post(String path, Body body, Predicate<JsonNode> fits)
       throws InterruptedException {
     byte[] json = Json.toBytes(body);
+    return untilAnswered(
+        body.source,
+        () ->
+            cluster.readOnce(
+                node -> {
+                  byte[] answer = node.send("POST", path, json);
+                  if (!fits.test(Json.MAPPER.readTree(answer).path("saved"))) {
+                    throw new IOException(node.url() + " gave an answer that is no receipt");
+                  }
+                  return answer;
+                }));
+  }
+
+  private interface Question {
+    byte[] ask() throws IOException;
+  }
+
+  private static byte[] untilAnswered(String source, Question question)
+      throws InterruptedException {
     for (long tries = 0; ; tries++) {
       try {
-        return cluster.readOnce(
-            node -> {
-              byte[] answer = node.send("POST", path, json);
-              if (!fits.test(Json.MAPPER.readTree(answer).path("saved"))) {
-                throw new IOException(node.url() + " gave an answer that is no receipt");
-              }
-              return answer;
-            });
+        return question.ask();
       } catch (IOException unknown) {
         if (tries % TRIES_PER_WARNING == 0) {
-          LOG.warn("{} waits for the cluster: {}", body.source, unknown.getMessage());
+          LOG.warn("{} waits for the cluster: {}", source, unknown.getMessage());
         }
         Thread.sleep(PAUSE_MS);
       }

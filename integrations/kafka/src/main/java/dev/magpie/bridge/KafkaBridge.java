@@ -127,7 +127,8 @@ public final class KafkaBridge {
     ExecutorService senders = Executors.newCachedThreadPool();
     try (DeadLetters deadLetters = new DeadLetters(settings)) {
       ClusterTime clock = new ClusterTime(cluster);
-      Delivery delivery = new Delivery(cluster, clock, deadLetters);
+      Delivery delivery =
+          new Delivery(cluster, clock, deadLetters, new FeedClaims(cluster, settings.group()));
       while (!stopping) {
         try (TopicLookup topic = startClient(() -> new TopicLookup(settings));
             Membership member = join(topic, memory, delivery, senders)) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -210,7 +211,9 @@ final class Membership implements AutoCloseable {
     recallVoters();
     for (TopicPartition partition : unopened) {
       OffsetAndMetadata stored = committed.get(partition);
-      Mark mark = stored == null ? firstMarkOf(partition, beginning, id) : Mark.of(stored);
+      Beginning own =
+          stored == null ? beginning.withReader(UUID.randomUUID().toString()) : beginning;
+      Mark mark = stored == null ? firstMarkOf(partition, own, id) : Mark.of(stored);
       if (mark.isOfOtherTopicThan(id)) {
         throw new IllegalStateException(
             ("the offset of %s is that of another topic with this name, which was deleted or lies"
@@ -221,7 +224,7 @@ final class Membership implements AutoCloseable {
       if (stored != null) {
         memory.noteCommitted(partition, id);
       }
-      mark = mark.withBeginning(beginning).withTopicId(id);
+      mark = mark.withBeginning(own).withTopicId(id);
       consumer.seek(partition, mark.position());
       lanes.put(
           partition,

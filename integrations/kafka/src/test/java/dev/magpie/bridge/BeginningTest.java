@@ -104,6 +104,8 @@ class BeginningTest {
     // A later bridge's ends would skip what has come since the group began.
     assertThat(beginningOf(SECOND, 500L)).isEqualTo(100);
     assertThat(Mark.of(requireNonNull(offsets.get(SECOND))).beginning())
+        .usingRecursiveComparison()
+        .ignoringFields("reader")
         .isEqualTo(new Beginning(100, 2, 1000, 0));
   }
 
@@ -393,20 +395,6 @@ class BeginningTest {
 
   @Test
   @ExpectedToFail(
-      value = "Only Kafka and a running bridge know what has been read",
-      withExceptions = AssertionError.class)
-  void aNewBridgeDoesNotReadAgainAfterTheOffsetsWereLost() throws Exception {
-    offsets.put(FIRST, Mark.startingAt(7).toCommit(null));
-    long reached = beginningOf(FIRST, null);
-
-    offsets.clear();
-    memory = new TopicMemory();
-
-    assertThat(beginningOf(FIRST, null)).isEqualTo(reached);
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "Below the first end that Kafka names, only its date tells a record from history",
       withExceptions = AssertionError.class)
   void aRecordWithAnOldDateThatCameAfterTheStartIsRead() throws Exception {
@@ -446,7 +434,12 @@ class BeginningTest {
             new EventFormat(Map.of()),
             Map.of("bootstrap.servers", "unused:1"));
     ClusterApi cluster = new ClusterApi(List.of(URI.create("http://127.0.0.1:1")));
-    Delivery delivery = new Delivery(cluster, new ClusterTime(cluster), new DeadLetters(settings));
+    Delivery delivery =
+        new Delivery(
+            cluster,
+            new ClusterTime(cluster),
+            new DeadLetters(settings),
+            new FeedClaims(cluster, "g"));
     ExecutorService senders = Executors.newCachedThreadPool();
     Kafka kafka = new Kafka();
     try (Membership member =

@@ -2,7 +2,9 @@ package dev.magpie.bridge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
@@ -38,6 +40,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One partition's plans, against a node that is scripted. */
 class DeliveryTest {
@@ -62,6 +66,8 @@ class DeliveryTest {
   // The statuses with which a proxy answers the next batches, without passing them on.
   private final Queue<Integer> intercepts = new ConcurrentLinkedQueue<>();
   private final Set<String> demandedGenerations = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> readers = new ConcurrentHashMap<>();
+  private final Queue<Integer> claimStatuses = new ConcurrentLinkedQueue<>();
   private volatile long generation;
   private volatile long clusterAheadMs;
   // Whether it cannot tell of an old batch, as a cluster cannot that has seen many sessions.
@@ -173,6 +179,29 @@ class DeliveryTest {
     assertThat(Mark.seenIn(kept)).contains(new ClusterPin.Seen("ours", 3));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewBridgeDoesNotReadAgainAfterTheOffsetsWereLost(boolean beganEarlier) throws Exception {
+    Predicate<OffsetAndMetadata> hasReadAll = mark -> mark.offset() == 2;
+    runBridge(
+        beganEarlier ? Map.of(PARTITION, Mark.startingAt(0).toCommit(null)) : Map.of(), hasReadAll);
+
+    claimStatuses.addAll(List.of(503, 503));
+    assertThatThrownBy(() -> runBridge(Map.of(), hasReadAll))
+        .hasMessageContaining("its offset there was lost or has expired");
+    assertThat(savedRegions).containsExactly("eu", "us");
+
+    runBridge(Map.of(PARTITION, new OffsetAndMetadata(1)), hasReadAll);
+    assertThat(savedRegions).containsExactly("eu", "us", "us");
+  }
+
+  @Test
+  void aNodeThatKnowsNoFeedsIsFedAllTheSame() throws Exception {
+    claimStatuses.add(404);
+    runBridge(Map.of(), mark -> mark.offset() == 2);
+    assertThat(savedRegions).containsExactly("eu", "us");
+  }
+
   /** Offers a new bridge two records, and returns the first commit that passes the test. */
   private OffsetAndMetadata runBridge(
       Map<TopicPartition, OffsetAndMetadata> stored, Predicate<OffsetAndMetadata> done)
@@ -204,7 +233,8 @@ class DeliveryTest {
   private Delivery newDelivery() {
     URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
     ClusterApi cluster = new ClusterApi(List.of(url));
-    return new Delivery(cluster, new ClusterTime(cluster), new DeadLetters(settings));
+    return new Delivery(
+        cluster, new ClusterTime(cluster), new DeadLetters(settings), new FeedClaims(cluster, "g"));
   }
 
   private static List<ConsumerRecord<byte[], byte[]>> recordsOf(String... regions) {
@@ -261,6 +291,13 @@ class DeliveryTest {
     if ("time_only=true".equals(request.getRequestURI().getQuery())) {
       request.getResponseHeaders().set(Headers.TIME, Long.toString(nowMs));
       send(request, unansweredQuestions.getAndDecrement() > 0 ? 503 : 200, "{}");
+      return;
+    }
+    if (path.equals("/v1/feeds")) {
+      List<String> claim = List.of(request.getRequestURI().getQuery().split("&reader=", 2));
+      boolean first =
+          readers.computeIfAbsent(claim.get(0), feed -> claim.get(1)).equals(claim.get(1));
+      send(request, requireNonNullElse(claimStatuses.poll(), 200), "{\"first\": " + first + "}");
       return;
     }
     JsonNode batch = Json.MAPPER.readTree(request.getRequestBody());

@@ -229,7 +229,7 @@ class LaneTest {
             full.spent(),
             full.spent(),
             new Counts(most, most, most),
-            new Beginning(most, Integer.MAX_VALUE, most, most),
+            new Beginning(most, Integer.MAX_VALUE, most, most, new UUID(0, 0).toString()),
             id,
             new EventFormat(Map.of("region", path)).pointers(),
             Integer.MAX_VALUE);

@@ -15,6 +15,7 @@ import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.pipeline.credit.Credits;
+import dev.magpie.server.pipeline.ingest.Feeds;
 import dev.magpie.server.pipeline.restore.Restores;
 import dev.magpie.server.pipeline.rollup.LatencyQuestion;
 import dev.magpie.server.pipeline.rollup.Rollups;
@@ -59,6 +60,8 @@ public interface Backend {
   CompletableFuture<Long> lookForRestored(long window);
 
   Restores restores();
+
+  Feeds feeds();
 
   TimeOfDay clock();
 

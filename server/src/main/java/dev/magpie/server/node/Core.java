@@ -21,6 +21,7 @@ import dev.magpie.server.pipeline.credit.Claim;
 import dev.magpie.server.pipeline.credit.Credits;
 import dev.magpie.server.pipeline.fold.NodeFold;
 import dev.magpie.server.pipeline.fold.SecondRound;
+import dev.magpie.server.pipeline.ingest.Feeds;
 import dev.magpie.server.pipeline.ingest.Ingest;
 import dev.magpie.server.pipeline.publish.Publisher;
 import dev.magpie.server.pipeline.publish.ResultFeed;
@@ -68,6 +69,7 @@ public final class Core {
   private final Rollups rollups;
   private final Queries queries;
   private final Restores restores;
+  private final Feeds feeds;
   private final RestoredPast past;
   private final @Nullable FailoverController failover;
 
@@ -109,6 +111,7 @@ public final class Core {
     spanAttributes = new AttributeDecider(context, groupLoops.get(0));
     replays = new Replays(context, control);
     restores = new Restores(context, documents, feed);
+    feeds = new Feeds(documents);
     past = new RestoredPast(context, documents, rollupLoop, feed);
     rollups = new Rollups(context, documents, rollupLoop, feed, past);
     queries = new Queries(context, control, scanThreads, feed, past);
@@ -155,6 +158,10 @@ public final class Core {
 
   public Queries queries() {
     return queries;
+  }
+
+  public Feeds feeds() {
+    return feeds;
   }
 
   public Restores restores() {

@@ -24,6 +24,7 @@ import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.metadata.voter.SeatKeeper;
 import dev.magpie.server.engine.net.NettyPeers;
 import dev.magpie.server.pipeline.credit.Credits;
+import dev.magpie.server.pipeline.ingest.Feeds;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.restore.RestoredPast;
 import dev.magpie.server.pipeline.restore.Restores;
@@ -104,6 +105,11 @@ final class NodeBackend implements Backend {
   @Override
   public Restores restores() {
     return parts().core().restores();
+  }
+
+  @Override
+  public Feeds feeds() {
+    return parts().core().feeds();
   }
 
   private RestoredPast past() {

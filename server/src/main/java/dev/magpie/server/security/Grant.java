@@ -82,8 +82,8 @@ public final class Grant {
     }
   }
 
-  private Batch label(Batch batch) {
-    String source = batch.id().source();
+  /** Throws a {@link Refusal} if the token may not use this name. */
+  public void checkSource(String source) {
     if (!sources.test(source)) {
       throw new Refusal(
           Refusal.FORBIDDEN,
@@ -91,6 +91,10 @@ public final class Grant {
           "token '" + token + "' may not use the source '" + source + "'",
           Reason.FOREIGN_SOURCE);
     }
+  }
+
+  private Batch label(Batch batch) {
+    checkSource(batch.id().source());
     return token.equals(BatchLabel.NO_TOKEN) ? batch : batch.sentWith(token, limits);
   }
 }

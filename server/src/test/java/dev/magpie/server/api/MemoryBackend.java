@@ -19,6 +19,7 @@ import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.pipeline.credit.Credits;
 import dev.magpie.server.pipeline.credit.TestCredits;
+import dev.magpie.server.pipeline.ingest.Feeds;
 import dev.magpie.server.pipeline.restore.Restores;
 import dev.magpie.server.pipeline.rollup.LatencyQuestion;
 import dev.magpie.server.pipeline.rollup.Rollups;
@@ -112,6 +113,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public CompletableFuture<Long> lookForRestored(long window) {
     return CompletableFuture.completedFuture(firstWindow());
+  }
+
+  @Override
+  public Feeds feeds() {
+    throw Refusal.unavailable("this backend notes no feeds");
   }
 
   @Override

@@ -134,6 +134,7 @@ class SecuredApiTest extends ServedApi {
     "GET /v1/query, replay",
     "POST /v1/events, ingest",
     "POST /v1/withdrawals, ingest",
+    "POST /v1/feeds, ingest",
     "POST /v1/traces, ingest",
     "PUT /v1/regions, admin",
     "POST /v1/nodes/n2/give-up, admin",

@@ -1,6 +1,7 @@
 package dev.magpie.server.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** What each HTTP method and path does. */
 public final class Routes {
@@ -81,6 +83,7 @@ public final class Routes {
         "/v1/withdrawals",
         (request, none) ->
             request.flag("time_only") ? tellTime(request) : withdraw.handle(request, none));
+    router.ingest("/v1/feeds", (request, none) -> claimFeed(request));
     router.ingest(Traces.PATH, (request, none) -> traces.export(request));
   }
 
@@ -167,6 +170,18 @@ public final class Routes {
     }
     Response nothingSaved = Response.json(new Withdrawal(List.of()));
     return completedFuture(nothingSaved.with(Headers.TIME, Long.toString(backend.timeMs())));
+  }
+
+  private CompletableFuture<Response> claimFeed(Request request) {
+    UnaryOperator<String> name =
+        key -> Names.check(key, requireNonNullElse(request.parameter(key), ""));
+    String source = name.apply("source");
+    request.grant().checkSource(source);
+    return json(
+        backend
+            .feeds()
+            .claim(source, name.apply("feed"), name.apply("reader"), request.grant().token())
+            .thenApply(first -> Map.of("first", first)));
   }
 
   private CompletableFuture<Response> replaceRegions(Request request) {

@@ -1,0 +1,79 @@
+package dev.magpie.bridge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import dev.magpie.client.http.ClusterApi;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Refusal;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a new group from one whose offsets are gone, which Kafka cannot. The cluster remembers
+ * which beginning of each partition it saw first. Thread-safe.
+ */
+final class FeedClaims {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedClaims.class);
+  private static final long PAUSE_NANOS = MINUTES.toNanos(10);
+
+  private final ClusterApi cluster;
+  private final String group;
+  // Both hold the paths of claims.
+  private final Set<String> answered = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> failedNanos = new ConcurrentHashMap<>();
+
+  FeedClaims(ClusterApi cluster, String group) {
+    this.cluster = cluster;
+    this.group = group;
+  }
+
+  /**
+   * Stops the bridge if the plan is the first of a partition that the group has read before.
+   *
+   * @throws IOException if it is such a first plan, and the cluster cannot tell now
+   */
+  void check(TopicPartition partition, String source, Mark plan) throws IOException {
+    String reader = requireNonNullElse(plan.beginning(), Beginning.UNKNOWN).reader();
+    boolean begins = reader != null && plan.counts().equals(Counts.NONE);
+    String feed = String.join("\n", group, plan.topicId(), partition.toString());
+    // Kafka's names have no character that a URL must escape.
+    String path =
+        "/v1/feeds?source=%s&feed=%s&reader=%s"
+            .formatted(
+                source,
+                UUID.nameUUIDFromBytes(feed.getBytes(UTF_8)),
+                requireNonNullElse(reader, "earlier"));
+    Long failed = failedNanos.get(path);
+    if (answered.contains(path) || (failed != null && System.nanoTime() - failed < PAUSE_NANOS)) {
+      return;
+    }
+    try {
+      byte[] answer = cluster.readOnce(node -> node.send("POST", path, new byte[0]));
+      if (begins && !Json.MAPPER.readTree(answer).path("first").asBoolean(true)) {
+        throw new IllegalStateException(
+            ("the group %s has fed %s into this cluster before, but its offset there was lost or has"
+                    + " expired. Stop all bridges, and reset the group's offsets to where they"
+                    + " should go on. To begin anew on purpose, give another --group")
+                .formatted(group, partition));
+      }
+      answered.add(path);
+    } catch (IOException | Refusal e) {
+      if (begins && e instanceof IOException passing) {
+        throw passing;
+      }
+      LOG.warn(
+          "The cluster has not noted {}, so a loss of its offset could go unseen: {}",
+          partition,
+          e.getMessage());
+      failedNanos.put(path, System.nanoTime());
+    }
+  }
+}
