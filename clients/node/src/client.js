@@ -71,7 +71,8 @@ export class MagpieClient {
   async close(timeoutMs = TIMEOUT_MS) {
     this.#outbox.closed = true;
     this.#sender.sendNow();
-    await this.#until(() => this.#sender.isDone() || !MagpieClient.#open.has(this), timeoutMs);
+    // As a signal's listener, it is passed the signal's name.
+    await this.#until(() => this.#sender.isDone() || !MagpieClient.#open.has(this), isNaN(timeoutMs) ? TIMEOUT_MS : timeoutMs);
     this.#stop();
     return this.stats();
   }

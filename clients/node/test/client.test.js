@@ -37,6 +37,14 @@ test("close without a cluster reports what was never sent, even if the logger th
   assert.deepEqual(await waiting, await client.close(Infinity));
 });
 
+test("close as a signal's listener does not take the signal for its timeout", async () => {
+  const client = new MagpieClient({ source: "api-17", urls, logger: { warn() {} } });
+  client.record("acct", "eu", 1);
+  const closing = client.close("SIGTERM", 15);
+  assert.deepEqual(await client.flush(50), { ...NONE, pending: 1 });
+  assert.deepEqual(await client.close(0), await closing);
+});
+
 test("it can be required, and says what process.exit cuts off", () => {
   const program = `const { MagpieClient } = require("magpie-client");
     new MagpieClient({ source: "api-17", urls: "${urls}" }).record("acct", "eu", 1);

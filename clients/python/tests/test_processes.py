@@ -45,6 +45,9 @@ class ProcessesTest(unittest.TestCase):
     def test_a_worker_closes_though_its_first_event_follows_the_targets_end(self):
         self.assert_closes_once_with_all_events("thread_begins_late")
 
+    def test_a_worker_closes_a_client_that_its_module_used_at_import(self):
+        self.assert_closes_once_with_all_events("used_at_import")
+
     def test_an_idle_thread_pool_does_not_hang_a_worker(self):
         self.assert_closes_once_with_all_events("pool_stays_open")
 

@@ -18,6 +18,8 @@ def report(sender, timeout):
 setattr(Sender, "finish_close", report)
 shared = Client("api-17", sys.argv[1])
 pools = []
+if sys.argv[3] == "used_at_import":
+    shared.stats()
 
 
 def record(client=shared):
@@ -27,6 +29,11 @@ def record(client=shared):
 def record_late(count):
     threading.main_thread().join()
     for _ in range(count):
+        record()
+
+
+def used_at_import():
+    for _ in range(3):
         record()
 
 

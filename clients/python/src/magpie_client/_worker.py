@@ -15,6 +15,9 @@ def at_worker_exit(action: Callable[[], None]) -> None:
         util.Finalize(None, _finalize, (action,), exitpriority=0)
         if util.is_exiting():
             _start_waiting(action)
+    elif util:
+        # A child that is still importing its main module does not know its parent yet.
+        util.register_after_fork(action, at_worker_exit)
 
 
 def _finalize(action: Callable[[], None]) -> None:
