@@ -34,7 +34,7 @@ nodeSelector: {}
 tolerations: []
 podAnnotations: {}
 
-# The pause between two pods of a rolling restart. It should outlast the name server's cache.
+# Each pod waits this long before it stops, which is the pause of a rolling restart. It should outlast the name server's cache.
 minReadySeconds: 30
 clusterDomain: cluster.local
 

@@ -108,9 +108,12 @@ class Pod:
                 assert time.monotonic() < deadline, f"{self.name} fails its {kind}"
                 time.sleep(probe["periodSeconds"])
 
+    def begin_hook(self) -> "subprocess.Popen[bytes]":
+        return subprocess.Popen(self._enter() + self._chart.container["lifecycle"]["preStop"]["exec"]["command"], env=self._environment(), stdout=subprocess.DEVNULL)
+
     def stop(self) -> None:
         assert self._process
-        subprocess.run(self._enter() + self._chart.container["lifecycle"]["preStop"]["exec"]["command"], check=True, stdout=subprocess.PIPE)
+        assert self.begin_hook().wait() == 0
         self._process.terminate()
         self._process.wait(self._chart.pod["terminationGracePeriodSeconds"])
         self.kill()

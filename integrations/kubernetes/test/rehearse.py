@@ -25,6 +25,7 @@ from pods import Chart, Network, Pod
 SERVICE = "magpie.default.svc.cluster.local"
 URL = f"https://{SERVICE}:7401"
 LIMIT_MS = 1000
+STEPS = ["restart", "dead-pod", "upgrade", "crash"]
 
 
 def say(text: str) -> None:
@@ -92,7 +93,7 @@ class Traffic:
 class Rehearsal:
     def __init__(self, options: argparse.Namespace) -> None:
         self._release, self._folder, self._name_lag = options.release.resolve(), options.folder.resolve(), options.name_lag
-        self._window_s = options.window
+        self._window_s, self._pause_s = options.window, options.min_ready
         self._secrets = self._folder / "secrets"
         self._folder.mkdir()
         self._network = Network()
@@ -113,6 +114,8 @@ class Rehearsal:
         if "restart" in steps:
             with self._judged("rolling restart", traffic):
                 self._roll(image)
+        if "dead-pod" in steps:
+            self._delete_beside_dead_pod(image)
         if "upgrade" in steps:
             old_format = self._format()
             image = self._build_next_release(old_format)
@@ -149,7 +152,7 @@ class Rehearsal:
     def _roll(self, image: Path) -> None:
         for pod in reversed(self.pods):
             # The worst moment: its logs are on their way when the window ends.
-            time.sleep(-(time.time() + 0.25) % self._window_s)
+            time.sleep(-(time.time() + self._pause_s + 0.25) % self._window_s)
             say(f"{pod.name} stops")
             self._network.publish(SERVICE, [other.address for other in self.pods if other is not pod])
             pod.stop()
@@ -158,7 +161,16 @@ class Rehearsal:
             pod.await_ready()
             say(f"{pod.name} is ready")
             self._network.publish(SERVICE, [each.address for each in self.pods])
-            time.sleep(self._chart.set["minReadySeconds"])
+
+    def _delete_beside_dead_pod(self, image: Path) -> None:
+        self.pods[0].kill()
+        hook = self.pods[-1].begin_hook()
+        time.sleep(self._pause_s + 125)
+        assert hook.poll() is None, "a second node would have stopped"
+        self.pods[0].start(image, self._name_lag)
+        assert hook.wait(300) == 0
+        self._network.publish(SERVICE, [pod.address for pod in self.pods])
+        say("a deleted pod ran on until the dead one was back")
 
     @contextmanager
     def _judged(self, step: str, traffic: Traffic) -> Iterator[None]:
@@ -191,7 +203,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="gets the volumes and the logs")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--window", type=int, default=10, help="in seconds")
-    parser.add_argument("--steps", nargs="*", choices=["restart", "upgrade", "crash"], default=["restart", "upgrade", "crash"])
+    parser.add_argument("--steps", nargs="*", choices=STEPS, default=STEPS)
     parser.add_argument("--name-lag", type=int, default=5, help="seconds until a new pod's name leads to it; ten more when all start")
     parser.add_argument("--min-ready", type=int, default=10, help="the chart's minReadySeconds")
     parser.add_argument("--java-options", default="", help="the chart's javaOptions")

@@ -9,9 +9,8 @@ metadata:
 spec:
   serviceName: {{ .Release.Name }}-nodes
   replicas: {{ .Values.replicas }}
-  # The first pod cannot get ready alone. Updates still take one pod at a time.
+  # The first pod cannot get ready alone. The preStop hook keeps updates to one node at a time.
   podManagementPolicy: Parallel
-  minReadySeconds: {{ .Values.minReadySeconds }}
   selector:
     matchLabels: {{- include "magpie.labels" . | nindent 6 }}
   template:
@@ -26,7 +25,8 @@ spec:
       automountServiceAccountToken: false
       # Their variables would begin with MAGPIE_, as settings do.
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 120
+      # 30 days. Only the preStop hook knows when the node may stop.
+      terminationGracePeriodSeconds: 2592000
       imagePullSecrets: {{- toYaml .Values.imagePullSecrets | nindent 8 }}
       nodeSelector: {{- toYaml .Values.nodeSelector | nindent 8 }}
       tolerations: {{- toYaml .Values.tolerations | nindent 8 }}
@@ -76,21 +76,21 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 300
+            terminationGracePeriodSeconds: 120
           livenessProbe:
             httpGet: {path: /-/healthy, port: client, scheme: HTTPS}
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
+            terminationGracePeriodSeconds: 120
           readinessProbe:
             httpGet: {path: /-/ready, port: client, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 2
           lifecycle:
-            # Waits up to 90 s until the cluster can spare this node. The certificate does not name loopback, and no token is sent.
             preStop:
               exec:
-                command: [curl, --fail, --silent, --insecure, --noproxy, "*", --max-time, "5", --retry, "90", --retry-delay, "1", --retry-max-time, "90",
-                          "https://127.0.0.1:7401/-/safe-to-stop"]
+                command: [sh, -c, {{ .Files.Get "pre-stop.sh" | quote }}, pre-stop, {{ .Values.minReadySeconds | quote }}]
           resources: {{- toYaml .Values.resources | nindent 12 }}
           securityContext:
             allowPrivilegeEscalation: false
