@@ -4,7 +4,9 @@ groups:
   - name: magpie
     rules:
       - alert: MagpieUnreachable
-        expr: absent(magpie_node_ready)
+        expr: |
+          max by (cluster) (up{job="magpie"}) == 0
+          or on () absent(magpie_node_ready)
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -187,15 +189,21 @@ groups:
       - alert: MagpieSendersLockedOut
         expr: >
           sum by (cluster, reason, token) (rate(magpie_refusal_reasons_total{
-            reason=~"token_limit|source_limit|sessions_full|exports_full|regions_full|foreign_source"}[2m])) > 0
+            reason=~"token_limit|source_limit|sessions_full|exports_full|regions_full|memory_full|foreign_source"}[2m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Senders keep being refused for {{ $labels.reason }}."
           runbook: docs/reference/alerts.md#magpiesenderslockedout
 
+      # A token's series begins with its first refusals, which are no increase.
       - alert: MagpieSequencesReused
-        expr: sum by (cluster, token) (increase(magpie_refusal_reasons_total{reason="sequence_reused"}[10m])) > 5
+        expr: |
+          sum by (cluster, token) (
+            magpie_refusal_reasons_total{reason="sequence_reused",token!=""}
+              unless last_over_time(magpie_refusal_reasons_total{reason="sequence_reused"}[1d] offset 10m)
+            or increase(magpie_refusal_reasons_total{reason="sequence_reused"}[10m])
+          ) > 5
         labels: {severity: warning}
         annotations:
           summary: "A sender numbers different batches alike, so their events are not saved."

@@ -30,7 +30,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EndToEnd
 @EnabledIf("hasPrometheus")
@@ -55,9 +54,6 @@ class PrometheusIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node of any cluster keeps the alert quiet",
-      withExceptions = AssertionError.class)
   void aDeadClusterIsUnreachableBesideALiveOne(@TempDir Path dir) throws Exception {
     assertFires(
         dir,
@@ -71,9 +67,6 @@ class PrometheusIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The rule's list of reasons lacks memory_full",
-      withExceptions = AssertionError.class)
   void sendersThatLackMemoryAreLockedOut(@TempDir Path dir) throws Exception {
     assertFires(
         dir,
@@ -82,9 +75,6 @@ class PrometheusIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A token's series begins with its first refusals, so they are no increase",
-      withExceptions = AssertionError.class)
   void theFirstReusedSequencesOfATokenRaiseTheAlert(@TempDir Path dir) throws Exception {
     assertFires(
         dir,
