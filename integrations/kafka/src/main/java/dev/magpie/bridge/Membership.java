@@ -104,7 +104,7 @@ final class Membership implements AutoCloseable {
         .nextOffsets()
         .forEach(
             (partition, next) ->
-                requireNonNull(lanes.get(partition)).read(records.records(partition), next));
+                read(requireNonNull(lanes.get(partition)), records.records(partition), next));
     openLanes();
     sendCommitted();
     // Both may number a plan.
@@ -115,14 +115,36 @@ final class Membership implements AutoCloseable {
       // Where a lane begins must be noted at once, or the next bridge would begin later.
       commit(lanes.values().stream().filter(lane -> !lane.mark().hasPlan()).toList(), false);
     }
-    long heldBytes = lanes.values().stream().mapToLong(Lane::heldBytes).sum();
+    boolean memoryIsSpent = memoryIsSpent();
     for (Lane lane : lanes.values()) {
-      if (lane.isFull(heldBytes > BridgeSettings.RECORD_BUDGET_BYTES)) {
+      if (lane.isFull(memoryIsSpent)) {
         consumer.pause(List.of(lane.partition()));
       } else {
         consumer.resume(List.of(lane.partition()));
       }
     }
+  }
+
+  private boolean memoryIsSpent() {
+    return lanes.values().stream().mapToLong(Lane::heldBytes).sum()
+        > BridgeSettings.RECORD_BUDGET_BYTES;
+  }
+
+  /**
+   * The fetch that brings an inherited plan brings more. Without room, that is read again later.
+   */
+  private void read(
+      Lane lane, List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next) {
+    long reach = lane.mark().reach();
+    int beyond = (int) records.stream().takeWhile(record -> record.offset() < reach).count();
+    if (beyond == 0 || beyond == records.size() || !memoryIsSpent()) {
+      lane.read(records, next);
+      return;
+    }
+    OffsetAndMetadata back =
+        new OffsetAndMetadata(records.get(beyond).offset(), records.get(beyond).leaderEpoch(), "");
+    lane.read(records.subList(0, beyond), back);
+    consumer.seek(lane.partition(), back);
   }
 
   private ConsumerRecords<byte[], byte[]> poll() throws InterruptedException {

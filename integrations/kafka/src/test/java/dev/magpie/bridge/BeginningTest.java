@@ -170,8 +170,9 @@ class BeginningTest {
         });
   }
 
-  @Test
-  void allPartitionsTogetherHoldOnlyAPartOfTheHeap() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allPartitionsTogetherHoldOnlyAPartOfTheHeap(boolean eachInheritsAPlan) throws Exception {
     // All records share it, so the test itself needs little memory.
     byte[] value = new byte[1 << 20];
     long heap = Runtime.getRuntime().maxMemory();
@@ -186,6 +187,10 @@ class BeginningTest {
                   .mapToObj(number -> new TopicPartition("t", number))
                   .toList();
           kafka.rebalance(List.of());
+          if (eachInheritsAPlan) {
+            all.forEach(
+                each -> offsets.put(each, Mark.startingAt(0).planning(1, 0).toCommit(null)));
+          }
           kafka.rebalance(all);
           member.step(true);
           long taken = 0;
