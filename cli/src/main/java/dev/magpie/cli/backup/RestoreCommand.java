@@ -20,6 +20,8 @@ import dev.magpie.protocol.Restore.Run;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.pipeline.restore.PackedResults;
+import dev.magpie.server.pipeline.restore.Restores;
+import dev.magpie.summary.RangeSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -87,8 +89,8 @@ public final class RestoreCommand implements Callable<Integer> {
       PieceReader pieces =
           new PieceReader(
               backup, held, Context.foldSettings(Objects.requireNonNull(status.settings())));
-      boolean takesSlices = Objects.requireNonNullElse(status.format(), 0) >= Restore.SLICES_FORMAT;
-      Plan plan = planOf(backup.contents(), runsOf(files, held, firstWindow), pieces, takesSlices);
+      int format = Objects.requireNonNullElse(status.format(), 0);
+      Plan plan = planOf(backup.contents(), runsOf(files, held, firstWindow), pieces, format);
 
       Restore progress = send(cluster, "PUT", plan);
       while (!progress.done()) {
@@ -166,8 +168,9 @@ public final class RestoreCommand implements Callable<Integer> {
    * Makes every piece once before any is sent. Their sizes decide which runs go in slices, and
    * their digest names the plan, so that no other restore can pass for this one.
    */
-  private Plan planOf(Contents contents, List<Run> runs, PieceReader pieces, boolean takesSlices)
+  private Plan planOf(Contents contents, List<Run> runs, PieceReader pieces, int format)
       throws IOException {
+    boolean takesSlices = format >= Restore.SLICES_FORMAT;
     Hasher digest = Hashing.sha256().newHasher();
     List<Run> sized = new ArrayList<>();
     for (Run run : runs) {
@@ -175,6 +178,9 @@ public final class RestoreCommand implements Callable<Integer> {
       boolean fitsRequests = true;
       for (Run piece : run.eachPiece()) {
         byte[] bytes = pieces.bytesOf(piece);
+        if (run.kind() != Kind.RESULTS) {
+          Restores.checkFormat(RangeSummary.fromBytes(bytes), format);
+        }
         digest.putInt(bytes.length).putBytes(bytes);
         largest = Math.max(largest, bytes.length);
         int sent = run.kind() == Kind.RESULTS ? PackedResults.lengthOf(bytes) : bytes.length;

@@ -32,6 +32,8 @@ import dev.magpie.server.pipeline.publish.SummaryWriter;
 import dev.magpie.server.pipeline.restore.RestoredPast;
 import dev.magpie.server.pipeline.restore.Restores;
 import dev.magpie.server.pipeline.rollup.Rollups;
+import dev.magpie.summary.Doubts;
+import dev.magpie.summary.Failures;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardRecorder;
 import java.io.IOException;
@@ -66,6 +68,11 @@ final class MemoryCluster implements AutoCloseable {
   final long firstWindow;
   final MemoryStores stores;
   final NodeApi api;
+
+  volatile int format = Version.RELEASE.newestFormat();
+
+  /** Those of each window that is published. */
+  Doubts doubts = Doubts.NONE;
 
   /** What the node is told at its next start. Its windows expire as they did. */
   long retentionMs;
@@ -185,7 +192,9 @@ final class MemoryCluster implements AutoCloseable {
     long window = next();
     ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
     events.accept(shard);
-    RangeSummary summary = SummaryWriter.fit(RangeSummary.of(shard.seal(window), 0));
+    RangeSummary summary =
+        SummaryWriter.fit(
+            RangeSummary.of(shard.seal(window), 0).withFlagged(0, Failures.NONE, doubts));
     Layout layout = context.layout();
     String result =
         "{'window':%d,'start_ms':%d,'end_ms':%d,'events':%d,'padding':'%s'}"
@@ -230,7 +239,7 @@ final class MemoryCluster implements AutoCloseable {
     return switch (method) {
       case "serve" -> handlers.put(given[0], (Function<Object, Object>) given[1]);
       case "ask" -> requireNonNull(handlers.get(given[1].getClass())).apply(given[1]);
-      case "format" -> Version.RELEASE.newestFormat();
+      case "format" -> format;
       default -> throw new UnsupportedOperationException(method);
     };
   }

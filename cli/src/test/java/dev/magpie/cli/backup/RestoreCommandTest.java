@@ -41,6 +41,24 @@ class RestoreCommandTest extends MemoryClusters {
   }
 
   @Test
+  void doubtfulSpansAreRestoredOnlyWhenThereIsNoWayBack() throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    Doubts.Recorder doubts = new Doubts.Recorder();
+    doubts.add("eu", "shop-0", "api-1");
+    old.doubts = doubts.summarize();
+    publish(old, HOUR, 1);
+    old.backUpTo(folder);
+    MemoryCluster heir = heirAt(START + 2 * HOUR);
+
+    heir.format = 9;
+    assertThatThrownBy(() -> heir.restoreFrom(folder)).hasMessageContaining("upgrade --finalize");
+    heir.format = 10;
+    heir.restoreFrom(folder);
+
+    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(HOUR);
+  }
+
+  @Test
   void theSharedHourIsRestoredHoweverLongAgoTheSendersMoved() throws Exception {
     backUpADayAfter(7, 0);
 

@@ -1,5 +1,6 @@
 package dev.magpie.server.pipeline.restore;
 
+import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore;
 import dev.magpie.protocol.Restore.Kind;
@@ -13,6 +14,7 @@ import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.summary.RangeSummary;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -99,6 +101,14 @@ public final class Restores {
   public CompletableFuture<Restore> add(Piece piece) {
     return ask(
         new Add(String.valueOf(piece.backup()), piece.index(), PieceEntry.of(piece, context)));
+  }
+
+  /** Throws a {@link Refusal} if the release to which the cluster can go back could not read it. */
+  public static void checkFormat(RangeSummary summary, int format) {
+    if (summary.doubts().total() > 0 && EventFlags.ofDoubtIn(format) != EventFlags.DOUBTFUL) {
+      throw Refusal.conflict(
+          "this backup has doubtful spans; upgrade the cluster, and run magpie upgrade --finalize first");
+    }
   }
 
   private CompletableFuture<Restore> ask(Peers.Request<Restore> request) {
