@@ -52,6 +52,11 @@ public final class LargeSummaries {
     return foldBytes(heap) / FOLD_FACTOR;
   }
 
+  /** Whether no larger heap would handle more. */
+  public static boolean handlesAll(HeapShares heap) {
+    return maxBytes(heap) == maxBytes(new HeapShares(1L << 40));
+  }
+
   /** What it takes to fold two of those. On a heap under 400 MB that is more than a reader gets. */
   public static long foldBytes(HeapShares heap) {
     return Math.max(FOLD_FACTOR * LogStore.MAX_ENTRY_BYTES, heap.rangeFold());

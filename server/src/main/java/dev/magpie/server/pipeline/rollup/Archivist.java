@@ -7,6 +7,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.pipeline.publish.LargeSummaries;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.SideLog;
 import dev.magpie.summary.RangeSummary;
@@ -35,7 +36,13 @@ final class Archivist {
   private final RangeLogWriter blocks;
   private final HistoryWriter history;
 
-  Archivist(Context context, OwnerTerm term, ResultFeed feed, Archive archive, Loop archiveLoop) {
+  Archivist(
+      Context context,
+      OwnerTerm term,
+      ResultFeed feed,
+      Archive archive,
+      Loop archiveLoop,
+      PeriodSummaries periods) {
     this.context = context;
     this.term = term;
     this.feed = feed;
@@ -44,7 +51,7 @@ final class Archivist {
     // A block has a fixed index, and may be made again.
     this.log = new SideLog(context, term, Context.BLOCKS_LOG, lost -> lost + 1);
     this.blocks = new RangeLogWriter(context, term, log);
-    this.history = new HistoryWriter(context, term, feed, archive, archiveLoop);
+    this.history = new HistoryWriter(context, term, feed, archive, periods);
   }
 
   void start() {
@@ -59,7 +66,13 @@ final class Archivist {
     if (last <= feed.latest() && blocks.isIdle() && log.isReady()) {
       blocks.await(
           completedFuture(block).thenComposeAsync(this::entryOf, archiveLoop),
-          entry -> blocks.append(block, blocks.takes(entry) ? entry : NOT_STORED, this::advance));
+          entry ->
+              blocks.append(
+                  block,
+                  blocks.takes(entry) && entry.length <= LargeSummaries.maxBytes(context.heap())
+                      ? entry
+                      : NOT_STORED,
+                  this::advance));
     }
     history.advance(last);
   }

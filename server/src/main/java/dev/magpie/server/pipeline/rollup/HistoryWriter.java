@@ -1,21 +1,20 @@
 package dev.magpie.server.pipeline.rollup;
 
 import static dev.magpie.server.pipeline.rollup.RangeLogWriter.NOT_STORED;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.magpie.server.Context;
-import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.SideLog;
 import dev.magpie.server.pipeline.publish.SummaryHold;
+import dev.magpie.server.pipeline.rollup.PeriodSummaries.Encoded;
 import dev.magpie.summary.RangeSummary;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +29,7 @@ final class HistoryWriter {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryWriter.class);
 
   private static final long OBSTACLE_PAUSE_MS = 60_000;
-  private static final String NEEDS_MEMORY = "this node needs a larger heap to fold it";
+  private static final String NEEDS_MEMORY = "that needs a node with a larger heap";
   private static final String NEEDS_FORMAT = "that needs `magpie upgrade --finalize`";
 
   private final Context context;
@@ -39,7 +38,7 @@ final class HistoryWriter {
   private final SummaryHold hold;
   private final Archive archive;
   private final HistoryLog history;
-  private final Loop archiveLoop;
+  private final PeriodSummaries summaries;
   private final Hours hours;
   private final SideLog log;
   private final RangeLogWriter writer;
@@ -47,14 +46,18 @@ final class HistoryWriter {
   private long checkFromMs = Long.MIN_VALUE;
 
   HistoryWriter(
-      Context context, OwnerTerm term, ResultFeed feed, Archive archive, Loop archiveLoop) {
+      Context context,
+      OwnerTerm term,
+      ResultFeed feed,
+      Archive archive,
+      PeriodSummaries summaries) {
     this.context = context;
     this.term = term;
     this.feed = feed;
     this.hold = feed.summaryHold();
     this.archive = archive;
     this.history = archive.history();
-    this.archiveLoop = archiveLoop;
+    this.summaries = summaries;
     this.hours = Hours.of(context);
     // A period has a fixed index, and may be made again.
     this.log = SideLog.onDemand(context, term, Context.HISTORY_LOG, lost -> lost + 1);
@@ -82,21 +85,15 @@ final class HistoryWriter {
       return;
     }
     if (due && nowMs >= storeFromMs) {
-      fold(next, summary -> store(next, summary, () -> advance(blocksBelow)));
+      writer.await(
+          summaries.fold(next), summary -> store(next, summary, () -> advance(blocksBelow)));
     } else if (heldFrom < hold.dueBelow() && held.index() < log.end() && nowMs >= checkFromMs) {
-      writer.await(history.storedHour(held), stored -> check(held, stored));
+      writer.await(summaries.absentFromStored(held), absent -> check(held, windowsOf(absent)));
     }
   }
 
-  private void fold(Period period, Consumer<Optional<RangeSummary>> then) {
-    writer.await(
-        completedFuture(period)
-            .thenComposeAsync(same -> PeriodFold.of(period, context, archive), archiveLoop),
-        then);
-  }
-
-  private void store(Period period, Optional<RangeSummary> summary, Runnable whenDurable) {
-    Optional<byte[]> entry = summary.map(RangeSummary::toBytes).filter(writer::takes);
+  private void store(Period period, Optional<Encoded> summary, Runnable whenDurable) {
+    Optional<byte[]> entry = summary.map(Encoded::bytes).filter(writer::takes);
     if (entry.isPresent() || period.level() > 0) {
       writer.append(period, entry.orElse(NOT_STORED), whenDurable);
     } else {
@@ -104,20 +101,19 @@ final class HistoryWriter {
     }
   }
 
-  private void check(Period hour, RangeSummary stored) {
-    RangeSet<Long> absent = windowsAbsentFrom(stored);
+  private void check(Period hour, RangeSet<Long> absent) {
     if (absent.isEmpty()) {
       release(hour);
       return;
     }
-    fold(
-        hour,
+    writer.await(
+        summaries.fold(hour),
         fresh -> {
           if (fresh.isEmpty()) {
             checkFromMs = pause(hour, NEEDS_MEMORY);
             return;
           }
-          RangeSet<Long> stillAbsent = windowsAbsentFrom(fresh.get());
+          RangeSet<Long> stillAbsent = windowsOf(fresh.get().absent());
           if (stillAbsent.equals(absent) || !absent.enclosesAll(stillAbsent)) {
             release(hour);
           } else if (writer.canStoreChunks()) {
@@ -129,10 +125,10 @@ final class HistoryWriter {
   }
 
   /** The next check reads the revision back. */
-  private void revise(Period hour, RangeSummary fresh) {
+  private void revise(Period hour, Encoded fresh) {
     LOG.info("Storing the hour from {} again, with windows that it lacked", startOf(hour));
     writer.storeChunks(
-        fresh.toBytes(),
+        fresh.bytes(),
         pointer -> writer.await(history.revisions().add(hour, pointer), added -> {}));
   }
 
@@ -140,12 +136,10 @@ final class HistoryWriter {
     hold.releaseBelow(hour.to() + 1);
   }
 
-  private static RangeSet<Long> windowsAbsentFrom(RangeSummary summary) {
-    RangeSet<Long> absent = TreeRangeSet.create();
-    summary.gaps().stream()
-        .filter(gap -> gap.shards().size() == 0)
-        .forEach(gap -> absent.add(Range.closedOpen(gap.from(), gap.to() + 1)));
-    return absent;
+  private static RangeSet<Long> windowsOf(List<RangeSummary.Run> runs) {
+    RangeSet<Long> windows = TreeRangeSet.create();
+    runs.forEach(run -> windows.add(Range.closedOpen(run.from(), run.to() + 1)));
+    return windows;
   }
 
   /** Gives the time at which to try again. */

@@ -43,8 +43,7 @@ final class RangeLogWriter {
   }
 
   boolean takes(byte[] summary) {
-    return summary.length <= LogStore.MAX_ENTRY_BYTES
-        || (canStoreChunks() && summary.length <= LargeSummaries.maxBytes(context.heap()));
+    return summary.length <= LogStore.MAX_ENTRY_BYTES || canStoreChunks();
   }
 
   <T> void await(CompletableFuture<T> step, Consumer<T> then) {

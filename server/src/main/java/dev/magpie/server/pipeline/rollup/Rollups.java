@@ -58,6 +58,7 @@ public final class Rollups {
   private final ResultFeed feed;
   private final RestoredPast past;
   private final Archive archive;
+  private final PeriodSummaries periods;
 
   // These belong to the loop.
   private final Cache<Question<?>, Answer> answers =
@@ -72,11 +73,13 @@ public final class Rollups {
     this.loop = loop;
     this.feed = feed;
     this.archive = new Archive(context, documents, loop, feed, past);
+    this.periods = new PeriodSummaries(context, archive, loop);
   }
 
   /** Stores blocks and trims for as long as this node is the publisher. */
   public void accompany(OwnerTerm publisher) {
-    publisher.schedule(0, () -> new Archivist(context, publisher, feed, archive, loop).start());
+    publisher.schedule(
+        0, () -> new Archivist(context, publisher, feed, archive, loop, periods).start());
   }
 
   /** Whether the history from before the cluster's first window may be deleted. */

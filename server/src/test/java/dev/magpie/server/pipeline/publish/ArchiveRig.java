@@ -1,5 +1,6 @@
 package dev.magpie.server.pipeline.publish;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,10 +13,12 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Directory;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.cluster.Guidance;
+import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LogWriter;
@@ -35,10 +38,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One node's rollups over logs in memory, with a publisher that can pass a year in a moment. */
 public final class ArchiveRig {
@@ -63,7 +68,9 @@ public final class ArchiveRig {
   private final SteppedLoop loop = new SteppedLoop();
   private final Map<String, List<byte[]>> logs = new HashMap<>();
   private final Map<String, Long> trimmed = new HashMap<>();
-  private final Context context;
+  private final SortedMap<String, Member> members = new TreeMap<>();
+  private final Map<List<Object>, Function<Object, Object>> handlers = new HashMap<>();
+  private Context context;
   private ResultFeed feed;
   private Rollups rollups;
   private OwnerTerm term = new OwnerTerm(Context.RESULTS_LOG, 1, loop);
@@ -77,23 +84,56 @@ public final class ArchiveRig {
     layout = Layout.of(windowMs, 1, 1);
     firstWindow = layout.windowOf(firstMs);
     expired = new Expired(firstWindow, firstWindow);
-    ClusterView view = new ClusterView(new TreeMap<>(), Set.of(), new TreeMap<>(), Guidance.NONE);
-    context =
-        new Context(
-            "n",
-            new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000),
-            firstWindow,
-            Reflection.newProxy(Directory.class, (proxy, method, arguments) -> view),
-            Reflection.newProxy(
-                LogStore.class, (proxy, method, arguments) -> call(method.getName(), arguments)),
-            Reflection.newProxy(
-                Peers.class,
-                (proxy, method, arguments) -> method.getName().equals("format") ? format : null),
-            () -> 0,
-            Runnable::run,
-            new HeapShares(heapBytes));
+    context = contextOf("n", heapBytes);
     feed = new ResultFeed(context, loop, retentionMs);
     rollups = newRollups();
+  }
+
+  private Context contextOf(String id, long heapBytes) {
+    return new Context(
+        id,
+        new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000),
+        firstWindow,
+        Reflection.newProxy(
+            Directory.class,
+            (proxy, method, arguments) ->
+                new ClusterView(members, members.keySet(), new TreeMap<>(), Guidance.NONE)),
+        Reflection.newProxy(
+            LogStore.class, (proxy, method, arguments) -> call(method.getName(), arguments)),
+        Reflection.newProxy(
+            Peers.class, (proxy, method, arguments) -> peers(id, method.getName(), arguments)),
+        () -> 0,
+        Runnable::run,
+        new HeapShares(heapBytes));
+  }
+
+  @SuppressWarnings("unchecked")
+  private @Nullable Object peers(String id, String method, Object[] arguments) {
+    return switch (method) {
+      case "format" -> format;
+      case "serve" ->
+          handlers.put(List.of(id, arguments[0]), (Function<Object, Object>) arguments[1]);
+      case "ask" ->
+          requireNonNull(handlers.get(List.of(arguments[0], arguments[1].getClass())))
+              .apply(arguments[1]);
+      default -> null;
+    };
+  }
+
+  /** Adds a node with the default heap, which knows of the windows that are published so far. */
+  public Rollups addLargeNode() {
+    members.put(
+        "large", new Member("large", "m", null, Set.of(), "", "large", "", Availability.READY));
+    Context large = contextOf("large", 2L << 30);
+    ResultFeed largeFeed = new ResultFeed(large, loop, feed.retentionMs());
+    largeFeed.learnFromLog(latest(), null, expired);
+    return new Rollups(
+        large, documents, loop, largeFeed, new RestoredPast(large, documents, loop, largeFeed));
+  }
+
+  /** It takes effect at the next restart. */
+  public void setHeap(long bytes) {
+    context = contextOf("n", bytes);
   }
 
   /** Forgets all but the logs, and stores nothing until {@link #archive} is called. */

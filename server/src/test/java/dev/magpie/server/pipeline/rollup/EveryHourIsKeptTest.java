@@ -139,6 +139,21 @@ class EveryHourIsKeptTest {
     assertThat(rig.trimmedBelow(HISTORY_CHUNKS)).isGreaterThanOrEqualTo(3 * 5);
   }
 
+  @Test
+  @Tag("slow")
+  void anHourThatIsTooLargeForThePublishersHeapIsLeftToAnotherNode() {
+    rig = rigWithHeap(110 << 20);
+    long events = publishAnHourOf(4096, 1.008);
+    rig.addLargeNode();
+    rig.archive();
+    publishHours(30);
+    rig.setHeap(2L << 30);
+    restart();
+
+    assertThat(firstHours(1).events()).isEqualTo(events);
+    assertFirstWindowHasExpired();
+  }
+
   /** Just within an entry, and beyond it. A reader could not make several levels anew in time. */
   @ParameterizedTest
   @ValueSource(ints = {3200, 4096})

@@ -1,0 +1,170 @@
+package dev.magpie.server.pipeline.rollup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.hash.Hashing;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.pipeline.publish.LargeSummaries;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.RangeSummary.Run;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Folds periods for the history, and reads stored hours back. An hour that is too large for this
+ * node's heap is left to another node. Its methods are thread-safe, and the rest belongs to the
+ * archive's loop.
+ */
+final class PeriodSummaries {
+  /** With {@code stored}, the reply tells of the history's entry, and has no bytes. */
+  @Peers.Named("rollup.hour")
+  record AskForHour(long hour, boolean stored, int offset) implements Peers.BulkyRequest<Slice> {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Slice(List<Run> absent, int total, int checksum, byte[] bytes) {}
+
+  /** A summary that is never decoded here, and the windows that it lacks whole. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Encoded(List<Run> absent, byte[] bytes) {
+    static final Encoded NONE = new Encoded(List.of(), new byte[0]);
+
+    static Encoded of(RangeSummary summary, byte[] bytes) {
+      return new Encoded(
+          summary.gaps().stream()
+              .filter(RangeSummary.Gap::whole)
+              .map(gap -> new Run(gap.from(), gap.to()))
+              .toList(),
+          bytes);
+    }
+  }
+
+  private static final int SLICE_BYTES = 512 << 10;
+  private static final long TIMEOUT_MS = 60_000;
+
+  private final Context context;
+  private final Archive archive;
+  private final Loop loop;
+  // The hour that another node is fetching.
+  private Encoded lent = Encoded.NONE;
+  private int lentChecksum;
+  private int turn;
+
+  PeriodSummaries(Context context, Archive archive, Loop loop) {
+    this.context = context;
+    this.archive = archive;
+    this.loop = loop;
+    context
+        .peers()
+        .serve(
+            AskForHour.class, asked -> completedFuture(asked).thenComposeAsync(this::slice, loop));
+  }
+
+  /** Empty if it is too large. */
+  CompletableFuture<Optional<Encoded>> fold(Period period) {
+    return hereOrElsewhere(period, false);
+  }
+
+  /** The windows that the history lacks of an hour that is durable. */
+  CompletableFuture<List<Run>> absentFromStored(Period hour) {
+    return hereOrElsewhere(hour, true).thenApply(stored -> stored.orElseThrow().absent);
+  }
+
+  private CompletableFuture<Optional<Encoded>> here(Period period, boolean stored) {
+    return stored
+        ? archive
+            .history()
+            .storedHour(period)
+            .thenApply(hour -> Optional.of(Encoded.of(hour, new byte[0])))
+        : completedFuture(period)
+            .thenComposeAsync(same -> PeriodFold.of(period, context, archive), loop)
+            .thenApply(made -> made.map(summary -> Encoded.of(summary, summary.toBytes())));
+  }
+
+  private CompletableFuture<Optional<Encoded>> hereOrElsewhere(Period period, boolean stored) {
+    CompletableFuture<Optional<Encoded>> own = here(period, stored);
+    if (period.level() > 0 || LargeSummaries.handlesAll(context.heap())) {
+      return own;
+    }
+    return own.exceptionally(failure -> Optional.empty())
+        .thenCompose(
+            made ->
+                made.isPresent()
+                    ? own
+                    : completedFuture(new AskForHour(period.firstHour(), stored, 0))
+                        .thenComposeAsync(asked -> elsewhere(asked, own), loop));
+  }
+
+  private CompletableFuture<Optional<Encoded>> elsewhere(
+      AskForHour asked, CompletableFuture<Optional<Encoded>> ifAlone) {
+    ClusterView view = context.directory().view();
+    List<Member> others =
+        view.members().values().stream()
+            .filter(member -> !member.small() && !member.id().equals(context.self()))
+            .filter(member -> view.present().contains(member.id()))
+            .toList();
+    if (others.isEmpty()) {
+      return ifAlone;
+    }
+    String address = others.get(Math.floorMod(turn++, others.size())).peerAddress();
+    return context
+        .peers()
+        .ask(address, asked, TIMEOUT_MS)
+        .thenCompose(first -> collect(address, asked, first, new byte[first.total]))
+        .exceptionally(failure -> Optional.empty());
+  }
+
+  private CompletableFuture<Optional<Encoded>> collect(
+      String address, AskForHour asked, Slice slice, byte[] whole) {
+    System.arraycopy(slice.bytes, 0, whole, asked.offset, slice.bytes.length);
+    AskForHour next = new AskForHour(asked.hour, asked.stored, asked.offset + slice.bytes.length);
+    if (next.offset == slice.total) {
+      // A deposed publisher may have had another hour folded meanwhile.
+      return completedFuture(
+          Optional.of(new Encoded(slice.absent, whole))
+              .filter(all -> checksumOf(asked, whole) == slice.checksum));
+    }
+    return context
+        .peers()
+        .ask(address, next, TIMEOUT_MS)
+        .thenCompose(more -> collect(address, next, more, whole));
+  }
+
+  private CompletableFuture<Slice> slice(AskForHour asked) {
+    if (asked.offset > 0) {
+      return completedFuture(sliceOfLent(asked.offset));
+    }
+    Period hour = new Period(Hours.of(context), asked.hour, 0);
+    return archive
+        .lookOutFor(hour.children())
+        .thenCompose(known -> here(hour, asked.stored))
+        .thenApplyAsync(
+            made -> {
+              lent =
+                  made.orElseThrow(
+                      () -> Refusal.unavailable("this node has too little memory too"));
+              lentChecksum = checksumOf(asked, lent.bytes);
+              return sliceOfLent(0);
+            },
+            loop);
+  }
+
+  private static int checksumOf(AskForHour asked, byte[] bytes) {
+    return Hashing.crc32c().newHasher().putLong(asked.hour).putBytes(bytes).hash().asInt();
+  }
+
+  private Slice sliceOfLent(int offset) {
+    int total = lent.bytes.length;
+    int end = Math.min(total, offset + SLICE_BYTES);
+    Slice slice =
+        new Slice(lent.absent, total, lentChecksum, Arrays.copyOfRange(lent.bytes, offset, end));
+    lent = end == total ? Encoded.NONE : lent;
+    return slice;
+  }
+}
