@@ -1,5 +1,6 @@
 package dev.magpie.cli.backup;
 
+import dev.magpie.summary.Doubts;
 import static dev.magpie.cli.backup.MemoryCluster.HOUR_MS;
 import static dev.magpie.cli.backup.MemoryCluster.MONTH_MS;
 import static java.util.Objects.requireNonNull;
