@@ -375,6 +375,18 @@ class NestingMarksTest {
   }
 
   @Test
+  void anOuterSpanThatTheLastReleaseHasReadFindsItsInnerOneAmongManyEntries() {
+    for (int i = 0; i < 40; i++) {
+      groups.readsDetails = true;
+      assertThat(send(server(150 + i, 100 + i, 200L * i + 1, 200L * i + 7))).hasSize(1);
+      groups.readsDetails = false;
+      assertThat(send(server(100 + i, CALLER, 200L * i, 200L * i + 9)))
+          .as("request %d", i)
+          .isEmpty();
+    }
+  }
+
+  @Test
   void aHostThatIsAheadPutsNoOtherHostsRequestsInDoubt() {
     source = "";
     statesFlags = false;

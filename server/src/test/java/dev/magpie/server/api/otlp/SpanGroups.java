@@ -1,5 +1,6 @@
 package dev.magpie.server.api.otlp;
 
+import com.google.common.collect.Lists;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ClusterSettings;
@@ -40,6 +41,7 @@ public final class SpanGroups {
   private final long budgetBytes;
   private long window;
   boolean logsDetails = true;
+  boolean readsDetails = true;
 
   /** Otherwise each export's held spans count at once, as if their window closed after it. */
   public boolean keepsHolding;
@@ -64,7 +66,8 @@ public final class SpanGroups {
   public List<String> save(List<Batch> batches) {
     OpenWindows open = new OpenWindows(window, window + 1);
     List<String> merchants = new ArrayList<>();
-    for (Batch batch : batches) {
+    for (Batch batch :
+        Lists.transform(batches, read -> readsDetails ? read : withoutDetails(read))) {
       Sessions group = groups[LAYOUT.groupOf(LAYOUT.rowStartOf(batch.id().source()))];
       NewSpans judged =
           logsDetails ? log.newSpansOf(group, batch, open) : log.newSpansOf(group, batch, open, 9);

@@ -189,8 +189,8 @@ final class SpanIndex {
     for (Run run : runs) {
       boolean concerns = !search.requests().isEmpty() && (run.hasInner || search.seeksOuter());
       mayHavePartners |= concerns;
-      // The partners that 0.4 has logged can only be found by time, and most end near each other.
-      long nearMs = concerns && !run.tracesIndexed && !search.lacksTraces() ? NEAR_MS : 0;
+      // If 0.4 has handled either of two partners, only their times lead from one to the other.
+      long nearMs = concerns && (!run.tracesIndexed || search.lacksTraces()) ? NEAR_MS : 0;
       if (byTime
           && run.fromMs <= search.spans().latestMs() + nearMs
           && run.toMs >= search.spans().earliestMs() - nearMs) {
