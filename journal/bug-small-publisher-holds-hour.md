@@ -18,7 +18,9 @@ It could not read such an hour back either, if a larger node had stored it. No s
 
 ## Fix
 
-If its own fold or read of an hour fails, a publisher with under 1.3 GB of heap asks the other nodes in turn (`PeriodSummaries`). It fetches the bytes in slices and stores them without decoding them. That takes one copy, of up to 12.8 MiB, on each of the two nodes.
+If an hour is too large for it to fold or read, the publisher asks the other nodes in turn (`PeriodSummaries`). It fetches the bytes in slices and stores them without decoding them. That takes one copy, of up to 12.8 MiB, on each of the two nodes.
+
+My first form stored six hours and then stuck, since the period above them could not be read either. Such a period, or block, only saves readers work, and is now left out.
 
 ## Test
 

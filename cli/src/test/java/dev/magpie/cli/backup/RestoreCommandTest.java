@@ -1,6 +1,5 @@
 package dev.magpie.cli.backup;
 
-import dev.magpie.summary.Doubts;
 import static dev.magpie.cli.backup.MemoryCluster.HOUR_MS;
 import static dev.magpie.cli.backup.MemoryCluster.MONTH_MS;
 import static java.util.Objects.requireNonNull;
@@ -14,6 +13,7 @@ import dev.magpie.protocol.Series;
 import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.summary.Doubts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;

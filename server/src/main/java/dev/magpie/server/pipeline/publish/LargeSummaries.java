@@ -11,6 +11,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,6 +31,8 @@ public final class LargeSummaries {
 
   /** A summary itself begins with {@code R}. */
   private static final byte POINTER = 'P';
+
+  private static final String BEYOND_HEAP = "this node has too little memory to read this range";
 
   private final Context context;
   private final OwnerTerm term;
@@ -52,9 +55,9 @@ public final class LargeSummaries {
     return foldBytes(heap) / FOLD_FACTOR;
   }
 
-  /** Whether no larger heap would handle more. */
-  public static boolean handlesAll(HeapShares heap) {
-    return maxBytes(heap) == maxBytes(new HeapShares(1L << 40));
+  /** Whether a read has failed because this node could never hold its summary. */
+  public static boolean isBeyondHeap(Throwable failure) {
+    return Loop.cause(failure) instanceof Refusal refusal && refusal.detail().equals(BEYOND_HEAP);
   }
 
   /** What it takes to fold two of those. On a heap under 400 MB that is more than a reader gets. */
@@ -103,7 +106,7 @@ public final class LargeSummaries {
     long first = pointer.unsigned();
     long bytes = pointer.unsigned();
     return bytes > maxBytes(context.heap())
-        ? failedFuture(Refusal.unavailable("this node has too little memory to read this range"))
+        ? failedFuture(Refusal.unavailable(BEYOND_HEAP))
         : new Chunks.Reader(context.logs(), Context.chunksLogOf(log), Long.BYTES)
             .read(first, (int) bytes);
   }

@@ -84,8 +84,12 @@ final class Archivist {
     return archive
         .find(block.children())
         .thenApply(
-            found ->
-                found.stream().allMatch(Optional::isPresent) ? fold(block, found) : NOT_STORED);
+            found -> found.stream().allMatch(Optional::isPresent) ? fold(block, found) : NOT_STORED)
+        .exceptionallyCompose(
+            failure ->
+                LargeSummaries.isBeyondHeap(failure)
+                    ? completedFuture(NOT_STORED)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private byte[] fold(Block block, List<Optional<RangeSummary>> children) {

@@ -1,6 +1,7 @@
 package dev.magpie.server.pipeline.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Refusal;
@@ -9,6 +10,7 @@ import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.pipeline.publish.LargeSummaries;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.RangeSummary.Run;
@@ -16,6 +18,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Folds periods for the history, and reads stored hours back. An hour that is too large for this
@@ -45,6 +49,7 @@ final class PeriodSummaries {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(PeriodSummaries.class);
   private static final int SLICE_BYTES = 512 << 10;
   private static final long TIMEOUT_MS = 60_000;
 
@@ -88,21 +93,21 @@ final class PeriodSummaries {
   }
 
   private CompletableFuture<Optional<Encoded>> hereOrElsewhere(Period period, boolean stored) {
-    CompletableFuture<Optional<Encoded>> own = here(period, stored);
-    if (period.level() > 0 || LargeSummaries.handlesAll(context.heap())) {
-      return own;
-    }
-    return own.exceptionally(failure -> Optional.empty())
+    return here(period, stored)
+        .exceptionallyCompose(
+            failure ->
+                LargeSummaries.isBeyondHeap(failure)
+                    ? completedFuture(Optional.empty())
+                    : failedFuture(failure))
         .thenCompose(
             made ->
-                made.isPresent()
-                    ? own
+                made.isPresent() || period.level() > 0
+                    ? completedFuture(made)
                     : completedFuture(new AskForHour(period.firstHour(), stored, 0))
-                        .thenComposeAsync(asked -> elsewhere(asked, own), loop));
+                        .thenComposeAsync(this::elsewhere, loop));
   }
 
-  private CompletableFuture<Optional<Encoded>> elsewhere(
-      AskForHour asked, CompletableFuture<Optional<Encoded>> ifAlone) {
+  private CompletableFuture<Optional<Encoded>> elsewhere(AskForHour asked) {
     ClusterView view = context.directory().view();
     List<Member> others =
         view.members().values().stream()
@@ -110,14 +115,18 @@ final class PeriodSummaries {
             .filter(member -> view.present().contains(member.id()))
             .toList();
     if (others.isEmpty()) {
-      return ifAlone;
+      return completedFuture(Optional.empty());
     }
     String address = others.get(Math.floorMod(turn++, others.size())).peerAddress();
     return context
         .peers()
         .ask(address, asked, TIMEOUT_MS)
         .thenCompose(first -> collect(address, asked, first, new byte[first.total]))
-        .exceptionally(failure -> Optional.empty());
+        .exceptionally(
+            failure -> {
+              LOG.warn("{} has not given an hour: {}", address, Retry.reasonOf(failure));
+              return Optional.empty();
+            });
   }
 
   private CompletableFuture<Optional<Encoded>> collect(

@@ -99,7 +99,11 @@ public final class ArchiveRig {
             (proxy, method, arguments) ->
                 new ClusterView(members, members.keySet(), new TreeMap<>(), Guidance.NONE)),
         Reflection.newProxy(
-            LogStore.class, (proxy, method, arguments) -> call(method.getName(), arguments)),
+            LogStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("isWithinReach")
+                    ? true
+                    : call(method.getName(), arguments)),
         Reflection.newProxy(
             Peers.class, (proxy, method, arguments) -> peers(id, method.getName(), arguments)),
         () -> 0,
