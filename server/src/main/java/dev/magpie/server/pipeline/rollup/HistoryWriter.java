@@ -32,7 +32,6 @@ final class HistoryWriter {
   private static final String NEEDS_MEMORY = "that needs a node with a larger heap";
   private static final String NEEDS_FORMAT = "that needs `magpie upgrade --finalize`";
 
-  private final Context context;
   private final OwnerTerm term;
   private final ResultFeed feed;
   private final SummaryHold hold;
@@ -51,7 +50,6 @@ final class HistoryWriter {
       ResultFeed feed,
       Archive archive,
       PeriodSummaries summaries) {
-    this.context = context;
     this.term = term;
     this.feed = feed;
     this.hold = feed.summaryHold();
