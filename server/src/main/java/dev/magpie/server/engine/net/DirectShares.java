@@ -19,6 +19,11 @@ public record DirectShares(long directBytes) {
     return directBytes / 4;
   }
 
+  /** For what storage nodes have sent, until a thread has copied it to the heap. */
+  public long reads() {
+    return directBytes / 8;
+  }
+
   /** For the entries that wait for one storage node. Those that go to several are held once. */
   public int entries() {
     return (int) Math.min(MOST_OF_A_CONNECTION, directBytes / 8);

@@ -77,7 +77,13 @@ public final class SegmentReader {
 
     CompletableFuture<List<LedgerEntry>> start() {
       ask(0);
-      return result;
+      return result.whenComplete((entries, failure) -> letGo());
+    }
+
+    /** A silent holder's call keeps this read alive for seconds, and must not keep its entries. */
+    private synchronized void letGo() {
+      result.obtrudeValue(List.of());
+      unproven.clear();
     }
 
     private void ask(int turn) {

@@ -17,24 +17,32 @@ final class PartFold {
 
   private final Context context;
   private final Executor inTurn;
+  private final QueryMemory memory;
 
   // These belong to that executor.
   private final List<Held> parts = new ArrayList<>();
   private final QueryMemory.Charge charge;
   private boolean closed;
 
-  PartFold(Context context, Executor threads, QueryMemory.Charge charge) {
+  PartFold(Context context, Executor threads, QueryMemory memory) {
+    this.memory = memory;
     this.context = context;
     this.inTurn = MoreExecutors.newSequentialExecutor(threads);
-    this.charge = charge;
+    this.charge = memory.newCharge();
   }
 
-  CompletableFuture<Void> add(int group, Scans.Part part) {
-    return CompletableFuture.runAsync(
+  /** Gives false if too much waits to be folded. The part must then be asked for again. */
+  CompletableFuture<Boolean> offer(int group, Scans.Part part) {
+    if (!memory.tryQueue(part.summary().length)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return CompletableFuture.supplyAsync(
         () -> {
+          memory.dequeue(part.summary().length);
           if (!closed) {
             take(new Held(group, part.to(), QuerySummary.fromBytes(part.summary())));
           }
+          return true;
         },
         inTurn);
   }

@@ -90,7 +90,7 @@ public final class Queries {
   }
 
   private CompletableFuture<QueryAnswer> run(Query query, long first, long latest, int runsLeft) {
-    PartFold fold = new PartFold(context, threads, foldMemory.newCharge());
+    PartFold fold = new PartFold(context, threads, foldMemory);
     CompletableFuture<Void> ended = new CompletableFuture<>();
     ended.thenRun(fold::close);
     query.answer.whenComplete((value, failure) -> ended.complete(null));

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class QueryMemory {
   private final long maxBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong queuedBytes = new AtomicLong();
 
   QueryMemory(long maxBytes) {
     this.maxBytes = maxBytes;
@@ -38,6 +39,15 @@ final class QueryMemory {
         throw Refusal.overloaded("a node's memory for queries is full; a filter would need less");
       }
     }
+  }
+
+  /** Parts that wait for a thread may take as much again, and the last of them may exceed that. */
+  boolean tryQueue(long bytes) {
+    return queuedBytes.getAndUpdate(now -> now < maxBytes ? now + bytes : now) < maxBytes;
+  }
+
+  void dequeue(long bytes) {
+    queuedBytes.addAndGet(-bytes);
   }
 
   Charge newCharge() {

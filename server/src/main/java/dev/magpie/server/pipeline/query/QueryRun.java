@@ -205,7 +205,16 @@ final class QueryRun {
             if (part == null) {
               poll(scanner, request);
             } else {
-              loop.after(fold.add(group, part), added -> took(part), done::completeExceptionally);
+              loop.after(
+                  fold.offer(group, part),
+                  taken -> {
+                    if (taken) {
+                      took(part);
+                    } else {
+                      loop.schedule(PAUSE_MS, this::goOn);
+                    }
+                  },
+                  done::completeExceptionally);
             }
           },
           this::failed);

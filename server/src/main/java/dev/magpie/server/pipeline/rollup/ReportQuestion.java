@@ -33,7 +33,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
   private static final int ROW_BYTES = 70;
 
   /** Every node encodes the most rows with the longest names, unless those need escapes. */
-  private static final long LEAST_ROOM_BYTES = 8 << 20;
+  static final long LEAST_ROOM_BYTES = 8 << 20;
 
   @Override
   public CompletableFuture<MerchantReport> answer(Context context, ArchiveWalk walk) {

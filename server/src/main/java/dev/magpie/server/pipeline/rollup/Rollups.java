@@ -61,14 +61,15 @@ public final class Rollups {
   private final PeriodSummaries periods;
 
   // These belong to the loop.
-  private final Cache<Question<?>, Answer> answers =
-      Archive.cacheOf(ANSWER_CACHE_BYTES, Answer::heapBytes);
+  private final Cache<Question<?>, Answer> answers;
   private final Map<Question<?>, CompletableFuture<Answer>> open = new HashMap<>();
   private final Queue<Runnable> waiting = new ArrayDeque<>();
 
   public Rollups(
       Context context, Documents documents, Loop loop, ResultFeed feed, RestoredPast past) {
     this.past = past;
+    this.answers =
+        Archive.cacheOf(Math.min(ANSWER_CACHE_BYTES, context.heap().results()), Answer::heapBytes);
     this.context = context;
     this.loop = loop;
     this.feed = feed;
@@ -185,8 +186,13 @@ public final class Rollups {
     return outcome;
   }
 
+  /** On a small heap, one report takes the share of both. */
+  private int maxRunning() {
+    return context.heap().rangeFold() < ReportQuestion.LEAST_ROOM_BYTES ? 1 : MAX_RUNNING;
+  }
+
   private void startNext() {
-    if (!waiting.isEmpty() && open.size() - waiting.size() < MAX_RUNNING) {
+    if (!waiting.isEmpty() && open.size() - waiting.size() < maxRunning()) {
       waiting.remove().run();
     }
   }

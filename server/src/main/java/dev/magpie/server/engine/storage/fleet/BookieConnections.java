@@ -8,6 +8,7 @@ import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.engine.net.DirectShares;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Operation;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Reply;
 import dev.magpie.server.engine.storage.fleet.BookieFrames.Request;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BookieConnections implements Bookies {
   private static final int MAX_READ_ENTRIES = 10_000;
+  private static final long MAX_QUEUED_READ_BYTES = DirectShares.ofThisProcess().reads();
   private static final long RESTORE_RETRY_FOR_MS = 400;
   private static final long RESTORE_PAUSE_MS = 50;
   private static final LedgerEntry PADDING =
@@ -49,6 +52,7 @@ public final class BookieConnections implements Bookies {
   private final String clusterId;
   private final Directory directory;
   private final LedgerIds ids;
+  private final AtomicLong queuedReadBytes = new AtomicLong();
   private final Map<String, BookieIncarnation> incarnations = new ConcurrentHashMap<>();
   // What a reader does with its entries must not hold up appends, and neither must a name server.
   private final ExecutorService readers =
@@ -158,15 +162,29 @@ public final class BookieConnections implements Bookies {
       String node, long ledger, long from, long to) {
     CompletableFuture<Optional<ByteBuf>> answer = new CompletableFuture<>();
     CompletableFuture<Optional<List<LedgerEntry>>> entries =
-        answer.thenApplyAsync(its -> its.map(body -> rowIn(body, ledger, from)), readers);
+        answer.thenApplyAsync(its -> its.map(body -> rowIn(unqueued(body), ledger, from)), readers);
     int count = (int) Math.min(to - from, MAX_READ_ENTRIES);
     send(
         node,
         requestTo(node, Operation.READ, ledger, from, count, 0),
         null,
         (outcome, body) ->
-            answer.complete(outcome == Reply.DONE ? Optional.of(body.retain()) : Optional.empty()));
+            answer.complete(outcome == Reply.DONE ? queued(body) : Optional.empty()));
     return entries.exceptionally(closedMeanwhile -> Optional.empty());
+  }
+
+  /** A node that was paused answers all its reads at once. Too many count as not answered. */
+  private Optional<ByteBuf> queued(ByteBuf body) {
+    if (queuedReadBytes.get() > MAX_QUEUED_READ_BYTES) {
+      return Optional.empty();
+    }
+    queuedReadBytes.addAndGet(body.readableBytes());
+    return Optional.of(body.retain());
+  }
+
+  private ByteBuf unqueued(ByteBuf body) {
+    queuedReadBytes.addAndGet(-body.readableBytes());
+    return body;
   }
 
   /** Releases the body. */
