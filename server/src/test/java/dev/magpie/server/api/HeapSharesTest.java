@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.pipeline.publish.LargeSummaries;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapSharesTest {
   /** Adds up the limits as the port gets them, so a minimum that exceeds its share would show. */
@@ -15,18 +17,7 @@ class HeapSharesTest {
       HeapShares heap = new HeapShares(bytes);
       heap.checkSize();
       Limits limits = Limits.of(heap);
-      long sum =
-          heap.groups()
-              + heap.ingest()
-              + heap.inboxes()
-              + heap.publishing()
-              + heap.results()
-              + heap.rollups()
-              + 2 * heap.rangeFold()
-              + 3L * heap.parsers() * heap.largestBody()
-              + limits.bufferBytes() * 13 / 4
-              + (long) limits.connections() * Limits.HEAP_BYTES_PER_CONNECTION
-              + (long) limits.replays() * HeapShares.BYTES_PER_REPLAY;
+      long sum = sharesBesideQueries(heap);
 
       assertThat(sum).as("of %d MB", bytes >> 20).isLessThanOrEqualTo(bytes * 89 / 100);
       assertThat(sum + heap.queries()).isLessThanOrEqualTo(bytes * 93 / 100);
@@ -36,6 +27,33 @@ class HeapSharesTest {
       assertThat(limits.bufferBytes())
           .isGreaterThanOrEqualTo(Math.max(Batch.MAX_BYTES, 2L * heap.largestBody()));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A publisher's least needs exceed their shares of a small heap",
+      withExceptions = AssertionError.class)
+  void theLimitsOfASmallNodeWithAllItsRolesFitItsHeap() {
+    HeapShares heap = new HeapShares(120 << 20);
+    long beyondShares = LargeSummaries.foldBytes(heap) - heap.rangeFold();
+
+    assertThat(sharesBesideQueries(heap) + heap.queries() + beyondShares)
+        .isLessThan(heap.heapBytes());
+  }
+
+  private static long sharesBesideQueries(HeapShares heap) {
+    Limits limits = Limits.of(heap);
+    return heap.groups()
+        + heap.ingest()
+        + heap.inboxes()
+        + heap.publishing()
+        + heap.results()
+        + heap.rollups()
+        + 2 * heap.rangeFold()
+        + 3L * heap.parsers() * heap.largestBody()
+        + limits.bufferBytes() * 13 / 4
+        + (long) limits.connections() * Limits.HEAP_BYTES_PER_CONNECTION
+        + (long) limits.replays() * HeapShares.BYTES_PER_REPLAY;
   }
 
   @Test
