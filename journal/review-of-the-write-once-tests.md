@@ -34,6 +34,7 @@ So [heavy exporters still crowd out a lighter one](bug-heavy-exporters-lock-out-
 Only an entry of 4 KB or more stays in a shared file. Twelve classes of the storage's fault tests write entries of 1,000 or 2,000 bytes, among them those of four copies, damaged copies and old metadata.
 They were run once with 10,000 bytes. Of 117 tests, 111 passed and five were skipped or failed as marked.
 One failed, since it measures a lost segment's own file, which now holds pointers. The shared files are kept beside it, which `SharedFilesTest` checks.
+Since then, every fourth entry of such classes is over 4 KB (`Written.mixed`), so each ledger holds both kinds. All passed with their assertions unchanged.
 
 `TortureIT`'s light load gives a group about 16 events in a beat. Only the run with full disks, at 470, comes near 4 KB.
 Fewer groups would make larger entries at little cost: `--shards=2 --spread=2 --rate=40k` gives 1,000. That suits the runs with bad disks, power cuts and failing writes.

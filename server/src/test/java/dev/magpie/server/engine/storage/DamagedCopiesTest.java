@@ -29,7 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class DamagedCopiesTest extends StorageFixture {
   private static final String LAST = "the last entry of the log";
 
-  private final Written written = new Written(LOG, 1000);
+  private final Written written = Written.mixed(LOG, 1000);
 
   @Test
   void damageOnEveryCopyHoldsRecoveryUntilAnOperatorGivesThemUp() throws Exception {

@@ -15,7 +15,7 @@ class DeletedLedgerTest extends StorageFixture {
   @ParameterizedTest
   @ValueSource(strings = {".entries", ".index"})
   void aFileThatIsDeletedWhileItsNodeRunsIsFetchedAgain(String ending) throws Exception {
-    Written written = new Written(LOG, 1000);
+    Written written = Written.mixed(LOG, 1000);
     cluster.start("a", "b", "c");
     Client client = cluster.client();
     LogWriter writer = writeToThree(client, 1);

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Stored copies leave a draining node, and are spread over zones. */
 @Tag("slow")
 class DrainTest extends StorageFixture {
-  private final Written written = new Written(LOG, 2000);
+  private final Written written = Written.mixed(LOG, 2000);
 
   @Test
   void allThreeMembersOfEverySegmentCanBeDrainedAtOnceThoughNodesCrash() throws Exception {

@@ -29,7 +29,7 @@ class LiveCopyTest extends StorageFixture {
 
   private final MemoryDocuments metadata = new MemoryDocuments();
   private final MemoryDocuments copied = new MemoryDocuments();
-  private final Written written = new Written(LOG, 1000);
+  private final Written written = Written.mixed(LOG, 1000);
 
   @BeforeEach
   void copyTheStoppedCluster() throws Exception {

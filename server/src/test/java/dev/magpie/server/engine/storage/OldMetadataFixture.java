@@ -23,7 +23,7 @@ abstract class OldMetadataFixture extends StorageFixture {
   static final String[] ALL = {"a", "b", "c"};
 
   final MemoryDocuments metadata = new MemoryDocuments();
-  final Written written = new Written(LOG, 1000);
+  final Written written = Written.mixed(LOG, 1000);
 
   @BeforeEach
   void useMetadataThatCanBePutBack() {

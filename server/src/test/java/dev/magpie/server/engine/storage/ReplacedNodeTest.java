@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** Node a is believed dead and replaced under its id, while its old process runs on. */
 @Tag("slow")
 class ReplacedNodeTest extends StorageFixture {
-  private final Written written = new Written(LOG, 1000);
+  private final Written written = Written.mixed(LOG, 1000);
 
   @BeforeEach
   void startNodes() throws Exception {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A segment is short until three machines serve it, whatever has become of its members. */
 @Tag("slow")
 class ReplicasTest extends StorageFixture {
-  private final Written written = new Written(LOG, 2000);
+  private final Written written = Written.mixed(LOG, 2000);
 
   @BeforeEach
   void startThreeOfFour() throws Exception {

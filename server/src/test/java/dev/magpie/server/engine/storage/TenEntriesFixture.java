@@ -18,7 +18,7 @@ abstract class TenEntriesFixture extends StorageFixture {
   static final byte[] FORGOTTEN = {1};
   static final byte[] AFTER_THE_RESUME = {2};
 
-  final Written written = new Written(LOG, 1000);
+  final Written written = Written.mixed(LOG, 1000);
 
   @SuppressWarnings("NullAway.Init")
   LogWriter writer;

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 final class Written {
   private final String log;
   private final int entryBytes;
+  private final int extraBytes;
   private final Map<Long, Long> seeds = new ConcurrentHashMap<>();
   private final Map<LogWriter, AtomicLong> next = new ConcurrentHashMap<>();
   private final AtomicLong lastSeed = new AtomicLong();
@@ -27,6 +28,16 @@ final class Written {
   private final Set<Long> toldTwice = ConcurrentHashMap.newKeySet();
 
   Written(String log, int entryBytes) {
+    this(log, entryBytes, 0);
+  }
+
+  /** Every fourth entry is over 4 KB, and so stays in a shared file while the others are copied. */
+  static Written mixed(String log, int entryBytes) {
+    return new Written(log, entryBytes, 4096);
+  }
+
+  private Written(String log, int entryBytes, int extraBytes) {
+    this.extraBytes = extraBytes;
     this.log = log;
     this.entryBytes = entryBytes;
   }
@@ -78,7 +89,8 @@ final class Written {
 
   private byte[] entryOf(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    byte[] entry = new byte[Long.BYTES + entryBytes / 2 + random.nextInt(entryBytes)];
+    int size = Long.BYTES + entryBytes / 2 + random.nextInt(entryBytes);
+    byte[] entry = new byte[size + (seed % 4 == 0 ? extraBytes : 0)];
     random.nextBytes(entry);
     return ByteBuffer.wrap(entry).putLong(seed).array();
   }
