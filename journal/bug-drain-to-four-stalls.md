@@ -26,3 +26,4 @@ Beside a dead machine, the dead one must be drained first.
 ## Test
 
 `FourCopiesTest.aDrainNamesTheHeirThatItWaitsFor` failed before. `CopiesTest.aDrainToFourMachinesNeedsThemAllUnlessItsNodeIsDown` has the refusal, and `FourCopiesTest.twoLostMachinesOfFiveCanBeDrained` what must stay possible.
+In the tester's case, the drain is now refused.

@@ -27,3 +27,4 @@ Two changes to a set for each sync. A disk that needs over three seconds for a c
 ## Test
 
 `HungDiskIT` freezes one real node's file system.
+In the tester's case, the stop is now refused.

@@ -119,6 +119,7 @@ Then memory and folder were put back, and for 8 s only that port was open, with 
 | Three machines | 224 of 2,236 events lost | 0 of 1,868 |
 | Four machines | 192 of 3,400 | 0 of 3,516 |
 | Five in three zones | 64 of 3,088 | 0 of 2,628 |
+| Four in three zones | not run | 0 of 2,768 |
 
 0.4.0 lost nothing in our first run on four machines, with three senders for eight groups, nor in the first two in three zones. We went to 16 senders, and in three zones also paused the node, since its repair had probably fetched what it missed.
 
