@@ -1,6 +1,6 @@
 # Without a quorum of voters, a result of over 3 MiB stops the stream
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -15,13 +15,15 @@ Such a result lies in the `overflow` log. The news of a result carries the mark 
 
 Once the overflow log has an entry, the news of each result carries the publisher's mark of that log too. A node then knows how far its manifest holds, and reads that manifest again whenever the mark names a new segment. A storage node reads all manifests anyway.
 
-## What remains
+## The first such result
 
-A node without the role `storage` has never read the manifest if the cluster's very first such result comes while the quorum is away. It answers 503 for that result, and for later ones of that size, until the quorum is back.
+A node without the role `storage` had never read the manifest if the cluster's very first such result came while the quorum was away. In 0.4.0 it answered 503 for that result, and for later ones of that size, until the quorum was back.
 
 To send the mark from the start mends that too, and its test passed. But every node then reads one more manifest, which changes the course of every simulation, and one seed of `OverloadScenariosTest.aStruggleOfMostMachinesMovesEachOfTheirLogsOnce` then had a result after 6.3 s, where 6 s are allowed.
 That scenario went over its limit on 5 of 40 seeds with the change, and on 3 of 40 without it. That had [a cause of its own](bug-roll-over-doubles-stall.md), which is now fixed.
 The change was then made again, and every named scenario passed. But seed 1462 of the 2,000 random runs failed, for [a reason that has nothing to do with large results](bug-late-sender-passes-for-punctual.md) and that could not be fixed before the release. So the change was undone.
+
+After that release it was made a third time, and stays. Every node now reads the overflow log's manifest once for each publisher.
 
 ## Cost
 
@@ -29,10 +31,10 @@ The answers to `Follow` and to the two confirmations have a map of marks in plac
 
 ## Test
 
-In `NoQuorumReadsTest`, `everyNodeDoesIfItIsNotTheFirstSuchResult` and `everyNodeThatStoresDoesEvenThen` fail without the fix. `everyNodeReadsAResultThatIsTooLargeForItsEntry` shows what remains, and is expected to fail.
+In `NoQuorumReadsTest`, `everyNodeDoesIfItIsNotTheFirstSuchResult` and `everyNodeThatStoresDoesEvenThen` fail without the fix. `everyNodeReadsAResultThatIsTooLargeForItsEntry` has the first such result, and had been expected to fail.
 In the tester's case, all three real nodes now served the result of 4.3 MB without a quorum.
 
 ## Review
 
 A tester who did not write the fix had results of 3.6 MB published on five real nodes. One came while the only voter was down, after a change of the publisher. Three storage nodes and one without storage all served the same bytes.
-The case that remains was not tried. Its test does and demands what it did before.
+The first such result was not tried. Its test does and demands what it did before.

@@ -15,9 +15,12 @@ Without a quorum that fails, and its error takes the place of the loss. For the 
 
 ## Fix
 
-None has been tried, since the bug was found just before the release. Until the quorum is back, ask for a range that begins after the loss.
+None, since two promises conflict here. Until the quorum is back, ask for a range that begins after the loss.
 
-To report the first read's loss when the manifest cannot be fetched may be enough. But an old manifest may not name the nodes that have the entries again, so a node could then call a window lost which another has already shown.
+The node could report its first read's loss when it cannot fetch the manifest. But take two runs, in both of which it is cut off from the voters, together with a member that has tombstones. In the first, nothing else happens.
+In the second, a member that was given up returns on the other side, and a node there shows the window again. The node that is cut off sees the same in both. To say "lost" is right in the first, and denies a shown result in the second (P42).
+
+A true answer ranks above an answer without a quorum (P43), so it says 503. The two could both be kept only if a lost window never came back, and that would throw data away.
 
 ## Test
 

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters have no quorum, and all of the storage answers. */
 @Tag("slow")
@@ -52,9 +51,6 @@ class NoQuorumReadsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node without storage reads the overflow log's manifest only once it has an entry",
-      withExceptions = AssertionError.class)
   void everyNodeReadsAResultThatIsTooLargeForItsEntry() {
     world.scheduler.runFor(5000);
     assertAllServeALargeResultWithoutQuorum(world);

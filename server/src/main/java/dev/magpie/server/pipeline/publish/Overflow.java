@@ -34,10 +34,12 @@ final class Overflow {
     this.log = new SideLog(context, term, Context.OVERFLOW_LOG, SideLog.PAST_ANY_SEGMENT);
   }
 
-  /** Null while the log has no writer here, or no entry, as in most clusters. Thread-safe. */
+  /**
+   * Null while the log has no writer here. Nodes get it even while the log is empty, since the
+   * voters may be away by the time that they need its manifest. Thread-safe.
+   */
   @Nullable DurableMark mark() {
-    DurableMark mark = log.mark();
-    return mark == null || mark.end() == 0 ? null : mark;
+    return log.mark();
   }
 
   /**
