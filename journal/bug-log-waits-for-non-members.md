@@ -1,6 +1,6 @@
 # A log waits for two machines that hold nothing of it
 
-Status: fixed.
+Status: fixed, except for a log that has not begun while two of four machines are away, or three of more.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -47,6 +47,8 @@ Now both may leave out two machines if there are five or more. Any three of five
 
 Plain majorities would not do, because metadata that has gone back may have forgotten machines too. With this rule, the two sets still meet if it knows four.
 If it knows only three, and two of those were never told and have left no mark since, and all others are silent, the segment is missed until its members return and report it. That takes the restore of most voters, which is beyond the faults that Magpie bears.
-Three absent machines still make a new log wait, and `status` names them.
+
+Two absent machines of four still make a new log wait, and so do three of any number. If two of four could begin it, the other two could begin it again on older metadata, and lose its entries. So could two of the first three machines, had all three been left out.
+`status` names the machines, as we saw on four real nodes that lost a zone of two in their first seconds. The logs of the history and of a restore begin only when they are first needed, and can wait then. `aNewLogDoesNotWaitForTwoOfFourMachines` is expected to fail.
 
 `ManifestTailTest.aNewLogDoesNotWaitForTwoOtherMachines` and `aFirstSegmentThatBeganWithoutTwoMachinesIsKeptWithoutTwoOthers` both failed before.

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A manifest loses its last segments, and no mark shows it. */
 @Tag("slow")
@@ -163,6 +164,17 @@ class ManifestTailTest extends OldMetadataFixture {
   void aNewLogDoesNotWaitForTwoOtherMachines() throws Exception {
     cluster.start("a", "b", "c", "d", "e");
     cluster.stop("d", "e");
+
+    assertThatCode(cluster.client().store.takeOver(LOG, 1)::join).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a and b are as they would be had c and d begun the log in metadata that was lost",
+      withExceptions = AssertionError.class)
+  void aNewLogDoesNotWaitForTwoOfFourMachines() throws Exception {
+    cluster.start("a", "b", "c", "d");
+    cluster.stop("c", "d");
 
     assertThatCode(cluster.client().store.takeOver(LOG, 1)::join).doesNotThrowAnyException();
   }
