@@ -20,7 +20,13 @@ None was built. Three changes were considered, and each lets committed metadata 
 - **Ignore steps of under five seconds.** That gives up the second of those cases, and a larger step would still hang.
 - **Restore the proof on the other voter's word.** That voter is the very witness that has missed the snapshot in both cases.
 
-This bug costs only time, so the rule stays.
+Going on can lose data here. Take voters A, B and C, and two runs that are the same up to a moment t.
+
+1. At t, B's clock steps forward by two seconds, and C crashes.
+2. At t, a snapshot of B is taken, and A is frozen with its clocks. B and C commit writes for two seconds. Then C crashes, A wakes, and B is resumed with its clock brought up to date.
+
+A and B have the same memory and readings in both, and in the second they lack committed writes. So they wait. `status` says that B "has seen a machine go back in time", and names C.
+A fourth machine does not end the wait, since it need not have seen those writes.
 
 ## Cost
 

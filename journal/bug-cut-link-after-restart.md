@@ -19,4 +19,4 @@ While a voter is down, each question to it is sent twice. A voter of 0.4.0 passe
 
 ## Test
 
-`SingleFaultTest.threeVotersStartBesideACutLink`, in which the voter in the middle lags.
+`SingleFaultTest.threeVotersStartBesideACutLink`, in which the voter in the middle lags, fails without the fix. With the tester's script, `latest` was away for 104 s before, and not at all after.

@@ -20,4 +20,4 @@ One election when the leader's disk alone stalls for three seconds.
 
 ## Test
 
-`SingleFaultTest.aLeaderWhoseDiskHangsResignsAndSaysWhy`.
+`SingleFaultTest.aLeaderWhoseDiskHangsResignsAndSaysWhy` fails without the fix. With the tester's script, `latest` was away for 100 s before, and not at all after.

@@ -19,6 +19,9 @@ None was built. The argument that no fix exists holds only if the third voter ha
 That word would have to cover every write that the third voter has logged or merely proposed, and every epoch that it has promised, also where an answer of a machine that has since gone back is still on its way. Voters tell each other only what is committed.
 So it needs a new message and a new rule for who may lead, and a slip in that rule loses committed metadata. This bug costs only time, and `magpie give-up` or the third voter's return ends it.
 
+A later look gave such a rule, which was not built or modelled either. The voter must hear all others after its lapse, none of them may serve or have promised a later epoch, and the next leader must hold the last write that any has logged.
+Voters poll four times a second, so the time at risk would fall to about a quarter of a second. The run above, with its gap of 0.1 s, would mostly still wait.
+
 ## Cost
 
 Until then, logs cannot change owner or roll over. While a voter is electing, `magpie status` says so, and an operator should stop no other.

@@ -16,6 +16,8 @@ Until a seat has moved, a node's configuration outranks the addresses on its dis
 None, and none was tried. The voter could go on asking at the addresses on its disk. But a voter at a new address that lists only new addresses is [what a copy of the cluster looks like](../docs/design/metadata.md#a-copy-of-the-cluster), so the others would refuse it, and must.
 A fix needs a sign that tells the two apart. That all hosts are unchanged is not enough, since a drill may run on the real machines. The running voters could read their own new files, which a drill does not touch.
 
+Without such a sign, going on would hand a real seat to a drill.
+
 Until then, restart all voters together, or list in each file only the ports that have changed so far.
 
 ## Cost

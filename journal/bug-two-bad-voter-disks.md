@@ -27,4 +27,4 @@ Nobody but the author has checked this argument.
 
 ## Test
 
-`LostVoterTest.fiveVotersOutlastTwoOldDisks`. `fourOfFiveOutlastTwoOldDisks` is expected to fail.
+`LostVoterTest.fiveVotersOutlastTwoOldDisks` loses writes without the fix. `fourOfFiveOutlastTwoOldDisks` is expected to fail.

@@ -20,4 +20,5 @@ An election can take two seconds longer after a term that failed to begin.
 
 ## Test
 
-`SingleFaultTest.theOthersPassOverALeaderWhosePortTheyCannotReachAndNameIt`.
+`SingleFaultTest.theOthersPassOverALeaderWhosePortTheyCannotReachAndNameIt`. Its first version passed without the fix, since the others may elect each other by chance. So it is sure to fail only if the port is not named.
+The tester's script did not show the bug in one run before the fix, nor in one after it.

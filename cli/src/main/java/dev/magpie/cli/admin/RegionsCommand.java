@@ -96,7 +96,9 @@ public final class RegionsCommand implements Callable<Integer> {
 
   private void replace(boolean fixed) throws IOException {
     Map<String, Object> wanted = new HashMap<>();
-    wanted.put("regions", names.isEmpty() ? list().regions() : names);
+    if (!names.isEmpty()) {
+      wanted.put("regions", names);
+    }
     wanted.put("fixed", fixed);
     // A limit that is sent takes the place of the configured one for good.
     if (limit != null) {

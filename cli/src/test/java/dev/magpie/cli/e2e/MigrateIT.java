@@ -96,10 +96,7 @@ class MigrateIT {
     unzip(old);
     try (Rig rig = Rig.withOneVoter(3, 16);
         ExternalServices services = new ExternalServices(old)) {
-      for (int bookie = 1; bookie <= 3; bookie++) {
-        services.startBookie(bookie);
-      }
-      List<String> migrate = migrateFrom(services);
+      List<String> migrate = startAllBookies(services);
       assertDone(rig, migrate);
 
       services.liftFence("/shared/magpie/charter");
@@ -113,6 +110,30 @@ class MigrateIT {
       }
       assertDone(rig, migrate);
     }
+  }
+
+  @Test
+  void theOthersWaitForAVoterOnWhichTheCommandWasKilled(@TempDir Path old) throws Exception {
+    unzip(old);
+    try (Rig rig = new Rig(3, 16);
+        ExternalServices services = new ExternalServices(old)) {
+      List<String> migrate = startAllBookies(services);
+      Map<String, CompletableFuture<Integer>> exits = start(migrate, rig.cluster.nodes());
+      eventually(() -> assertThat(rig.node(1).logTail(1000)).contains("Moved log"));
+
+      rig.node(2).kill();
+      eventually(() -> assertThat(rig.node(1).logTail(1000)).contains("Waiting for n2 to learn"));
+      exits.putAll(start(migrate, List.of(rig.node(2))));
+
+      assertAllSucceed(rig, exits);
+    }
+  }
+
+  private static List<String> startAllBookies(ExternalServices services) throws Exception {
+    for (int bookie = 1; bookie <= 3; bookie++) {
+      services.startBookie(bookie);
+    }
+    return migrateFrom(services);
   }
 
   /** The first try lacks a bookie, after which no node can start. The second is killed. */
@@ -140,7 +161,11 @@ class MigrateIT {
   }
 
   private static void assertDone(Rig rig, List<String> migrate) throws Exception {
-    Map<String, CompletableFuture<Integer>> exits = start(migrate, rig.cluster.nodes());
+    assertAllSucceed(rig, start(migrate, rig.cluster.nodes()));
+  }
+
+  private static void assertAllSucceed(Rig rig, Map<String, CompletableFuture<Integer>> exits)
+      throws Exception {
     for (LocalNode node : rig.cluster.nodes()) {
       assertThat(exitOf(exits, node)).as(node.logTail(20)).isZero();
     }

@@ -133,6 +133,23 @@ class UpgradeIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"window, 2s, window", "id, n9, holds the data of n1"})
+  void aVoterThatIsRefusedKeepsItsFormat(String key, String value, String reason) throws Exception {
+    try (Rig rig = new Rig(3, 16)) {
+      unpackInto(rig, "0.3.0");
+      LocalNode node = rig.node(1);
+      String old = key.equals("id") ? "n1" : "1s";
+      Rig.edit(node, toml -> toml.replace(key + " = \"" + old, key + " = \"" + value));
+
+      node.start();
+
+      eventually(() -> assertThat(node.isRunning()).isFalse());
+      assertThat(node.logTail(20)).contains(reason);
+      assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(8);
+    }
+  }
+
   /** The nodes keep their configurations, but for the ports, and get certificates of today. */
   private static Facts unpackInto(Rig rig, String release) throws IOException {
     rig.cluster.secure();

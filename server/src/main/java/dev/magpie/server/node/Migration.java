@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.magpie.server.Context;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.engine.metadata.JoinRefused;
@@ -15,11 +17,15 @@ import dev.magpie.server.engine.net.NettyPeers;
 import dev.magpie.server.node.migrate.LogMigration;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,9 +36,9 @@ import org.slf4j.LoggerFactory;
  * say that it is done. Each compares the copy with its source, since it may be an earlier one.
  */
 final class Migration {
-  /** Only a node that runs the migration answers. */
+  /** Only a node that runs the migration answers, and only one that is done asks. */
   @Peers.Named("migration.how-far")
-  record HowFar() implements Peers.Request<Progress> {}
+  record HowFar(String asker) implements Peers.Request<Progress> {}
 
   record Progress(boolean done) {}
 
@@ -44,6 +50,8 @@ final class Migration {
   private final NettyPeers peers;
   private final SeatKeeper seatKeeper;
   private final Consumer<String> status;
+  // The ids of the nodes that are known to be done.
+  private final Set<String> finished = ConcurrentHashMap.newKeySet();
   private volatile boolean done;
   private String awaited = "";
 
@@ -52,12 +60,18 @@ final class Migration {
     this.peers = peers;
     this.seatKeeper = seatKeeper;
     this.status = status;
-    peers.serve(HowFar.class, asked -> completedFuture(new Progress(done)));
+    peers.serve(
+        HowFar.class,
+        asked -> {
+          finished.add(asked.asker());
+          return completedFuture(new Progress(done));
+        });
   }
 
   void run(@Nullable String zookeeper, @Nullable String bookkeeper)
       throws JoinRefused, IOException, InterruptedException, ExecutionException {
-    waitFor("the voters, which must all run `magpie migrate`");
+    waitFor(
+        "the voters, which must all run `magpie migrate`. If one has said that it is done, stop this and start the nodes");
     try (MetadataMigration store = new MetadataMigration(config, seatKeeper::servers)) {
       if (!store.hasCluster() && zookeeper == null) {
         throw new IllegalArgumentException(
@@ -109,26 +123,46 @@ final class Migration {
     }
   }
 
-  /** The others need the voters to learn that all is done, so none leaves before they have. */
+  /**
+   * The others need the voters to learn that all is done, so none leaves before they have. A silent
+   * node that has a part may have been interrupted, and its next run needs the voters too.
+   */
   private void finish(MetadataMigration store) throws JoinRefused, InterruptedException {
-    List<String> others =
-        Stream.concat(
-                seatKeeper.seating().holders().stream().map(Endpoint::peerAddress),
-                store.memberAddresses().stream())
-            .distinct()
-            .toList();
+    Map<String, String> addresses = new TreeMap<>();
+    Set<String> taking = new TreeSet<>();
+    for (Member member : store.members()) {
+      addresses.put(member.id(), member.peerAddress());
+      if (member.has(Role.STORAGE)) {
+        taking.add(member.id());
+      }
+    }
+    for (Endpoint voter : seatKeeper.seating().holders()) {
+      addresses.put(voter.id(), voter.peerAddress());
+      taking.add(voter.id());
+    }
+    boolean votes = seatKeeper.seating().isVoter(config.id());
     done = true;
-    while (Futures.valuesOf(others.stream().map(this::ask).toList()).join().stream()
-        .flatMap(Optional::stream)
-        .anyMatch(its -> !its.done())) {
-      pauseFor("the other nodes to see that the migration is done");
+    while (true) {
+      Set<String> busy = new ConcurrentSkipListSet<>(votes ? taking : Set.of());
+      Futures.all(
+              addresses.entrySet().stream()
+                  .map(node -> ask(node.getKey(), node.getValue(), busy))
+                  .toList())
+          .join();
+      busy.removeAll(finished);
+      if (busy.isEmpty()) {
+        return;
+      }
+      pauseFor(
+          String.join(", ", busy)
+              + " to learn that all is copied. Run `magpie migrate` there again if it has stopped");
     }
   }
 
-  private CompletableFuture<Optional<Progress>> ask(String address) {
+  private CompletableFuture<?> ask(String node, String address, Set<String> busy) {
     return peers
-        .ask(address, new HowFar(), ASK_MS)
-        .handle((its, silence) -> Optional.ofNullable(its));
+        .ask(address, new HowFar(config.id()), ASK_MS)
+        .handle((its, silence) -> its != null && (its.done() ? finished : busy).add(node));
   }
 
   private String copier() {

@@ -21,6 +21,7 @@ import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.metadata.UpgradeFromFormat8;
 import dev.magpie.server.engine.metadata.voter.SeatKeeper;
 import dev.magpie.server.engine.metadata.voter.Seating;
+import dev.magpie.server.engine.metadata.voter.StoppedVoter;
 import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.engine.net.NettyPeers;
 import dev.magpie.server.engine.storage.bookie.StorageFolder;
@@ -73,7 +74,8 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable Metadata metadata;
   private volatile boolean founding;
 
-  private Node(NodeConfig config, InstantSource wall) throws IOException, InterruptedException {
+  private Node(NodeConfig config, InstantSource wall)
+      throws IOException, JoinRefused, InterruptedException {
     this.config = config;
     try {
       SecurityFiles files = config.security();
@@ -90,7 +92,14 @@ public final class Node implements AutoCloseable {
       if (files != null) {
         PrivateFolders.closeToOthers(config.dataDir());
       }
+      Identity.checkOwner(config.dataDir(), config.id());
       seating = new Seating(config);
+      if (Identity.of(config.dataDir())
+          .map(Identity::format)
+          .filter(UpgradeFromFormat8::appliesTo)
+          .isPresent()) {
+        StoppedVoter.checkSettings(config, seating);
+      }
       new UpgradeFromFormat8(peers).raiseFolder(config, seating.holders());
       Identity.of(config.dataDir()).ifPresent(folder -> peers.speak(folder::format));
       timeFile = own(new TimeFile(config.dataDir()));
@@ -111,7 +120,7 @@ public final class Node implements AutoCloseable {
       api =
           new ApiServer(
               own(EventLoops.forClients()), listenOn(config.ports().client()), backend, security);
-    } catch (IOException | InterruptedException | RuntimeException e) {
+    } catch (IOException | JoinRefused | InterruptedException | RuntimeException e) {
       closeResources();
       throw e;
     }

@@ -267,6 +267,7 @@ class HttpTest extends ServedApi {
   @Test
   void anOperatorManagesRegionsAndOverrules() throws Exception {
     call("PUT", "/v1/regions", "{\"regions\":[\"a+b/é\",\"eu\"],\"fixed\":true}");
+    assertThat(call("PUT", "/v1/regions", "{\"fixed\":true}").statusCode()).isEqualTo(200);
     call("DELETE", "/v1/regions/a+b%2F%C3%A9", "");
     assertThat(problem(400, call("PUT", "/v1/regions", "{\"regions\":[\"x\",\"\"]}")).path("field"))
         .hasToString("\"regions[1]\"");

@@ -336,10 +336,10 @@ final class MemoryBackend implements Backend, RegionRegistry {
 
   @Override
   public CompletableFuture<Listing> replace(
-      List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
+      @Nullable List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
     listing =
         new Listing(
-            regions,
+            regions == null ? listing.regions() : regions,
             limit == null ? listing.limit() : limit,
             fixed == null ? listing.fixed() : fixed);
     return list();

@@ -71,7 +71,7 @@ final class Regions implements RegionRegistry {
 
   @Override
   public CompletableFuture<Listing> replace(
-      List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
+      @Nullable List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
     return list();
   }
 }

@@ -11,8 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The body of {@code PUT /v1/regions}. A limit or a choice that it leaves out stays as it is. */
-record RegionChange(List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
+/** The body of {@code PUT /v1/regions}. What it leaves out stays as it is. */
+record RegionChange(
+    @Nullable List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
   /** The body becomes a tree, which takes many times its size. */
   private static final int MAX_BYTES = 1 << 20;
 
@@ -21,7 +22,8 @@ record RegionChange(List<String> regions, @Nullable Integer limit, @Nullable Boo
     JsonNode names = root.path("regions");
     JsonNode limit = root.path("limit");
     JsonNode fixed = root.path("fixed");
-    require(names.isArray(), "regions", "must be an array");
+    boolean keepsNames = names.isMissingNode() && (root.has("limit") || root.has("fixed"));
+    require(names.isArray() || keepsNames, "regions", "must be an array");
     require(
         limit.isMissingNode() || (limit.isInt() && limit.intValue() > 0),
         "limit",
@@ -34,7 +36,7 @@ record RegionChange(List<String> regions, @Nullable Integer limit, @Nullable Boo
       regions.add(Names.check(field, name.textValue()));
     }
     return new RegionChange(
-        regions,
+        keepsNames ? null : regions,
         limit.isInt() ? limit.intValue() : null,
         fixed.isBoolean() ? fixed.booleanValue() : null);
   }

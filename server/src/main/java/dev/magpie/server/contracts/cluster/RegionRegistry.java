@@ -42,5 +42,5 @@ public interface RegionRegistry {
    * counting.
    */
   CompletableFuture<Listing> replace(
-      List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed);
+      @Nullable List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed);
 }

@@ -26,6 +26,14 @@ public record Identity(String clusterId, String nodeId, int format) {
     }
   }
 
+  /** Call before the node's voter starts, or that would vote with another's database. */
+  public static void checkOwner(Path dataDir, String node) throws IOException, JoinRefused {
+    String owner = of(dataDir).map(Identity::nodeId).orElse(node);
+    if (!owner.equals(node)) {
+      throw new JoinRefused(dataDir + " holds the data of " + owner);
+    }
+  }
+
   /** A damaged file counts as none, or a flipped bit would lock a node out of its own cluster. */
   public static Optional<Identity> of(Path dataDir) throws IOException {
     String line = new String(DurableFiles.readUnlessLost(dataDir.resolve(FILE)), UTF_8);

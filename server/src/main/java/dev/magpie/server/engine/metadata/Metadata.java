@@ -152,9 +152,7 @@ public final class Metadata implements AutoCloseable {
     KeptFile identityFile = Identity.fileIn(config.dataDir());
     FirstStart firstStart = new FirstStart(config.dataDir());
     Optional<Identity> identity = Identity.of(config.dataDir());
-    if (identity.isPresent() && !identity.get().nodeId().equals(config.id())) {
-      throw new JoinRefused(config.dataDir() + " holds the data of " + identity.get().nodeId());
-    }
+    Identity.checkOwner(config.dataDir(), config.id());
     UpgradeFromFormat8 upgrade = new UpgradeFromFormat8(peers);
     Store store = new Store(new StoreSession(config, voters));
     try {
@@ -190,6 +188,11 @@ public final class Metadata implements AutoCloseable {
    */
   public static boolean keepsOneCopy(byte[] definition) throws JoinRefused {
     return ClusterDefinition.read(definition).storage().copies() == 1;
+  }
+
+  /** Throws if the cluster with this definition would refuse the node for its fixed settings. */
+  public static void checkSettings(NodeConfig config, byte[] definition) throws JoinRefused {
+    ClusterDefinition.read(definition).admit(config.settings(), StorageKind.of(config));
   }
 
   public String clusterId() {

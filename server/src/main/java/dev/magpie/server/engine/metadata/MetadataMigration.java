@@ -151,13 +151,13 @@ public final class MetadataMigration implements AutoCloseable {
     return latest(path).bytes();
   }
 
-  /** Where the members listen for peers, whether they run or not. */
-  public List<String> memberAddresses() throws JoinRefused, InterruptedException {
+  /** Whether they run or not. */
+  public List<Member> members() throws JoinRefused, InterruptedException {
     String folder = StoredDirectory.MEMBERS;
     return persist(() -> store.readAll(folder, store.children(folder).get()).get())
         .values()
         .stream()
-        .map(entry -> Json.read(entry.bytes(), Member.class).peerAddress())
+        .map(entry -> Json.read(entry.bytes(), Member.class))
         .toList();
   }
 

@@ -190,13 +190,14 @@ final class StoredRegions implements RegionRegistry {
 
   @Override
   public CompletableFuture<Listing> replace(
-      List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
+      @Nullable List<String> regions, @Nullable Integer limit, @Nullable Boolean fixed) {
     return change(
         old -> {
-          regions.forEach(name -> Names.check("regions", name));
+          List<String> names = regions == null ? old.names() : regions;
+          names.forEach(name -> Names.check("regions", name));
           Regions next =
               new Regions(
-                  regions,
+                  names,
                   limit == null ? old.limit() : limit,
                   fixed == null ? old.fixed() : fixed,
                   old.registrants(),

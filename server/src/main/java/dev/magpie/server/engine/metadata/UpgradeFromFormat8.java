@@ -59,7 +59,7 @@ public final class UpgradeFromFormat8 {
     peers.serve(ReleaseQuery.class, query -> completedFuture(Version.RELEASE));
   }
 
-  static boolean appliesTo(int format) {
+  public static boolean appliesTo(int format) {
     return format == FROM && Version.RELEASE.knows(TO);
   }
 

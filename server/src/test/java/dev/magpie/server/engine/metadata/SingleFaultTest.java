@@ -65,11 +65,13 @@ class SingleFaultTest {
     try (VoterCluster cluster = new VoterCluster(dir, 3)) {
       int blocked = cluster.endpoint("v2").ports().quorum();
       cluster.start(cluster.withOtherPorts("v2", blocked));
-      cluster.start("v0", "v1");
-      long startMs = RunningTime.nowMs();
+      // Or by chance v1 might be elected at once.
+      cluster.start("v0");
+      cluster.overrule("v0", "v2");
+      cluster.awaitWaiting("v0", "could not reach the quorum_port " + blocked + " of v2");
 
-      // By chance they may elect v1 at once.
-      cluster.servesUnless("v0", "could not reach the quorum_port " + blocked + " of v2");
+      long startMs = RunningTime.nowMs();
+      cluster.start("v1");
       cluster.awaitServing(ALL);
 
       assertThat(RunningTime.nowMs() - startMs).isLessThan(20_000);

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.zookeeper.server.DataNode;
 
 /**
  * Adds two seats on the disk of one stopped voter. Each of today's voters needs that.
@@ -68,14 +67,8 @@ public final class SeatGrowth {
   }
 
   private static boolean keepsOneCopy(Path dir) throws IOException, JoinRefused {
-    Database database = new Database(dir, failure -> {});
-    try {
-      database.loadDataBase();
-      DataNode definition = database.getNode(Metadata.DEFINITION_PATH);
-      return definition != null && Metadata.keepsOneCopy(definition.getData());
-    } finally {
-      database.close();
-    }
+    byte[] definition = StoppedVoter.definitionIn(new Database(dir, failure -> {}));
+    return definition != null && Metadata.keepsOneCopy(definition);
   }
 
   private static List<String> idsOf(List<Seat> seats) {

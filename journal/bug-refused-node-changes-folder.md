@@ -1,0 +1,23 @@
+# A node that was refused had already changed its folder
+
+Status: partly fixed. An outside test of the operator's tools found both cases by reading.
+
+## How it showed
+
+A folder of 0.3.0 was marked as format 9 before the fixed settings were compared, so a node that was refused for them could not go back. And a node with another node's folder started its voter on that database before it was refused.
+
+## Cause
+
+Both checks were made only in joining, which needs a quorum of running voters.
+
+## Fix
+
+The folder's owner is checked before anything starts. A voter of 0.3.0 also reads the cluster's definition from its own files first. That costs one more load of the database, once.
+
+## What remains
+
+A node without a vote has no definition, and still converts its folder first. It starts once its settings are corrected. To wait for upgraded voters before converting is untried, and this case has no test.
+
+## Test
+
+`UpgradeIT.aVoterThatIsRefusedKeepsItsFormat`.
