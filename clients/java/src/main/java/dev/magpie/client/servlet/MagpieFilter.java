@@ -69,8 +69,6 @@ public final class MagpieFilter extends HttpFilter {
       request.setAttribute(attribute, exchange);
       // The container completes nothing before this dispatch has returned.
       request.getAsyncContext().addListener(exchange);
-    } else {
-      exchange.record(false);
     }
   }
 
@@ -105,6 +103,10 @@ public final class MagpieFilter extends HttpFilter {
       } catch (Throwable failure) {
         record(true);
         throw failure;
+      }
+      // Jetty tells no listener of the end if the caller has left before a large answer.
+      if (!in.isAsyncStarted()) {
+        record(false);
       }
     }
 

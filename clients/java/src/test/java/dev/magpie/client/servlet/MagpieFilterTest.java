@@ -32,6 +32,7 @@ class MagpieFilterTest {
   private final MagpieClient client;
   private final MagpieFilter filter;
   private DispatcherType dispatch = DispatcherType.REQUEST;
+  private boolean asyncStarted = true;
 
   MagpieFilterTest() throws Exception {
     try (ServerSocket port = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
@@ -62,6 +63,18 @@ class MagpieFilterTest {
     assertRecordedOnce();
   }
 
+  @Test
+  void theLastAsynchronousDispatchIsRecordedWithoutACompletion() throws Exception {
+    dispatch = DispatcherType.ASYNC;
+    filter.doFilter(request, response, (in, out) -> {});
+    assertThat(client.stats().dropped()).isZero();
+
+    asyncStarted = false;
+    filter.doFilter(request, response, (in, out) -> {});
+
+    assertRecordedOnce();
+  }
+
   private void assertRecordedOnce() throws IOException {
     assertThat(client.stats().dropped()).isOne();
     listeners.get(0).onComplete(event);
@@ -73,7 +86,7 @@ class MagpieFilterTest {
         (self, method, arguments) ->
             switch (method.getName()) {
               case "getDispatcherType" -> dispatch;
-              case "isAsyncStarted" -> true;
+              case "isAsyncStarted" -> asyncStarted;
               case "getAsyncContext" -> event.getAsyncContext();
               case "addListener" -> listeners.add((AsyncListener) arguments[0]);
               case "setAttribute" -> attributes.put(arguments[0], arguments[1]);

@@ -397,14 +397,14 @@ class NestingMarksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"api-1, 100", "'', 100", "'', 1"})
-  void aRegroupedRetryIsKnownInALongTrace(String source, int stride) {
+  @CsvSource({"api-1, 100, 500", "'', 100, 500", "'', 1, 500", "'', 1, 1500"})
+  void aRegroupedRetryIsKnownInALongTrace(String source, int stride, long pauseMs) {
     this.source = source;
     groups = new SpanGroups(NOW_MS, 20 << 20, stride);
     List<String> inner = new ArrayList<>();
     for (int i = 0; i < 60; i++) {
-      inner.add(server(160 + i, 100 + i, 500L * i + 1, 500L * i + 8));
-      send(inner.get(i) + "," + server(100 + i, CALLER, 500L * i, 500L * i + 9));
+      inner.add(server(160 + i, 100 + i, pauseMs * i + 1, pauseMs * i + 8));
+      send(inner.get(i) + "," + server(100 + i, CALLER, pauseMs * i, pauseMs * i + 9));
     }
 
     assertThat(send(inner.toArray(String[]::new))).isEmpty();

@@ -81,11 +81,9 @@ final class SpanIndex {
       return toMs >= timeMs || fromMs == 0;
     }
 
-    /** Most outer spans of these lie in such a run. One of many clocks says nothing. */
+    /** Most outer spans of these lie in such a run. */
     boolean isJustAfter(SpanIds spans) {
-      return toMs - fromMs <= Fingerprints.EARLY_MS
-          && toMs >= spans.earliestMs()
-          && fromMs <= spans.latestMs() + NEAR_MS;
+      return toMs >= spans.earliestMs() && fromMs <= spans.latestMs() + NEAR_MS;
     }
 
     void requireIn(SpanSearch search, long retriesToMs) {
