@@ -28,7 +28,7 @@ unless the test's own fault was going on and the senders have no watermarks, or 
 The windows are those of the runs that passed. [The five false marks](bug-marks-outlast-fault.md) are still open.
 
 On real nodes, the eleven scripts of the testers' finds about closing and marks were run, and none showed its bug at its last run. One needed a fix in the clients, and one was undecided on crowded cores at first.
-The shares of missed and false marks were not measured on real nodes, and the torture does not judge the mark yet. [A patch](cut-short-torture-judge.patch) has that judge, but only its unit tests were run.
+The shares of missed and false marks were not measured on real nodes. The torture judges the mark too, by its receipts (`CutShortCheck`).
 
 ## The rule
 

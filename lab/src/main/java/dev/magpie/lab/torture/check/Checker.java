@@ -30,6 +30,7 @@ public final class Checker {
   private final Findings findings = new Findings();
   private final ReceiptCheck receipts = new ReceiptCheck(findings);
   private final ReadCheck reads = new ReadCheck(findings);
+  private final CutShortCheck marks = new CutShortCheck(findings);
   private final Map<Integer, Fact.Began> beginnings = new TreeMap<>();
   private final Map<Integer, Fact.Ended> ends = new TreeMap<>();
   private final List<Fact.Second> seconds = new ArrayList<>();
@@ -61,6 +62,8 @@ public final class Checker {
       events = events == null ? new EventCheck(began.settings(), findings) : events;
     } else if (fact instanceof Fact.Acknowledged acknowledged) {
       events().add(acknowledged);
+    } else if (fact instanceof Fact.Redated redated) {
+      marks.add(redated);
     } else if (fact instanceof Fact.Replayed replayed) {
       events().add(replayed);
     } else if (fact instanceof Fact.Expired expired) {
@@ -80,6 +83,7 @@ public final class Checker {
       receipts.add(posted);
     } else if (fact instanceof Fact.Read read) {
       reads.add(read, record);
+      marks.add(read);
       events().add(read);
     } else if (fact instanceof Fact.Audited audited) {
       reads.add(audited);
@@ -132,6 +136,7 @@ public final class Checker {
             seconds,
             statuses,
             faults);
+    marks.finish(timeline, last);
     if (ended) {
       new ProgressCheck(timeline, findings).check(last, abandonedBatches);
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(Fact.Began.class),
   @JsonSubTypes.Type(Fact.Acknowledged.class),
+  @JsonSubTypes.Type(Fact.Redated.class),
   @JsonSubTypes.Type(Fact.Refused.class),
   @JsonSubTypes.Type(Fact.Unanswered.class),
   @JsonSubTypes.Type(Fact.Posted.class),
@@ -42,6 +43,11 @@ public sealed interface Fact {
 
   /** Events that receipts put into this window. More may follow for the same window. */
   record Acknowledged(long atMs, long window, List<Cell> cells) implements Fact {}
+
+  /**
+   * Events of this window that count in another, from sources with good clocks. More may follow.
+   */
+  record Redated(long atMs, long window, long events) implements Fact {}
 
   /** The cluster said that none of this batch is saved. */
   record Refused(long atMs, BatchId id) implements Fact {}
@@ -90,7 +96,7 @@ public sealed interface Fact {
       implements Fact {}
 
   /** A result, by the hash of its bytes. */
-  record Shown(long window, long hash, int missingShards) {}
+  record Shown(long window, long hash, int missingShards, long events, boolean cutShort) {}
 
   /** What a node said of the cluster. {@code epochs}, their sum, rises by one at each takeover. */
   record Status(long atMs, String node, boolean ready, long epochs, List<String> waitingFor)

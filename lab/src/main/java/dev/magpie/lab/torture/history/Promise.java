@@ -6,6 +6,7 @@ public enum Promise {
   NOTHING_ELSE("No event is saved twice, and none that was refused or never sent"),
   SAME_RECEIPT("A retry through any node gets the same receipt"),
   RESULTS_HOLD("Each result counts its shards once, and its bounds hold"),
+  MARKED("A window that lacks events is cut short, and a whole one only after a fault"),
   NEVER_CHANGES("A result is the same bytes from every node, for ever"),
   IN_ORDER("Results appear in order, and are never taken back"),
   RESUMES("Saving and publishing go on, or resume by themselves");

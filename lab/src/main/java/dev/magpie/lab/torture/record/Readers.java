@@ -58,7 +58,12 @@ final class Readers {
   static Fact.Shown shown(String json) {
     byte[] bytes = json.strip().getBytes(UTF_8);
     WindowResult result = Json.read(bytes, WindowResult.class);
-    return new Fact.Shown(result.window(), CellSums.hashOf(bytes), result.missingShards().size());
+    return new Fact.Shown(
+        result.window(),
+        CellSums.hashOf(bytes),
+        result.missingShards().size(),
+        result.events(),
+        result.cutShort());
   }
 
   synchronized long newest() {

@@ -36,6 +36,7 @@ public final class Receipts implements BatchListener {
   private final Duration batchInterval;
   private final Notebook notebook;
   private final TreeMap<Long, CellSums> unwritten = new TreeMap<>();
+  private final Map<Long, Long> redatedFrom = new TreeMap<>();
   private final Histogram lastSecond = Timings.histogram();
   private final Histogram wholeRun = Timings.histogram();
   private long redated;
@@ -72,9 +73,13 @@ public final class Receipts implements BatchListener {
       notebook.broken(Promise.SAME_RECEIPT, receipt + " does not fit " + batch.id());
     }
     Map<Place, Share> shares = new HashMap<>();
+    Map<Long, Long> missed = new HashMap<>();
     int rowStart = layout.rowStartOf(batch.id().source());
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
       Long movedTo = moved.isEmpty() ? null : moved.get(event.index());
+      if (movedTo != null && !batch.id().source().startsWith(ODD_SOURCE)) {
+        missed.merge(layout.windowOf(event.timeMs()), 1L, Long::sum);
+      }
       int column = layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength());
       Place place =
           new Place(
@@ -85,6 +90,7 @@ public final class Receipts implements BatchListener {
       share.fingerprint += CellSums.hashOf(batch, event);
     }
     synchronized (this) {
+      missed.forEach((window, events) -> redatedFrom.merge(window, events, Long::sum));
       shares.forEach(
           (place, share) ->
               unwritten
@@ -101,10 +107,15 @@ public final class Receipts implements BatchListener {
   /** Writes the cells of the windows before this one. */
   public void writeBefore(long window) {
     Map<Long, CellSums> due;
+    Map<Long, Long> missed;
     synchronized (this) {
       due = new TreeMap<>(unwritten.headMap(window));
       unwritten.headMap(window).clear();
+      missed = new TreeMap<>(redatedFrom);
+      redatedFrom.clear();
     }
+    missed.forEach(
+        (own, events) -> notebook.write(new Fact.Redated(notebook.nowMs(), own, events)));
     due.forEach(
         (each, cells) ->
             notebook.write(new Fact.Acknowledged(notebook.nowMs(), each, cells.finish())));

@@ -297,8 +297,27 @@ final class CheckerTest {
   @ValueSource(strings = {"a", "c"})
   void findsAResultThatChangesOrDiffersBetweenNodes(String node) {
     run.more.add(
-        new Fact.Read(LATE_MS, LATE_MS, node, Way.NUMBER, FIRST, new Fact.Shown(FIRST, 1, 0)));
+        new Fact.Read(
+            LATE_MS, LATE_MS, node, Way.NUMBER, FIRST, new Fact.Shown(FIRST, 1, 0, 0, false)));
     expect(Promise.NEVER_CHANGES, "differs");
+  }
+
+  @Test
+  void findsAWindowThatLacksEventsUnlessItIsCutShort() {
+    Batch late = batch(6, FIRST + 1);
+    List<Receipt.Redated> moved =
+        IntStream.range(0, late.size()).mapToObj(i -> new Receipt.Redated(i, LAST)).toList();
+    run.acknowledged.put(late, new Receipt(late.size(), moved));
+    run.saved.addAll(piecesOf(late, new OpenWindows(LAST, LAST + 1)));
+    expect(Promise.MARKED, "lacks 40");
+    run.cutShort = true;
+    assertThat(run.check().ok()).isTrue();
+  }
+
+  @Test
+  void findsAWholeWindowThatIsCutShortWithoutAFault() {
+    run.cutShort = true;
+    expect(Promise.MARKED, "lacks 0");
   }
 
   @Test

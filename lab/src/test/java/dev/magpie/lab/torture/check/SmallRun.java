@@ -55,6 +55,7 @@ final class SmallRun {
   /** How often each shard enters the middle window's result. */
   final int[] folded = {1, 1, 1, 1};
 
+  boolean cutShort;
   List<Integer> admittedMissing = List.of();
   UnaryOperator<WindowResult> forgery = result -> result;
   UnaryOperator<Stream<Fact>> edit = facts -> facts;
@@ -157,7 +158,11 @@ final class SmallRun {
 
   private static Fact.Shown shownOf(WindowResult result) {
     return new Fact.Shown(
-        result.window(), CellSums.hashOf(Json.toBytes(result)), result.missingShards().size());
+        result.window(),
+        CellSums.hashOf(Json.toBytes(result)),
+        result.missingShards().size(),
+        result.events(),
+        result.cutShort());
   }
 
   /** Exact, for whatever the logs hold. */
@@ -191,7 +196,7 @@ final class SmallRun {
             LAYOUT.endOf(window),
             missing.isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
             missing,
-            false,
+            middle && cutShort,
             events.size(),
             events.stream().filter(event -> LAYOUT.windowOf(event.timeMs()) != window).count(),
             0,

@@ -1,0 +1,67 @@
+package dev.magpie.lab.torture.check;
+
+import dev.magpie.lab.torture.history.Fact;
+import dev.magpie.lab.torture.history.Promise;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Holds each complete result's {@code cut_short} against the events that receipts took from it. */
+final class CutShortCheck {
+  /** Twice the share that marks a window, since the cluster can only estimate it. */
+  private static final double SHORT = 0.02;
+
+  /** For so long after a fault, a sender that has ended may be taken to be backing off. */
+  private static final long BACK_OFF_MS = 60_000;
+
+  private final Findings findings;
+  private final Map<Long, Long> lacks = new HashMap<>();
+  private final Map<Long, Fact.Shown> results = new HashMap<>();
+
+  CutShortCheck(Findings findings) {
+    this.findings = findings;
+  }
+
+  void add(Fact.Redated redated) {
+    lacks.merge(redated.window(), redated.events(), Long::sum);
+  }
+
+  void add(Fact.Read read) {
+    if (read.shown() != null) {
+      results.putIfAbsent(read.shown().window(), read.shown());
+    }
+  }
+
+  void finish(RunTimeline timeline, long lastWindow) {
+    long windowMs = timeline.settings().layout().windowMs();
+    // The cluster cannot miss senders that it has never heard.
+    long heardMs =
+        timeline.seconds().stream()
+            .filter(second -> second.saved() > 0)
+            .mapToLong(Fact.Second::atMs)
+            .min()
+            .orElse(timeline.startMs());
+    for (RunTimeline.Window window : timeline.windows()) {
+      Fact.Shown result = results.get(window.window());
+      long startMs = window.endMs() - windowMs;
+      if (result == null
+          || !window.complete()
+          || startMs < heardMs
+          || window.window() > lastWindow) {
+        continue;
+      }
+      findings.checked(Promise.MARKED, 1);
+      long lack = lacks.getOrDefault(window.window(), 0L);
+      boolean metAFault =
+          timeline.faults().stream()
+              .anyMatch(
+                  fault ->
+                      fault.atMs() <= window.shownMs() && startMs <= fault.endMs() + BACK_OFF_MS);
+      if (result.cutShort() ? lack == 0 && !metAFault : lack > SHORT * (result.events() + lack)) {
+        findings.broken(
+            Promise.MARKED,
+            "window %s has %s events and lacks %s, but cut_short is %s"
+                .formatted(window.window(), result.events(), lack, result.cutShort()));
+      }
+    }
+  }
+}
