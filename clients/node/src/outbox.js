@@ -9,6 +9,7 @@
  * @property {Event[]} events
  * @property {number} offsetMs
  * @property {number} position how many events were recorded before the first that it may hold
+ * @property {number} [partOf] the number under which its events were first sent, and refused
  */
 /** @typedef {Batch & {frame: Buffer, attempts: number, sentAtMs: number, inFlight: boolean}} SentBatch */
 
@@ -68,7 +69,8 @@ export class Outbox {
   settle(batch, answer) {
     const [parts, fate] = remainder(batch, answer);
     const lost = batch.events.length - answer.saved - parts.flat().length;
-    this.ready.push(...parts.map((events) => ({ events, offsetMs: batch.offsetMs, position: batch.position })));
+    const { offsetMs, position, partOf = answer.sequence } = batch;
+    this.ready.push(...parts.map((events) => ({ events, offsetMs, position, partOf })));
     this.sent.delete(answer.sequence);
     this.#counts.saved += answer.saved;
     this.#counts.redated += answer.redated;

@@ -224,12 +224,11 @@ export class Sender {
     for (const unanswered of outbox.sent.values()) {
       if (!unanswered.inFlight && this.#maySend()) this.#transmit(link, unanswered);
     }
-    const settledBelow = this.#settledBelow();
-    const batch = this.#maySend() && this.#sequence - settledBelow < MAX_UNSETTLED && (outbox.ready[0] ?? this.#cut(link));
+    const batch = this.#maySend() && this.#sequence - this.#oldestUnanswered() < MAX_UNSETTLED && (outbox.ready[0] ?? this.#cut(link));
     if (!batch) return;
     const watermarkMs = outbox.ready.length === 1 ? this.#watermarkMs(link) : NO_WATERMARK;
     const stampMs = nowMs() + link.clock.offsetMs;
-    const head = { source: this.#settings.source, session: this.#session, sequence: this.#sequence, settledBelow, stampMs, watermarkMs };
+    const head = { source: this.#settings.source, session: this.#session, sequence: this.#sequence, settledBelow: this.#settledBelow(), stampMs, watermarkMs };
     const sent = { ...batch, frame: encodeBatch(head, batch.events, batch.offsetMs), attempts: 0, sentAtMs: 0, inFlight: false };
     outbox.ready.shift();
     if (outbox.sent.size === 0) this.#advancedAtMs = nowMs();
@@ -270,7 +269,13 @@ export class Sender {
     return this.#outbox.closed && !oldest ? LAST_WATERMARK : (oldest?.recordedMs ?? nowMs()) + link.clock.offsetMs - this.#lagMs;
   }
 
+  /** A refused batch is not settled before its parts are, or a later watermark would close the window on them. */
   #settledBelow() {
+    const batches = [...this.#outbox.ready, ...this.#outbox.sent.values()];
+    return batches.reduce((least, batch) => Math.min(least, batch.partOf ?? least), this.#oldestUnanswered());
+  }
+
+  #oldestUnanswered() {
     return this.#outbox.sent.keys().next().value ?? this.#sequence;
   }
 
@@ -302,13 +307,13 @@ export class Sender {
       this.#pause(MIN_OVERLOAD_PAUSE_MS, answer.detail);
       return;
     }
-    if (answer.sequence === this.#settledBelow()) this.#advancedAtMs = nowMs();
+    if (answer.sequence === this.#oldestUnanswered()) this.#advancedAtMs = nowMs();
     this.#outbox.settle(batch, answer);
     this.#troubleSinceMs = undefined;
     this.#connectTimeoutMs = MIN_TIMEOUT_MS;
     this.#silenceMs = Math.max((this.#silenceMs * 3) >> 2, MIN_TIMEOUT_MS);
-    // Its watermark was refused with it.
-    if (answer.status !== 200 && batch.events.length > 0) [this.#sentWatermarkMs, this.#cutDue] = [NO_WATERMARK, true];
+    // Its watermark was refused with it, or counts only once a later batch says what is settled.
+    if ((answer.status !== 200 && batch.events.length > 0) || batch.partOf !== undefined) [this.#sentWatermarkMs, this.#cutDue] = [NO_WATERMARK, true];
     if (answer.field === "stamp") this.#nodes.reconnect();
   }
 }

@@ -7,8 +7,8 @@ from magpie_client import Client, _sender, _wire
 
 
 class SenderTest(unittest.TestCase):
-    def settled_below_after_a_split(self):
-        """Of each frame: a batch that gets 413, and its two halves."""
+    def settled_below_after_a_split(self, frames=3):
+        """Of each frame: a batch that gets 413, its two halves, and what follows their receipts."""
         link = mock.Mock()
         link.clock.offset_ms, link.greeting.window_ms = 0, 10_000
         with mock.patch.object(_sender.Sender, "_wake"), mock.patch.object(_wire, "encode_batch", wraps=_wire.encode_batch) as encode:
@@ -20,14 +20,17 @@ class SenderTest(unittest.TestCase):
             sender._send(link)
             sender._take(_wire.Answer(0, 413, "", "too large", "", [], 0, 0), link.clock)
             sender._send(link)
-            with self.assertLogs("magpie_client"):
-                client.close(0)
-        return [call.args[3] for call in encode.call_args_list[:3]]
+            for half in (1, 2):
+                sender._take(_wire.Answer(half, 200, "", "", "", [], 1, 0), link.clock)
+            sender._send(link)
+            client.close(0)
+        return [call.args[3] for call in encode.call_args_list[:frames]]
 
     def test_a_batch_that_is_too_large_goes_again_in_halves(self):
         self.assertEqual(len(self.settled_below_after_a_split()), 3)
 
-    # journal/bug-split-batch-settled-early.md
-    @unittest.expectedFailure
+    def test_it_is_called_settled_as_soon_as_they_are_saved(self):
+        self.assertEqual(self.settled_below_after_a_split(frames=4)[3], 3)
+
     def test_it_is_not_called_settled_before_they_are_saved(self):
         self.assertEqual(self.settled_below_after_a_split(), [0, 0, 0])

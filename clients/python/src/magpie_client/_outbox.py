@@ -41,6 +41,7 @@ class Batch:
     events: list[Event]
     offset_ms: int
     position: int  # how many events were recorded before the first that it may hold
+    part_of: int | None = None  # the number under which its events were first sent, and refused
     frame: bytes = b""
     attempts: int = 0
     sent_at_ms: int = 0
@@ -105,7 +106,8 @@ class Outbox:
         with self._changed:
             if self.abandoned:
                 return
-            self.ready.extend([Batch(part, batch.offset_ms, batch.position) for part in parts])
+            part_of = answer.sequence if batch.part_of is None else batch.part_of
+            self.ready.extend([Batch(part, batch.offset_ms, batch.position, part_of) for part in parts])
             del self.sent[answer.sequence]
             self._counts.update({"saved": answer.saved, "redated": answer.redated, fate: lost})
             self._batched_events -= answer.saved + lost

@@ -199,7 +199,7 @@ class Sender:
         for unanswered in outbox.sent.values():
             if not unanswered.in_flight and self._may_send():
                 self._transmit(link, unanswered)
-        while self._may_send() and self._sequence - self._settled_below() < _MAX_UNSETTLED and (batch := self._next_batch(link)):
+        while self._may_send() and self._sequence - self._oldest_unanswered() < _MAX_UNSETTLED and (batch := self._next_batch(link)):
             rows = _wire.encode_rows(batch.events, batch.offset_ms)
             watermark_ms = self._watermark_ms(link) if len(outbox.ready) == 1 else _wire.NO_WATERMARK
             batch.frame = _wire.encode_batch(
@@ -241,6 +241,11 @@ class Sender:
         return (buffer[0][0] if buffer else now) + link.clock.offset_ms - self._lag_ms
 
     def _settled_below(self) -> int:
+        """A refused batch is not settled before its parts are, or a later watermark would close the window on them."""
+        batches = (*self.outbox.ready, *self.outbox.sent.values())
+        return min([self._oldest_unanswered(), *(batch.part_of for batch in batches if batch.part_of is not None)])
+
+    def _oldest_unanswered(self) -> int:
         return next(iter(self.outbox.sent), self._sequence)
 
     def _transmit(self, link: Link, batch: Batch) -> None:
@@ -271,14 +276,14 @@ class Sender:
             batch.in_flight = False
             self._pause(_MIN_OVERLOAD_PAUSE_MS, answer.detail)
             return
-        if answer.sequence == self._settled_below():
+        if answer.sequence == self._oldest_unanswered():
             self._advanced_at_ms = now_ms()
         self.outbox.settle(answer)
         self._trouble_since_ms = None
         self._connect_timeout_ms = _MIN_TIMEOUT_MS
         self._silence_ms = max(self._silence_ms * 3 // 4, _MIN_TIMEOUT_MS)
-        if answer.status != 200 and batch.events:
-            # Its watermark was refused with it.
+        if (answer.status != 200 and batch.events) or batch.part_of is not None:
+            # Its watermark was refused with it, or counts only once a later batch says what is settled.
             self._sent_watermark_ms, self._cut_due = _wire.NO_WATERMARK, True
         if answer.field == "stamp":
             self._nodes.reconnect()

@@ -56,10 +56,12 @@ final class Outbox {
     final BatchBuilder events = new BatchBuilder();
     long position;
     long earliestMs;
+    long partOf;
     int bytes;
 
     Draft start(long atPosition) {
       position = atPosition;
+      partOf = SentBatch.NO_PART;
       earliestMs = Long.MAX_VALUE;
       bytes = 0;
       return this;
@@ -275,7 +277,10 @@ final class Outbox {
       markMs = limit(watermarkMs, hasReady() ? 1 : 0);
     }
     byte[] bytes = draft.events.toColumns(id, settledBelow, stampMs, markMs);
-    return new SentBatch(id, bytes, draft.events.size(), draft.earliestMs, draft.position, markMs);
+    SentBatch batch =
+        new SentBatch(id, bytes, draft.events.size(), draft.earliestMs, draft.position, markMs);
+    batch.partOf = draft.partOf;
+    return batch;
   }
 
   /**
@@ -370,7 +375,19 @@ final class Outbox {
               event.latencyUs(),
               event.failed());
     }
+    for (Draft part : parts.values()) {
+      part.partOf = Math.min(sent.partOf, sent.id().sequence());
+    }
     return List.copyOf(parts.values());
+  }
+
+  /** The lowest number of a refused batch whose parts have not all been taken. They come first. */
+  synchronized long firstToGoAgain() {
+    long sequence = SentBatch.NO_PART;
+    for (int i = 0; i < drafts.size() && drafts.get(i).partOf != SentBatch.NO_PART; i++) {
+      sequence = Math.min(sequence, drafts.get(i).partOf);
+    }
+    return sequence;
   }
 
   /** How many events were accepted so far: the position of the next. */

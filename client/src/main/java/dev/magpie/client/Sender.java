@@ -387,7 +387,7 @@ final class Sender implements Host.Guest, EventLoop.Client {
 
   private void sendNew(long nowMs) {
     Link link = route.current();
-    while (link != null && !overloaded && nextSequence - settledBelow() < MAX_UNSETTLED) {
+    while (link != null && !overloaded && nextSequence - oldestUnanswered() < MAX_UNSETTLED) {
       if (cutDue) {
         cutDue = false;
         cut(nowMs);
@@ -444,7 +444,16 @@ final class Sender implements Host.Guest, EventLoop.Client {
     return clusterTimeAtLinkMs + (nowMs - linkedAtMs);
   }
 
+  /** A refused batch is not settled before its parts, or a later watermark would shut them out. */
   private long settledBelow() {
+    long below = Math.min(oldestUnanswered(), outbox.firstToGoAgain());
+    for (SentBatch batch : unsettled.values()) {
+      below = Math.min(below, batch.partOf);
+    }
+    return below;
+  }
+
+  private long oldestUnanswered() {
     return unsettled.isEmpty() ? nextSequence : unsettled.firstKey();
   }
 
@@ -474,11 +483,15 @@ final class Sender implements Host.Guest, EventLoop.Client {
   private void settle(SentBatch batch, Outcome outcome) {
     // Boxed first, so that nothing can fail between the two removals.
     Long sequence = batch.id().sequence();
-    if (sequence == settledBelow()) {
+    if (sequence == oldestUnanswered()) {
       oldestSettledAtMs = host.nowMs();
     }
     outbox.settle(batch, outcome);
     unsettled.remove(sequence);
+    if (batch.partOf != SentBatch.NO_PART) {
+      // The watermark counts only once a further batch has said what is settled.
+      sentMarkMs = Batch.NO_WATERMARK;
+    }
     batch.settledMs = host.nowMs();
     waiting.remove(batch);
     overloaded &= !waiting.isEmpty();

@@ -5,6 +5,8 @@ import dev.magpie.protocol.BatchId;
 
 /** A numbered batch. Its bytes never change, so every attempt carries the same events. */
 public final class SentBatch {
+  static final long NO_PART = Long.MAX_VALUE;
+
   private final BatchId id;
   private final byte[] bytes;
   private final int size;
@@ -14,6 +16,9 @@ public final class SentBatch {
   final long position;
 
   final long watermarkMs;
+
+  /** The number under which its events were first sent, and refused. */
+  long partOf = NO_PART;
 
   // Only the sending thread touches these. The times are by the monotonic clock.
   int attempts;

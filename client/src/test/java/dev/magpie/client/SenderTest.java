@@ -746,6 +746,25 @@ class SenderTest {
   }
 
   @Test
+  void aBatchThatIsTooLargeIsCalledSettledOnlyAfterItsHalves() {
+    World world = new World();
+    Refusal tooLarge = new Refusal(Refusal.TOO_LARGE, "events", "too large");
+    List<Long> settledBelow = new ArrayList<>();
+    world.a.refuse =
+        batch -> {
+          settledBelow.add(batch.settledBelow());
+          return batch.id().sequence() == 0 ? tooLarge : null;
+        };
+
+    world.record("r");
+    world.record("r");
+    world.host.run(300);
+
+    assertThat(settledBelow).startsWith(0L, 0L, 0L).anyMatch(below -> below >= 3);
+    world.assertAllSavedOnce();
+  }
+
+  @Test
   void aBatchThatIsTooLargeIsHalvedEvenIfItWasFirstToldToWait() {
     World world = new World();
     Refusal tooLarge = new Refusal(Refusal.TOO_LARGE, "events", "too large");
