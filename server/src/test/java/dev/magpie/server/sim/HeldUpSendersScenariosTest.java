@@ -59,7 +59,13 @@ class HeldUpSendersScenariosTest {
   }
 
   @Test
-  void aWindowWaitsForASenderWithoutWatermarksThatWaitedForAReceiptWhileAllDisksHung() {
+  void aWindowWaitsForASenderWithoutWatermarksThatBackedOffWhileAllDisksHung() {
+    senderWithoutWatermarksWhoseDisksHang().strandAt(world.hosts.get(0), 5000);
+
+    assertNothingIsRedated();
+  }
+
+  private Source senderWithoutWatermarksWhoseDisksHang() {
     Source source = fleet.add(10, false).source;
     world.scheduler.runFor(10_000);
     runUntilWindowEnd(-900);
@@ -68,6 +74,12 @@ class HeldUpSendersScenariosTest {
       machine.disk.slow.lastFor(500);
     }
     world.scheduler.runFor(500);
+    return source;
+  }
+
+  @Test
+  void aWindowWaitsForASenderWithoutWatermarksThatWaitedForAReceiptWhileAllDisksHung() {
+    Source source = senderWithoutWatermarksWhoseDisksHang();
     // The disks hang for 3 to 6 s. It goes on a second after its groups give receipts again.
     Source probe = new Source(world, "fleet-12", "probe", 0);
     probe.retryWithin(200);

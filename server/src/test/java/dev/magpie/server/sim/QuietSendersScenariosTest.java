@@ -117,13 +117,6 @@ class QuietSendersScenariosTest {
     world.stop(owner(), () -> {});
     world.scheduler.runFor(1000);
     sendABacklogFor(sender, 6000);
-    // Otherwise the window is still open when the log moves once more, and waits anew.
-    world.scheduler.after(
-        6000,
-        () -> {
-          sender.sendWatermarks(0);
-          sender.send(List.of());
-        });
 
     WindowResult result = resultsWithin(world, 11_000).get(0).result();
     assertThat(result.events()).isEqualTo(1 + 6000 / 250);

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One owner stalls again and again, while the processors of all nodes are full, so that its
@@ -57,29 +56,20 @@ class StutterScenariosTest {
 
   @RepeatedTest(1)
   void aLongerGraceDoesNotPutTheDeadlineOff() {
-    assertALateHangHoldsNoWindowForLongWithAGraceOf(2000, PROMISED_MS);
-  }
-
-  /** The logs move after just over 8 s. */
-  @Test
-  void aNewOwnerGivesTheGraceAgainAndNoMore() {
-    assertALateHangHoldsNoWindowForLongWithAGraceOf(5000, 9000 + 5000);
+    assertALateHangHoldsNoWindowForLongWithAGraceOf(2000);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new owner gives the whole grace again",
-      withExceptions = AssertionError.class)
   void aGraceOfFiveSecondsDoesNotPutTheDeadlineOff() {
-    assertALateHangHoldsNoWindowForLongWithAGraceOf(5000, PROMISED_MS);
+    assertALateHangHoldsNoWindowForLongWithAGraceOf(5000);
   }
 
   @Test
-  void withAGraceOfOverSevenSecondsTheResultComesSoonAfterTheTakeover() {
-    assertALateHangHoldsNoWindowForLongWithAGraceOf(7500, 13_000 + 7500);
+  void norDoesAGraceOfOverSevenSeconds() {
+    assertALateHangHoldsNoWindowForLongWithAGraceOf(7500);
   }
 
-  private static void assertALateHangHoldsNoWindowForLongWithAGraceOf(long graceMs, long lateMs) {
+  private static void assertALateHangHoldsNoWindowForLongWithAGraceOf(long graceMs) {
     ClusterSettings settings =
         new ClusterSettings(new Layout(10_000, 16, 2, 8), "auto", "auto", graceMs, 8000, 60_000);
     Simulation patient = settled(1, new Plan(5, 5, settings, 600_000, Readiness.EARLY, 5));
@@ -90,7 +80,7 @@ class StutterScenariosTest {
     owner.groupsHang.lastFor(4000);
     patient.scheduler.after(4300, () -> owner.groupsHang.lastFor(3000));
     patient.scheduler.after(7600, () -> owner.groupsHang.lastFor(60_000));
-    assertCompleteFor(patient, lateMs + 2000, lateMs);
+    assertCompleteFor(patient, PROMISED_MS + 2000, PROMISED_MS);
   }
 
   /** Its writer fails at that moment instead, and it cannot open the log again. */
@@ -196,20 +186,7 @@ class StutterScenariosTest {
     assertAnHeirSealsInTimeAfterItsOwnStall(4000);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "However late a takeover is, the heir waits 4.5 s for punctual senders",
-      withExceptions = AssertionError.class)
-  void anHeirWhoseSendersDoNotComeKeepsTheDeadline() {
-    assertAnHeirSealsAfterItsOwnStall(4000, PROMISED_MS);
-  }
-
-  /** The logs move within 7 s. The stranded senders are then awaited for 4.5 s, but do not come. */
   private static void assertAnHeirSealsInTimeAfterItsOwnStall(long stallMs) {
-    assertAnHeirSealsAfterItsOwnStall(stallMs, 7000 + 4500 + 1000);
-  }
-
-  private static void assertAnHeirSealsAfterItsOwnStall(long stallMs, long lateMs) {
     Simulation steady = withPunctualSenders(10_000);
     steady.hosts.forEach(host -> host.busyPerLog = 0.33);
     steady.scheduler.runFor(1000 + Math.floorMod(3000 - steady.scheduler.timeOfDayMs(), 10_000));
@@ -220,7 +197,7 @@ class StutterScenariosTest {
     steady.sources.forEach(sender -> sender.strandAt(owner, 15_000));
     steady.scheduler.after(1400, () -> owner.groupsHang.lastFor(4300));
     steady.scheduler.after(6700, owner::crash);
-    assertCompleteFor(steady, 16_000, lateMs);
+    assertCompleteFor(steady, 16_000, PROMISED_MS);
   }
 
   @Test

@@ -152,11 +152,11 @@ final class OwnedLogs {
   }
 
   /** A hang of the compute threads can pass for slow work, but not with another node to compare. */
-  private long overdueMs(OwnerTerm term, boolean stalledLately) {
+  private long overdueMs(OwnerTerm term, boolean stalls) {
     if (duties.isComputeSlow()) {
       return Math.max(0, Math.min(duties.resultOverdueMs(), term.ageMs()));
     }
-    return stalledLately ? term.overdueMs() : 0;
+    return stalls ? term.overdueMs() : 0;
   }
 
   private LogState stateOf(Owned owned, long storageMs, boolean stalledLately) {
@@ -184,12 +184,14 @@ final class OwnedLogs {
     } else if (trouble == null && isSlowToAppend(term)) {
       trouble = "its entries are slow to become durable";
     }
+    // An owner that runs again holds a window only as any would, and the next would wait afresh.
+    boolean stuck = stalledMs > settings.timeoutMs() / 2 || !term.isServing();
     return new LogState(
         term.log(),
         term.epoch(),
         term.isServing(),
         stalledMs,
-        overdueMs(term, stalledLately),
+        overdueMs(term, stalledLately && stuck),
         term.copies(),
         term.isServing() && !term.hasRoom(),
         trouble,

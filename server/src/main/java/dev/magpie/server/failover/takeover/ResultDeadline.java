@@ -16,19 +16,22 @@ final class ResultDeadline {
   /** Any owner may wait this long beyond the grace for its senders. */
   private static final long LEAST_HOLD_MS = 3000;
 
+  /** But one that has stalled gets as little as this, if the promise leaves no more. */
+  private static final long SHORTEST_HOLD_MS = 500;
+
+  /** For the takeover, and one try of the senders. */
+  private static final long HEIR_MS = 1000;
+
   private ResultDeadline() {}
 
   /** When a standby must take the log from an owner that has stalled. */
   static long takenOverMs(long graceMs, FailoverSettings settings) {
-    return Math.max(LEAST_HOLD_MS, settings.longestHoldMs() - excessMs(graceMs));
-  }
-
-  /**
-   * How much of that time a longer grace than the default uses up. With one so long that even a
-   * healthy cluster may be late, a hurry would redate events and still not keep the promise.
-   */
-  private static long excessMs(long graceMs) {
-    boolean leavesRoom = graceMs + LEAST_HOLD_MS + PUBLISHING_MS <= PROMISED_MS;
-    return leavesRoom ? Math.max(0, graceMs - DEFAULT_GRACE_MS) : 0;
+    long leftMs = PROMISED_MS - PUBLISHING_MS - HEIR_MS - graceMs;
+    if (leftMs < SHORTEST_HOLD_MS) {
+      // A hurry would not keep the promise either.
+      return settings.longestHoldMs();
+    }
+    long excessMs = Math.max(0, graceMs - DEFAULT_GRACE_MS);
+    return Math.max(Math.min(LEAST_HOLD_MS, leftMs), settings.longestHoldMs() - excessMs);
   }
 }

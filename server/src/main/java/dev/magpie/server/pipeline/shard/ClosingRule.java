@@ -48,6 +48,15 @@ final class ClosingRule {
   /** Above two such pauses, since a try may go to a node that is still down. */
   static final long PATIENCE_MS = 4500;
 
+  /** A client's longest pause. It is enough where a try at the failed node ends at once. */
+  private static final long ONE_TRY_MS = 2000;
+
+  /** After a window's end. Its result is promised half a second later. */
+  private static final long DEADLINE_MS = 10_500;
+
+  /** After a longer outage, a sender without watermarks may have begun to back off in earnest. */
+  private static final long LONG_OUTAGE_MS = 2500;
+
   /** Senders catch up within this multiple of an outage, if a quarter of the capacity is spare. */
   private static final long CATCH_UP = 5;
 
@@ -255,25 +264,44 @@ final class ClosingRule {
   private long quietMs(long window, Awaited awaited) {
     long arrivalMs = lastArrivalMs(window);
     if (awaited.heldUp()) {
-      return Math.max(lastTroubleMs() + PATIENCE_MS, arrivalMs + RETRY_MS);
+      long leastMs = elsewhere.onlyDead() ? ONE_TRY_MS : PATIENCE_MS;
+      return Math.max(
+          endOfWait(window, lastTroubleMs(), leastMs, PATIENCE_MS), arrivalMs + RETRY_MS);
     }
     // Senders pause for longer the longer they have been held up.
-    long leastMs = Math.max(graceMs, BACKLOG_GAP_MS);
     long gapMs =
         Math.min(
             Math.min(RETRY_MS, 3 * pauseMs / 2), arrivalMs - layout.endOf(window) + BACKLOG_GAP_MS);
     long metMs = awaited.late() ? Math.max(troubleMs, faultMs) : troubleMs;
-    long triesMs = Math.max(leastMs, pauseMs);
+    long triesMs = Math.max(BACKLOG_GAP_MS, pauseOf(awaited));
     // Nothing shows that they need more than one try after short gaps, however many those are.
-    long untilMs = Math.min(metMs + triesMs, dueMs(window) + RETRY_MS);
+    long untilMs = Math.min(endOfWait(window, metMs, triesMs, graceMs), dueMs(window) + RETRY_MS);
     untilMs = Math.max(untilMs, awaited.late() ? behindMs + BACKLOG_GAP_MS : NEVER);
     for (Outage outage : outages) {
-      untilMs =
-          Math.max(untilMs, Math.min(outage.endedMs + triesMs, outage.caughtUpMs(dueMs(window))));
+      long triedMs = endOfWait(window, outage.endedMs, triesMs, graceMs);
+      untilMs = Math.max(untilMs, Math.min(triedMs, outage.caughtUpMs(dueMs(window))));
     }
     // Where watermarks show that the punctual senders are through, no pause need be guessed.
     boolean mayPause = awaited.unmarked() || !awaited.established();
     return Math.max(untilMs, arrivalMs + Math.max(BACKLOG_GAP_MS, mayPause ? gapMs : 0));
+  }
+
+  /** Clients pause for a sixth of their trouble, and other senders for up to all of it. */
+  private long pauseOf(Awaited awaited) {
+    if (!awaited.unmarked() && !awaited.late() && pauseMs < RETRY_MS) {
+      return 2 * pauseMs / 3;
+    }
+    return awaited.quiet() && 2 * pauseMs > LONG_OUTAGE_MS ? RETRY_MS : pauseMs;
+  }
+
+  /**
+   * A wait for senders that show no sign is as long as is wanted, unless less keeps the deadline.
+   */
+  private long endOfWait(long window, long fromMs, long leastMs, long wantedMs) {
+    long untilMs = fromMs + Math.max(leastMs, wantedMs);
+    long deadlineMs = layout.endOf(window) + DEADLINE_MS;
+    boolean canKeep = Math.max(dueMs(window), fromMs + leastMs) <= deadlineMs;
+    return canKeep ? Math.min(untilMs, deadlineMs) : untilMs;
   }
 
   /** A batch may need a group that nobody serves, for which the result waits anyway. */

@@ -58,7 +58,7 @@ public final class RollCall {
    *
    * @param heldAgoMs how long ago one last held a batch that it could not get saved
    * @param served the groups that they serve
-   * @param openForMs for how long all have been running without a pause. A node of 0.4 leaves it 0
+   * @param openForMs for how long all have been running without a pause or a cut
    * @param failed the addresses of those that did not answer
    */
   record Answer(
@@ -66,6 +66,8 @@ public final class RollCall {
       implements Padded {
     Answer {
       failed = Objects.requireNonNullElse(failed, List.of());
+      // A node of 0.4 leaves both out. While one may run, each move of a log is taken for a fault.
+      openForMs = openForMs == 0 && failed.isEmpty() && !silent ? NEVER_MS : openForMs;
     }
 
     /** A dead node is not silent. It holds nobody up, though its senders may be backing off. */
@@ -91,10 +93,16 @@ public final class RollCall {
    * @param outageMs when a node was last silent, or a group had long been unserved
    * @param unservedMs when all nodes last answered, and there was a group that none of them served
    * @param unservedForMs for how long that had been so
+   * @param onlyDead whether the last call found a node dead, and none silent
    */
   record Findings(
-      long calledMs, long troubleMs, long outageMs, long unservedMs, long unservedForMs) {
-    static final Findings NONE = new Findings(0, 0, 0, 0, 0);
+      long calledMs,
+      long troubleMs,
+      long outageMs,
+      long unservedMs,
+      long unservedForMs,
+      boolean onlyDead) {
+    static final Findings NONE = new Findings(0, 0, 0, 0, 0, false);
   }
 
   private final Context context;
@@ -127,7 +135,7 @@ public final class RollCall {
   }
 
   private long openForMs() {
-    return Math.min(loop.nowMs() - startedMs, context.clock().runningForMs());
+    return Math.max(1, Math.min(loop.nowMs() - startedMs, context.clock().runningForMs()));
   }
 
   /** The last time for which, by the calls so far, some node has not affirmed that it was open. */
@@ -300,6 +308,7 @@ public final class RollCall {
             Math.max(findings.troubleMs(), troubleMs),
             answer.silent() || unservedForMs > TAKEOVER_MS ? nowMs : findings.outageMs(),
             unserved ? nowMs : findings.unservedMs(),
-            unserved ? unservedForMs : findings.unservedForMs());
+            unserved ? unservedForMs : findings.unservedForMs(),
+            !answer.silent() && !failed.isEmpty());
   }
 }

@@ -120,7 +120,8 @@ class ClosingRuleTest {
   @CsvSource({"false, 3500", "true, 8000"})
   void troubleElsewhereHoldsAWindowUntilPartialAfterOnlyIfItIsAnOutage(boolean silent, long ms) {
     LongConsumer call =
-        nowMs -> rule.noteRollCall(new RollCall.Findings(nowMs, nowMs, silent ? nowMs : 0, 0, 0));
+        nowMs ->
+            rule.noteRollCall(new RollCall.Findings(nowMs, nowMs, silent ? nowMs : 0, 0, 0, false));
     assertThat(closeAt(HELD_UP, 500, call)).isEqualTo(ms);
   }
 
