@@ -216,6 +216,21 @@ class CutShortScenariosTest {
     assertThat(results(95_000)).hasSize(9).allMatch(WindowResult::cutShort);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aSenderThatBacksOffFromANodeWhichWasCutOffWithinOneWindowMarksIt(int node) {
+    addSenders(6, false);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(1000);
+    Host cutOff = world.hosts.get(node);
+    fleet.senders.forEach(sender -> sender.source.strandAt(cutOff, 0));
+    fleet.senders.get(0).dead = true;
+    world.scheduler.runFor(500);
+    world.cutFromPeers(cutOff, 4000);
+
+    assertThat(results(WINDOW_MS + 3000)).singleElement().matches(WindowResult::cutShort);
+  }
+
   /** As after a 413, when the parts get new numbers. */
   @Test
   void aNumberThatIsNeverUsedMarksOnlyTheWindowOfTheNextBatch() {
@@ -378,6 +393,20 @@ class CutShortScenariosTest {
         .extracting(WindowResult::sources)
         .extracting(WindowResult.Sources::behindNames)
         .containsOnly(List.of("fleet-4"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sendersOfUnderOnePercentEachMarkAWindowTogether(boolean watermarks) {
+    IntStream.range(0, 4).forEach(i -> fleet.add(8, watermarks));
+    List<Fleet.Sender> small =
+        IntStream.range(0, 12).mapToObj(i -> fleet.add(700, watermarks)).toList();
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(3000);
+    world.hosts.get(1).crash();
+    small.forEach(sender -> sender.dead = true);
+
+    assertThat(results(WINDOW_MS + 3000)).isNotEmpty().allMatch(WindowResult::cutShort);
   }
 
   /** One of 1 in 70 stays behind. One of 1 in 150 catches up, and then dies. */

@@ -33,7 +33,7 @@ public interface TimeOfDay {
     return 0;
   }
 
-  /** For how long it has not stood still like that. */
+  /** For how long it has neither stood still like that, nor been cut off from the voters. */
   default long runningForMs() {
     return Long.MAX_VALUE;
   }

@@ -128,6 +128,9 @@ public final class ClusterClock implements TimeOfDay {
   private @Nullable Poll witnesses;
   private @Nullable TimeFloor floor;
   private int ticksToPoll;
+  // When most voters last answered, and when they had last failed to for a while.
+  private long reachedVotersMs;
+  private volatile long cutOffMs = Long.MIN_VALUE / 2;
   // When the last poll was sent that the time has followed.
   private long followedSentMs = Long.MIN_VALUE;
 
@@ -254,7 +257,7 @@ public final class ClusterClock implements TimeOfDay {
 
   @Override
   public long runningForMs() {
-    return time.sinceGapMs();
+    return Math.min(time.sinceGapMs(), loop.nowMs() - cutOffMs);
   }
 
   /** How far this machine's own clock is ahead of the cluster's time. */
@@ -334,6 +337,7 @@ public final class ClusterClock implements TimeOfDay {
         poller::pollVoters,
         poll -> {
           poller.accepted(poll);
+          noteReach(poll);
           if (!time.isKnown()) {
             start(poll);
           } else if (poll.hasQuorum() && before != null && before.isSameAs(time.timeline())) {
@@ -353,6 +357,14 @@ public final class ClusterClock implements TimeOfDay {
     String other = keeper.getAndSet(null);
     if (other != null) {
       afterPoll(() -> poller.poll(List.of(other)), this::learnFromKeeper);
+    }
+  }
+
+  private void noteReach(Poll poll) {
+    if (poll.hasQuorum()) {
+      reachedVotersMs = loop.nowMs();
+    } else if (loop.nowMs() - reachedVotersMs > 2 * Poller.MAX_ROUND_TRIP_MS) {
+      cutOffMs = loop.nowMs();
     }
   }
 

@@ -169,7 +169,7 @@ final class GroupState {
       if (below > oldestOpen && !entry.behind().at(below - 1).isNothing()) {
         // Only a checkpoint tells whom the owner doubted.
         sessions.roster().enter(sessions.laggardsAt(below - 1));
-        sessions.roster().doubt(source -> entry.timeMs());
+        sessions.roster().doubtUntil(entry.timeMs(), false);
       }
       noteSeal(below, entry.behind(), entry.timeMs());
       lastEntryMs = entry.timeMs();

@@ -42,6 +42,9 @@ final class Shortfalls {
   /** What an exporter is taken to send in a window if nothing is known of it: one full export. */
   private static final long EXPORT_EVENTS = 512;
 
+  /** A sender that got no answer tries again within this time, unless it has long been trying. */
+  private static final long REPEAT_MS = 10_000;
+
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private final Context context;
@@ -131,7 +134,7 @@ final class Shortfalls {
       return true;
     }
     // The answers will tell about later windows.
-    roster.doubt(source -> layout.startOf(below));
+    roster.doubtUntil(layout.startOf(below), false);
     return false;
   }
 
@@ -162,13 +165,8 @@ final class Shortfalls {
     repeatedMs
         .keySet()
         .removeIf(source -> roster.hasHeard(source, nowMs - Interruptions.UNNOTICED_MS));
-    roster.doubtRepeating(repeatedMs);
+    roster.doubtAfter(source -> repeatedMs.getOrDefault(source, 0L), REPEAT_MS);
     repeatedMs.clear();
-  }
-
-  private static long backOffEndOf(String source, Map<String, Long> failedMs) {
-    Long atMs = failedMs.get(source);
-    return atMs == null ? 0 : atMs + Roster.BACK_OFF_MS;
   }
 
   private void noteTurnedAway(String source, long atMs) {
@@ -190,19 +188,20 @@ final class Shortfalls {
     long doubtMs = doubtMs();
     boolean isNews =
         doubtMs > Math.max(toldMs, layout.startOf(oldestOpen - 1) - RollCall.TIMEOUT_MS);
+    long forAllMs = isNews ? doubtMs : 0;
+    roster.doubtAfter(
+        source -> Math.max(forAllMs, turnedAwayMs.getOrDefault(source, 0L)), Roster.BACK_OFF_MS);
     // A short wait makes nobody back off, and matters only if it lasts until the windows close.
     long heldMs =
         Math.max(
             Math.max(interruptions.lastMs(), rollCall.findings().troubleMs()),
             rule.lastBacklogMs(below));
-    long forAllMs =
-        Math.max(
-            isNews ? doubtMs + Roster.BACK_OFF_MS : 0,
-            heldMs >= layout.endOf(oldestOpen) ? layout.startOf(below) : 0);
-    roster.doubt(source -> Math.max(forAllMs, backOffEndOf(source, turnedAwayMs)));
+    if (heldMs >= layout.endOf(oldestOpen)) {
+      roster.doubtUntil(layout.startOf(below), false);
+    }
     // A node that lately had to hold batches may still have one, though later ones have passed it.
     if (rollCall.findings().troubleMs() >= layout.endOf(oldestOpen) - Interruptions.ORDINARY_MS) {
-      roster.doubtSteady(layout.startOf(below));
+      roster.doubtUntil(layout.startOf(below), true);
     }
   }
 

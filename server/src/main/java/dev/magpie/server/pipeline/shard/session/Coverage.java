@@ -40,6 +40,9 @@ final class Coverage {
   private static final int MAX_WINDOWS = ClusterSettings.MAX_OVERDUE_WINDOWS + 2;
   private static final int UNKNOWN = -1;
 
+  /** The lag of a sender that has ended, unless it is heard again. */
+  private static final long ENDED = Long.MAX_VALUE / 4;
+
   // When it was last heard, and the time of its latest event or watermark.
   long heardMs;
   long coveredMs;
@@ -47,6 +50,10 @@ final class Coverage {
   // Its usual rate: so many events in so much of their time.
   private long events;
   private long spanMs;
+  private float surge;
+
+  // Its longest recent silence. It is forgotten once the sender has been heard for as long.
+  private long pauseMs;
 
   // How old its latest event usually gets before the next batch comes. It follows the low values.
   private long lagMs = UNKNOWN;
@@ -62,6 +69,7 @@ final class Coverage {
 
   // When batches last overlapped. Several senders then share the name, and hide each other's holes.
   private long overlapMs;
+  private long latestEventMs;
 
   static double shareAfter(long timeMs, long window, Layout layout) {
     return Math.max(0, Math.min(1, ((double) layout.endOf(window) - timeMs) / layout.windowMs()));
@@ -71,6 +79,30 @@ final class Coverage {
   void assumeAtLeast(long eventsPerWindow, Layout layout) {
     events = Math.max(events, eventsPerWindow);
     spanMs = layout.windowMs();
+    lagMs = UNKNOWN;
+  }
+
+  /** For a sender whose batches are followed elsewhere. */
+  void addWatermark(long watermarkMs, long nowMs) {
+    hear(nowMs);
+    coveredMs = Math.max(coveredMs, watermarkMs);
+    lagMs = UNKNOWN;
+  }
+
+  private void hear(long nowMs) {
+    long silentMs = heardMs == 0 ? 0 : Math.max(0, nowMs - heardMs);
+    pauseMs = Math.max(silentMs, pauseMs - silentMs);
+    heardMs = nowMs;
+  }
+
+  /** Nothing has kept it away until then. So it is making its usual pause, or else has ended. */
+  void rest(long untilMs) {
+    lagMs = untilMs - heardMs < 2 * pauseMs ? pauseMs * 9 / 10 : ENDED;
+    lastCount = 0;
+  }
+
+  boolean hasEnded() {
+    return lagMs == ENDED;
   }
 
   void add(BatchHead batch, Order order, long oldestOpen, long nowMs, Layout layout) {
@@ -91,16 +123,20 @@ final class Coverage {
       holes.remove(times);
     } else if (order == Order.UNKNOWN && fromMs - coveredMs > Math.max(0, skipMs)) {
       holes.add(Range.open(coveredMs, fromMs));
-    } else if ((fromMs + toMs) / 2 < coveredMs && fromMs >= layout.startOf(oldestOpen)) {
+    } else if ((fromMs + toMs) / 2 < latestEventMs
+        && batch.size() > 0
+        && fromMs >= layout.startOf(oldestOpen)) {
       overlapMs = nowMs;
     }
+    latestEventMs = batch.size() == 0 ? latestEventMs : Math.max(latestEventMs, toMs);
     if (holes.asRanges().size() > MAX_HOLES) {
       holes.remove(Collections.min(holes.asRanges(), Comparator.comparing(Coverage::lengthOf)));
     }
     events += batch.size();
     spanMs += Math.max(0, Math.min(toMs - coveredMs, toMs - fromMs + LONGEST_PAUSE_MS));
+    surge = Surge.add(surge, batch, toMs - coveredMs);
     coveredMs = Math.max(coveredMs, toMs);
-    heardMs = nowMs;
+    hear(nowMs);
     count(batch.size(), fromMs, toMs + 1, oldestOpen, layout);
   }
 
@@ -139,7 +175,8 @@ final class Coverage {
           coveredMs
               + (long)
                   Math.min(Math.max(0.0, (double) heardMs - coveredMs), 1 / eventsPerMs(layout));
-      tail = eventsPerMs(layout) * layout.windowMs() * shareAfter(sentMs, window, layout);
+      double rate = Math.max(eventsPerMs(layout), Surge.eventsPerMs(surge));
+      tail = rate * layout.windowMs() * shareAfter(sentMs, window, layout);
     }
     return Math.max(tail + inHoles(window, layout), belowLeast(window - oldestOpen));
   }
@@ -164,12 +201,11 @@ final class Coverage {
     return eventsPerMs(layout) * skippedMs;
   }
 
-  /** Where times show what is missing, a count may vary by three standard deviations. */
+  /** A count varies by chance, so it is judged only where times cannot show what is missing. */
   private double belowLeast(long index) {
     long least = countBefore == 0 ? lastCount : Math.min(lastCount, countBefore);
     double lack = least - (index < counts.length ? (double) counts[(int) index] : 0);
-    boolean shared = overlapMs > heardMs - RATE_MS;
-    return lack > (shared ? 0 : 3 * Math.sqrt((double) least)) ? lack : 0;
+    return overlapMs > heardMs - RATE_MS ? Math.max(0, lack) : 0;
   }
 
   /** Whether it has been sending for over a window. */
@@ -212,7 +248,7 @@ final class Coverage {
   void writeTo(ByteSink out) {
     out.signed(heardMs).signed(heardMs - coveredMs).unsigned(events).unsigned(spanMs);
     out.signed(lagMs).signed(skipMs).unsigned(lastCount).unsigned(countBefore).unsigned(overlapMs);
-    out.unsigned(counts.length);
+    out.unsigned(Math.round(surge)).unsigned(pauseMs).unsigned(counts.length);
     for (float count : counts) {
       out.unsigned(Math.round(count));
     }
@@ -232,6 +268,8 @@ final class Coverage {
     lastCount = in.unsigned();
     countBefore = in.unsigned();
     overlapMs = in.unsigned();
+    surge = (float) in.unsigned();
+    pauseMs = in.unsigned();
     counts = new float[in.count()];
     for (int i = 0; i < counts.length; i++) {
       counts[i] = (float) in.unsigned();

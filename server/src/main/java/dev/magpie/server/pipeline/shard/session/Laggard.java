@@ -14,9 +14,15 @@ public record Laggard(String source, long from, long usualEvents, @Nullable Wate
   /**
    * @param gapBelow the windows below this one may have events in a batch that is missing
    * @param unsentEvents by how many its events fall short of its smallest recent window
+   * @param surgeEvents how many a window would have at its latest rate
    */
   record Watermark(
-      String session, long timeMs, long gapBelow, long unsentEvents, long heardWindow) {}
+      String session,
+      long timeMs,
+      long gapBelow,
+      long unsentEvents,
+      long surgeEvents,
+      long heardWindow) {}
 
   /** One whose progress is not kept. */
   static Laggard untracked(String source) {
@@ -27,6 +33,10 @@ public record Laggard(String source, long from, long usualEvents, @Nullable Wate
     return watermark != null;
   }
 
+  long eventsPerWindow() {
+    return Math.max(usualEvents, watermark == null ? 0 : watermark.surgeEvents);
+  }
+
   /** About how many events its watermark shows the window to lack. */
   double owedTo(long window, Layout layout) {
     if (watermark == null || window < from) {
@@ -34,6 +44,6 @@ public record Laggard(String source, long from, long usualEvents, @Nullable Wate
     }
     double share =
         window < watermark.gapBelow ? 1 : Coverage.shareAfter(watermark.timeMs, window, layout);
-    return share == 0 ? 0 : Math.max(share * usualEvents, (double) watermark.unsentEvents);
+    return share == 0 ? 0 : Math.max(share * eventsPerWindow(), (double) watermark.unsentEvents);
   }
 }

@@ -13,7 +13,7 @@ import java.util.function.IntPredicate;
  */
 final class Progress {
   /** This object, and its part of a checkpoint. */
-  static final int BYTES = 88 + 55;
+  static final int BYTES = 96 + 55;
 
   private static final long NO_MARK = -1;
   private static final int UNKNOWN = -1;
@@ -38,6 +38,7 @@ final class Progress {
   private int eventsLastWindow = UNKNOWN;
   private int eventsWindowBefore;
   private int redatedEvents;
+  private float surge;
   private boolean doubted;
   private boolean punctual;
 
@@ -57,18 +58,19 @@ final class Progress {
     return Math.max(usualEvents(), eventsWindowBefore);
   }
 
-  Laggard asLaggard(String source, String session) {
+  Laggard asLaggard(String source, String session, Layout layout) {
     long usual = eventsBeforeSilence();
     // Until it has been through a whole window, its events say little about its rate.
     long unsent =
         eventsWindowBefore <= 0 ? usual : Math.min(eventsLastWindow, eventsWindowBefore) - events;
     long gapBelow = markSequence < needed ? Long.MIN_VALUE : gapWindow + 1;
+    long surged = (long) (Surge.eventsPerMs(surge) * layout.windowMs());
     return new Laggard(
         source,
         doneBelow,
         usual,
         sendsWatermarks()
-            ? new Laggard.Watermark(session, markMs, gapBelow, unsent, heardWindow)
+            ? new Laggard.Watermark(session, markMs, gapBelow, unsent, surged, heardWindow)
             : null);
   }
 
@@ -130,6 +132,7 @@ final class Progress {
     if (opensGap || batch.label().withdrawal()) {
       gapWindow = window;
     }
+    long markBeforeMs = markMs;
     if (batch.label().hasWatermark()) {
       long markedMs = Math.max(0, batch.label().watermarkMs());
       if (sendsWatermarks() && layout.windowOf(markedMs) == layout.windowOf(markMs)) {
@@ -140,6 +143,7 @@ final class Progress {
         markSequence = sequence;
       }
     }
+    surge = Surge.add(surge, batch, markMs - markBeforeMs);
     if (markSequence < expected) {
       doneBelow = layout.windowOf(markMs);
     }
@@ -172,7 +176,9 @@ final class Progress {
         isDoneWith(window - 1) || (markSequence < needed && hasMarked(layout.startOf(window)));
     keptUp &= punctual || hasMarked(layout.startOf(window) + layout.windowMs() / 2);
     punctual = (events > 0 ? !isLate() : punctual) && (!sendsWatermarks() || keptUp);
-    eventsWindowBefore = eventsLastWindow;
+    // An idle sender may have had events again by the time that it is found missing.
+    eventsWindowBefore =
+        eventsLastWindow == 0 ? (int) (eventsWindowBefore * 7L / 8) : eventsLastWindow;
     eventsLastWindow = events;
     events = 0;
     redatedEvents = 0;

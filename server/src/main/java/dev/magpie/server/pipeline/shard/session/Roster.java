@@ -19,13 +19,13 @@ public final class Roster {
   /** The first whose checkpoints hold the roster. */
   public static final int FORMAT = 10;
 
-  /** OpenTelemetry's collector pauses for up to 45 s. A sender that stays away longer has ended. */
+  /** OpenTelemetry's collector pauses for up to 45 s. */
   public static final long BACK_OFF_MS = 60_000;
 
   /** Exporters retry for five minutes. What goes on for twice that is no passing fault. */
   public static final long CHRONIC_MS = 600_000;
 
-  /** A silent sender is kept for a whole window, and for two of an exporter's pauses. */
+  /** A silent sender is expected for a whole window, and for two of an exporter's pauses. */
   private static final long KEPT_MS = 10_000;
 
   /** An entry with a usual name and a few holes, and its part of a checkpoint. */
@@ -43,6 +43,8 @@ public final class Roster {
     final Coverage coverage = new Coverage();
     // It is in doubt for the windows that begin before then.
     long doubtedUntilMs;
+    // When a try of it may last have failed.
+    long failedMs;
     // In seals, so that an outage does not use the time up.
     long owingSeals;
 
@@ -101,8 +103,7 @@ public final class Roster {
     if (batch.label().hasWatermark() && !entries.isEmpty()) {
       Entry entry = entries.get(keyOf(source, batch.id().session()));
       if (entry != null) {
-        entry.coverage.heardMs = nowMs;
-        entry.coverage.coveredMs = Math.max(entry.coverage.coveredMs, batch.label().watermarkMs());
+        entry.coverage.addWatermark(batch.label().watermarkMs(), nowMs);
       }
     }
   }
@@ -115,8 +116,8 @@ public final class Roster {
       if (watermark != null) {
         Entry entry = entryOf(laggard.source(), watermark.session());
         boolean pooled = entry.source.equals(OTHERS);
-        ofOthers += pooled ? laggard.usualEvents() : 0;
-        entry.coverage.assumeAtLeast(pooled ? ofOthers : laggard.usualEvents(), layout);
+        ofOthers += pooled ? laggard.eventsPerWindow() : 0;
+        entry.coverage.assumeAtLeast(pooled ? ofOthers : laggard.eventsPerWindow(), layout);
         entry.coverage.coveredMs = pooled ? 0 : watermark.timeMs();
         entry.coverage.heardMs =
             Math.max(entry.coverage.heardMs, layout.startOf(watermark.heardWindow()));
@@ -134,29 +135,31 @@ public final class Roster {
     }
   }
 
-  /** The function says of each source until when it is in doubt, unless it catches up before. */
-  public void doubt(ToLongFunction<String> untilMs) {
+  /**
+   * A sender is in doubt until it has caught up, or must have ended its back-off. That at most
+   * doubles its silence so far.
+   *
+   * @param failedMs when a try of each source may last have failed, or 0
+   */
+  public void doubtAfter(ToLongFunction<String> failedMs, long leastBackOffMs) {
     for (Entry entry : entries.values()) {
-      entry.doubtedUntilMs = Math.max(entry.doubtedUntilMs, untilMs.applyAsLong(entry.source));
+      long atMs = failedMs.applyAsLong(entry.source);
+      long silentMs = Math.min(CHRONIC_MS / 2, atMs - entry.coverage.heardMs);
+      entry.failedMs = Math.max(entry.failedMs, atMs);
+      entry.doubtedUntilMs =
+          Math.max(entry.doubtedUntilMs, atMs + Math.max(leastBackOffMs, silentMs));
     }
   }
 
-  /** For a sign so common that it must not mark the last window of every short job. */
-  public void doubtSteady(long untilMs) {
+  /**
+   * For a wait too short to make anyone back off.
+   *
+   * @param steadyOnly if the sign is so common that it must not mark the end of every short job
+   */
+  public void doubtUntil(long untilMs, boolean steadyOnly) {
     for (Entry entry : entries.values()) {
-      if (entry.coverage.isSteady()) {
+      if (!steadyOnly || entry.coverage.isSteady()) {
         entry.doubtedUntilMs = Math.max(entry.doubtedUntilMs, untilMs);
-      }
-    }
-  }
-
-  /** These sources last repeated a batch then. A back-off at most doubles the silence so far. */
-  public void doubtRepeating(Map<String, Long> repeatedMs) {
-    for (Entry entry : entries.values()) {
-      Long atMs = repeatedMs.get(entry.source);
-      if (atMs != null) {
-        long pauseMs = Math.min(BACK_OFF_MS, Math.max(KEPT_MS, atMs - entry.coverage.heardMs));
-        entry.doubtedUntilMs = Math.max(entry.doubtedUntilMs, atMs + pauseMs);
       }
     }
   }
@@ -209,28 +212,30 @@ public final class Roster {
   public void noteSeal(long oldestOpen, long below, long nowMs) {
     long endMs = layout.startOf(below);
     long keptFromMs = endMs - Math.max(layout.windowMs(), KEPT_MS);
-    entries
-        .values()
-        .removeIf(
-            entry ->
-                isInDoubt(entry, below - 1)
-                    ? entry.owingSeals * layout.windowMs() >= CHRONIC_MS + BACK_OFF_MS
-                    : entry.coverage.heardMs < keptFromMs);
-    entries
-        .values()
-        .removeIf(entry -> !entry.session.isEmpty() && entry.coverage.coveredMs >= endMs);
     for (Entry entry : entries.values()) {
       Coverage coverage = entry.coverage;
       boolean clear = !isInDoubt(entry, oldestOpen);
       boolean owes = !clear && coverage.owedTo(below - 1, oldestOpen, nowMs, layout) > 0;
       entry.owingSeals = owes ? entry.owingSeals + 1 : 0;
       if (entry.session.isEmpty()
-          && entry.doubtedUntilMs - BACK_OFF_MS < Math.min(endMs, coverage.coveredMs)
+          && entry.failedMs < Math.min(endMs, coverage.coveredMs)
           && coverage.hasCaughtUp(below - 1, oldestOpen, layout)) {
         entry.doubtedUntilMs = 0;
       }
       coverage.noteSeal(oldestOpen, below, clear, layout);
+      if (!isInDoubt(entry, below - 1) && coverage.heardMs < keptFromMs) {
+        coverage.rest(endMs);
+      }
     }
+    // One that seems to have ended is kept while there is room, since it may only send rarely.
+    long endedFromMs = entries.size() > capacity / 2 ? endMs : endMs - CHRONIC_MS;
+    entries
+        .values()
+        .removeIf(
+            entry ->
+                (entry.coverage.hasEnded() && entry.coverage.heardMs < endedFromMs)
+                    || entry.owingSeals * layout.windowMs() > CHRONIC_MS + BACK_OFF_MS
+                    || (!entry.session.isEmpty() && entry.coverage.coveredMs >= endMs));
   }
 
   void writeTo(Checkpoint checkpoint) {
@@ -241,6 +246,7 @@ public final class Roster {
               .text(entry.source)
               .text(entry.session)
               .unsigned(entry.doubtedUntilMs)
+              .unsigned(entry.failedMs)
               .unsigned(entry.owingSeals));
     }
   }
@@ -248,6 +254,7 @@ public final class Roster {
   void load(ByteSource in) {
     Entry entry = new Entry(in.text(), in.text());
     entry.doubtedUntilMs = in.unsigned();
+    entry.failedMs = in.unsigned();
     entry.owingSeals = in.unsigned();
     entry.coverage.load(in);
     entries.put(keyOf(entry.source, entry.session), entry);

@@ -3,6 +3,7 @@ package dev.magpie.server.pipeline.shard.session;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Layout;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -152,9 +153,9 @@ final class Session {
   }
 
   /** Null if it is done with the window, or is not live. */
-  @Nullable Laggard laggardAt(long window, String name) {
+  @Nullable Laggard laggardAt(long window, String name, Layout layout) {
     if (progress != null) {
-      return progress.isDoneWith(window) ? null : progress.asLaggard(source.name, name);
+      return progress.isDoneWith(window) ? null : progress.asLaggard(source.name, name, layout);
     }
     return untrackedWindow == LiveSessions.NOT_LIVE ? null : Laggard.untracked(source.name);
   }

@@ -461,7 +461,7 @@ public final class Sessions {
     Session session = sessions.get(new Key(id));
     Progress progress = session == null ? null : session.progress;
     Coverage.Order order =
-        session == null || progress == null
+        session == null || progress == null || id.isTimed()
             ? Coverage.Order.UNKNOWN
             : progress.orderOf(id.sequence(), session);
     roster.noteSaved(
@@ -516,7 +516,7 @@ public final class Sessions {
     List<Laggard> laggards = new ArrayList<>();
     sessions.forEach(
         (key, session) -> {
-          Laggard laggard = session.laggardAt(window, key.session);
+          Laggard laggard = session.laggardAt(window, key.session, layout);
           if (laggard != null) {
             laggards.add(laggard);
           }

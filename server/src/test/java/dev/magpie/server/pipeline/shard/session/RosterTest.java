@@ -8,11 +8,16 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
 import java.util.List;
+import java.util.Random;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each sender is like an exporter, whose batches have no numbers. It has 100 events a second. */
+/** Most senders are like exporters, whose batches have no numbers, with 100 events a second. */
 class RosterTest {
   private static final Layout LAYOUT = new Layout(10_000, 1, 1, 1);
   private static final ClusterSettings SETTINGS =
@@ -111,6 +116,127 @@ class RosterTest {
     assertThat(old.roster().isEmpty()).isTrue();
   }
 
+  @Test
+  void oneThatHasJustSurgedOwesItsNewRate() {
+    warmUp("api");
+    doubt();
+    send("api", 0, 9000);
+    saveInSession(new BatchId("api", "s", 0), eventsAt(3000, i -> 9000 + i / 6), 9500);
+    assertThat(owed()).isBetween(1500.0, 3000.0);
+  }
+
+  @Test
+  void soDoesOneWithWatermarks() {
+    for (int i = -30; i <= 9; i++) {
+      long fromMs = Math.floorMod(i, 10) * 1000L;
+      long endMs = fromMs + (i < 9 ? 1000 : 500);
+      List<Event> events =
+          i < 9 ? eventsAt(100, n -> fromMs + 10 * n) : eventsAt(3000, n -> fromMs + n / 6);
+      Batch batch = Batch.of(new BatchId("api", "s", i + 30), events);
+      saveInSession(batch.withWatermark(LAYOUT.startOf(window) + endMs), endMs);
+      if (endMs == 10_000) {
+        seal();
+      }
+    }
+    assertThat(owed()).isBetween(1500.0, 3000.0);
+  }
+
+  @Test
+  void aClientThatWasIdleForSomeWindowsOwesWhatItSentBefore() {
+    for (int i = 0; i < 4; i++) {
+      Batch batch = Batch.of(new BatchId("api", "s", i), eventsAt(i == 0 ? 1000 : 0, n -> 10 * n));
+      saveInSession(batch.withWatermark(LAYOUT.endOf(window)), 10_000);
+      seal();
+    }
+    assertThat(owed()).isBetween(500.0, 1000.0);
+  }
+
+  @Test
+  void aTimedSessionOwesABatchThatLaterOnesHaveOvertaken() {
+    for (int i = 0; i < 50; i++) {
+      long fromMs = i % 10 * 1000L;
+      BatchId id = new BatchId("api", "timed:s", LAYOUT.startOf(window) + fromMs + 1000);
+      if (i != 44) {
+        saveInSession(id, eventsAt(20, n -> fromMs + 50 * n), fromMs + 1000);
+      }
+      if (i % 10 == 9 && i < 49) {
+        seal();
+      }
+    }
+    doubt();
+    assertThat(owed()).isCloseTo(20, withinPercentage(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatSendsOnceAMinuteOwesItsBurstWhenThatIsDue(boolean watermarks) {
+    for (int i = 0; i < 16; i++) {
+      if (i % 6 == 0) {
+        Batch batch = Batch.of(new BatchId("job", "s", i / 6), eventsAt(500, n -> 2 * n));
+        saveInSession(
+            watermarks ? batch.withWatermark(LAYOUT.startOf(window) + 1000) : batch, 1000);
+      }
+      seal();
+    }
+    doubt();
+    assertThat(owed()).isZero();
+    seal();
+    seal();
+    assertThat(owed()).isGreaterThan(400);
+  }
+
+  /** The group gets half of its events, and so now and then an empty batch. */
+  @Test
+  void oneWhoseEventsComeAtRandomAndInTimeOwesNothingHoweverLongItIsInDoubt() {
+    Random random = new Random(1);
+    long sequence = 0;
+    for (int i = 0; i < 1000; i++) {
+      for (long ms = 0; ms < 10_000; ms += 250) {
+        long[] times =
+            LongStream.range(ms + 250, ms + 500).filter(t -> random.nextInt(40) == 0).toArray();
+        BatchId id = new BatchId("api", "s", sequence++);
+        saveInSession(
+            id, eventsAt(times.length, n -> times[(int) n]), ms + 500 + random.nextInt(100));
+      }
+      if (i % 10 > 2) {
+        doubt();
+      }
+      assertThat(owed()).as("window %s", i).isZero();
+      seal();
+    }
+  }
+
+  @Test
+  void oneThatWasKeptAwayForThreeMinutesMayBackOffForAsLong() {
+    warmUp("api");
+    int owing = 0;
+    for (int i = 0; i < 60; i++) {
+      if (i < 18) {
+        doubt();
+      }
+      owing += owed() > 0 ? 1 : 0;
+      seal();
+    }
+    assertThat(owing).isBetween(2 * 18, 2 * 18 + 1);
+  }
+
+  private List<Event> eventsAt(int count, LongUnaryOperator sinceStartMs) {
+    return LongStream.range(0, count)
+        .mapToObj(
+            i -> new Event(LAYOUT.startOf(window) + sinceStartMs.applyAsLong(i), "m", "eu", 1))
+        .toList();
+  }
+
+  private void saveInSession(BatchId id, List<Event> events, long atMs) {
+    saveInSession(Batch.of(id, events), atMs);
+  }
+
+  private void saveInSession(Batch batch, long atMs) {
+    OpenWindows open = new OpenWindows(window, window + 1);
+    sessions.add(batch, open);
+    sessions.noteSaved(batch, open, LAYOUT.startOf(window) + atMs);
+  }
+
   private void warmUp(String... sources) {
     for (int i = 0; i < 4; i++) {
       for (long ms = 0; ms < 10_000; ms += 1000) {
@@ -135,13 +261,13 @@ class RosterTest {
   }
 
   private void doubt() {
-    sessions.roster().doubt(source -> LAYOUT.endOf(window) + Roster.BACK_OFF_MS);
+    sessions.roster().doubtAfter(source -> LAYOUT.endOf(window), Roster.BACK_OFF_MS);
   }
 
   private double owed() {
     return sessions
         .roster()
-        .owedTo(window, List.of(), window, LAYOUT.endOf(window) + 500)
+        .owedTo(window, sessions.laggardsAt(window), window, LAYOUT.endOf(window) + 500)
         .values()
         .stream()
         .mapToDouble(events -> events)
@@ -149,7 +275,8 @@ class RosterTest {
   }
 
   private void seal() {
+    sessions.roster().enter(sessions.laggardsAt(window));
     sessions.roster().noteSeal(window, window + 1, LAYOUT.endOf(window) + 500);
-    window++;
+    sessions.age(++window);
   }
 }
