@@ -183,29 +183,11 @@ class FailoverRulesTest {
             "overdueMs < 0",
             "false"),
         new Rule(
-            "so is an owner's stall",
-            "Stutter.aLongCommonStallThatResults",
-            DETECTOR,
-            "stalls = stalls.settledBy(loop.nowMs() - agoMs);",
-            ""),
-        new Rule(
-            "and so is a hold that it reported before",
-            "FailingRecovery.afterACrashOfAll",
-            STANDBY,
-            "Math.min(overdueMs, duties.resultOverdueMs())",
-            "overdueMs"),
-        new Rule(
-            "an owner's stall is over once senders have had their time to catch up with it",
-            "Stutter.aCommonStallEarlier",
-            DETECTOR,
-            "stalls.plus(Math.max(stalledMs, lateMs),",
-            "stalls.plus(60_000,"),
-        new Rule(
             "the deadline counts from the window's end, whatever the grace",
             "Stutter.aLongerGrace",
             "failover/takeover/ResultDeadline",
-            "leavesRoom ?",
-            "false ?"),
+            "leftMs < SHORTEST_HOLD_MS",
+            "true"),
         new Rule(
             "a node that is not calm declines offers while results are late",
             "Stutter.aNodeThatRestarts",
@@ -232,7 +214,7 @@ class FailoverRulesTest {
             "false"),
         new Rule(
             "the deadline moves no log once results are far beyond it",
-            "Stutter.aPublisherThatStalls",
+            "Stutter.soDoesABusyPublisher",
             STANDBY,
             "|| isLateAnyway()",
             ""),

@@ -8,6 +8,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Readiness;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -243,13 +244,23 @@ class StutterScenariosTest {
 
   @RepeatedTest(1)
   void aPublisherThatStallsInALongBacklogKeepsItsLog() {
+    assertThePublisherKeepsItsLogInALongBacklog(host -> host.groupsHang.lastFor(1100));
+  }
+
+  @RepeatedTest(1)
+  void soDoesABusyPublisherThatLosesItsStorageForAMoment() {
+    world.hosts.forEach(host -> host.busyPerLog = 0.33);
+    assertThePublisherKeepsItsLogInALongBacklog(host -> host.noLogs.lastFor(2000));
+  }
+
+  private void assertThePublisherKeepsItsLogInALongBacklog(Consumer<Host> stall) {
     world.ownerOf(Context.RESULTS_LOG).workTakes(0, 20);
     long claims = world.metadata.claims();
     world.hosts.forEach(Host::crash);
     world.scheduler.leap(3_000_000);
     world.hosts.forEach(world::start);
     world.scheduler.runFor(16_000);
-    world.ownerOf(Context.RESULTS_LOG).groupsHang.lastFor(1100);
+    stall.accept(world.ownerOf(Context.RESULTS_LOG));
     world.scheduler.runFor(3000);
     long minuteAgo = world.plan.layout().windowOf(world.scheduler.timeOfDayMs() - 60_000);
     assertThat(world.model.latest()).as("the backlog lasts").isLessThan(minuteAgo);

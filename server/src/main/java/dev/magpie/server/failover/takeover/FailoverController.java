@@ -241,7 +241,7 @@ public final class FailoverController {
     }
     view.owners().forEach(owned::follow);
     noteCalm();
-    states = owned.states(detector.hasStalledLately());
+    states = owned.states();
   }
 
   private void noteCalm() {

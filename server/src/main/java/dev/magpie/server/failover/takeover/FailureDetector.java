@@ -90,8 +90,7 @@ final class FailureDetector {
   private long heardAnyMs;
   private long heardMostMs;
   private long unsteadyMs = Long.MIN_VALUE / 2;
-  // This node's stalls, and all trouble that it has seen and that one owner does not explain.
-  private Setback stalls = Setback.NONE;
+  // All trouble that this node has seen and that one owner does not explain.
   private Setback trouble;
   // When most owners had last been free of stalls for as long as those are remembered.
   private long calmMs;
@@ -138,7 +137,6 @@ final class FailureDetector {
     long lateMs = loop.nowMs() - tickedMs - settings.heartbeatMs();
     tickedMs = loop.nowMs();
     if (Math.max(stalledMs, lateMs) > settings.longestStepMs()) {
-      stalls = stalls.plus(Math.max(stalledMs, lateMs), tickedMs);
       trouble = trouble.plus(Math.max(stalledMs, lateMs), tickedMs);
     }
     noteStalls(stalledMs, idle, Math.max(lateMs, crowded ? settings.longestStepMs() : 0));
@@ -240,20 +238,11 @@ final class FailureDetector {
   /** No result is overdue, and the window of the last one ended this long ago. */
   void noteSettled(long agoMs) {
     trouble = trouble.settledBy(loop.nowMs() - agoMs);
-    stalls = stalls.settledBy(loop.nowMs() - agoMs);
-  }
-
-  /**
-   * Not if results have caught up since, for the nodes that stalled with it are then calm again.
-   */
-  boolean hasStalledLately() {
-    return !stalls.wasOverBy(loop.nowMs(), settings.memoryMs());
   }
 
   /**
    * Whether it has seen nothing but the fault of one other node that could still delay a result. It
-   * looks back further than {@link #hasStalledLately}, since nodes do not wake from a common pause
-   * together.
+   * allows for nodes that wake later from a common pause.
    */
   boolean isCalm() {
     return isAwake()

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param stalledMs for how long the owner's own machine has held the log up. Time spent waiting for
  *     disks or for the voters does not count, since any owner would wait as long
  * @param overdueMs for how long the log has held a window past its grace under this owner, if the
- *     owner keeps stalling or its compute threads are slow. Otherwise 0
+ *     owner is stalled or its compute threads are slow. Otherwise 0
  * @param full whether its disks have no room for new events
  * @param trouble why it is not being served well, if it is not
  * @param mark absent until the log is taken over

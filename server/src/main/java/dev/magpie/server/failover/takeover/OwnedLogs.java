@@ -132,9 +132,9 @@ final class OwnedLogs {
         .anyMatch(owned -> isSlowToAppend(owned.term) || stuckMs(owned) > settings.openingMs());
   }
 
-  List<LogState> states(boolean stalledLately) {
+  List<LogState> states() {
     long storageMs = logs.isEmpty() ? 0 : context.logs().delayMs();
-    return logs.values().stream().map(owned -> stateOf(owned, storageMs, stalledLately)).toList();
+    return logs.values().stream().map(owned -> stateOf(owned, storageMs)).toList();
   }
 
   void endAll() {
@@ -159,7 +159,7 @@ final class OwnedLogs {
     return stalls ? term.overdueMs() : 0;
   }
 
-  private LogState stateOf(Owned owned, long storageMs, boolean stalledLately) {
+  private LogState stateOf(Owned owned, long storageMs) {
     OwnerTerm term = owned.term;
     long stalledMs = Math.max(storageMs, Math.max(term.loopDelayMs(), term.hinderedMs()));
     // Only another node's try shows whether the cause is the storage, which all share.
@@ -185,13 +185,13 @@ final class OwnedLogs {
       trouble = "its entries are slow to become durable";
     }
     // An owner that runs again holds a window only as any would, and the next would wait afresh.
-    boolean stuck = stalledMs > settings.timeoutMs() / 2 || !term.isServing();
+    boolean stalls = stalledMs > settings.longestStepMs() || !term.isServing();
     return new LogState(
         term.log(),
         term.epoch(),
         term.isServing(),
         stalledMs,
-        overdueMs(term, stalledLately && stuck),
+        overdueMs(term, stalls),
         term.copies(),
         term.isServing() && !term.hasRoom(),
         trouble,

@@ -134,10 +134,6 @@ final class Standby {
    */
   private long holdLagMs() {
     long overdueMs = detector.isCalm() ? detector.overdueMs(owner, log, epoch) : 0;
-    if (overdueMs > 0) {
-      // Results may have caught up since that report, which also makes this node calm.
-      overdueMs = Math.min(overdueMs, duties.resultOverdueMs());
-    }
     // Work that is slow on every node would otherwise go round for ever.
     return overdueMs <= 0 || duties.hasComputeBeenSlow() || isLateAnyway()
         ? 0
