@@ -488,7 +488,8 @@ final class Sender implements Host.Guest, EventLoop.Client {
     }
     outbox.settle(batch, outcome);
     unsettled.remove(sequence);
-    if (batch.partOf != SentBatch.NO_PART) {
+    boolean refused = batch.size() > 0 && !(outcome instanceof Outcome.Saved);
+    if (refused || batch.partOf != SentBatch.NO_PART) {
       // The watermark counts only once a further batch has said what is settled.
       sentMarkMs = Batch.NO_WATERMARK;
     }

@@ -765,6 +765,18 @@ class SenderTest {
   }
 
   @Test
+  void aBatchThatIsRefusedForGoodIsCalledSettledAtOnce() {
+    World world = new World();
+    Refusal tooLarge = new Refusal(Refusal.TOO_LARGE, "events", "too large");
+    world.a.refuse = batch -> batch.size() > 0 ? tooLarge : null;
+
+    world.record("r");
+    world.host.run(300);
+
+    assertThat(world.host.stored.values()).anyMatch(stored -> stored.batch().settledBelow() == 1);
+  }
+
+  @Test
   void aBatchThatIsTooLargeIsHalvedEvenIfItWasFirstToldToWait() {
     World world = new World();
     Refusal tooLarge = new Refusal(Refusal.TOO_LARGE, "events", "too large");
