@@ -23,6 +23,7 @@ import dev.magpie.server.pipeline.rollup.Step;
 import dev.magpie.server.sim.Model.Published;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -124,6 +125,28 @@ class CutShortScenariosTest {
         .containsOnly(senders == 0);
     assertRangesList(results);
     assertNoneIsCutShort(2 * WINDOW_MS);
+  }
+
+  /** Its buffer has overflowed, and its watermarks pass over what it dropped. */
+  @Test
+  void theWindowsOfAnOutageAreMarkedIfASenderComesBackWithoutItsEvents() {
+    addSenders(8, true);
+    Source large = new Source(world, "large", "s", 0);
+    large.retryWithin(200);
+    large.endEachWindow();
+    AtomicBoolean drops = new AtomicBoolean();
+    world.scheduler.every(100, () -> large.send(drops.get() ? 0 : 20, 20));
+    world.scheduler.runFor(3 * WINDOW_MS);
+    runUntilWindowEnd(2000);
+    drops.set(true);
+    world.hosts.forEach(Host::crash);
+    world.scheduler.after(26_000, () -> world.hosts.forEach(world::start));
+    world.scheduler.after(26_000, () -> drops.set(false));
+
+    assertThat(results(5 * WINDOW_MS))
+        .extracting(WindowResult::cutShort)
+        .startsWith(true, true, true)
+        .endsWith(false);
   }
 
   @Test

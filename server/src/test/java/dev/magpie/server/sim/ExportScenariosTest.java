@@ -224,6 +224,38 @@ class ExportScenariosTest {
     assertThat(answered).hasSameSizeAs(exports);
   }
 
+  /** It sends in order, and catches up at three times its usual pace. */
+  @Test
+  void theBacklogOfAPunctualExporterCountsInItsOwnWindows() {
+    Seeds.silenceNodes();
+    Scheduler scheduler = new Scheduler(1, line -> {});
+    ClusterSettings settings =
+        new ClusterSettings(new Layout(2000, 1, 1, 1), "auto", "auto", 1000, 8000, 600_000);
+    Simulation world = new Simulation(scheduler, new Plan(3, 3, settings, Scenario.HOUR_MS));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    long beganMs = scheduler.timeOfDayMs();
+    scheduler.every(
+        100,
+        () -> {
+          long nextMs = beganMs + 500L * exports.size();
+          if (answered.size() == exports.size() && nextMs <= scheduler.timeOfDayMs()) {
+            Batch batch = Spans.batchOf("api", exports.size(), List.of(new Event(nextMs, "m", "eu", 1)));
+            exports.add(new Export(batch, world.model.sendSpans(batch)));
+          }
+          if (answered.size() < exports.size()) {
+            send(world, exports.size() - 1);
+          }
+        });
+    scheduler.runFor(16_000);
+    world.hosts.forEach(Host::crash);
+    scheduler.after(20_000, () -> world.hosts.forEach(world::start));
+
+    assertThat(Scenario.resultsWithin(world, 50_000))
+        .hasSizeGreaterThan(20)
+        .allMatch(one -> one.result().redatedEvents() == 0);
+  }
+
   private int newExport(Simulation world) {
     Scheduler dice = world.scheduler;
     List<Event> events =

@@ -95,6 +95,22 @@ class HeldUpSendersScenariosTest {
     assertNothingIsRedated();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A sender counts as held up only while its watermark is behind",
+      withExceptions = AssertionError.class)
+  void aWindowWaitsForABatchAtAPausedNodeThatLaterOnesHaveOvertaken() {
+    runUntilWindowEnd(-1500);
+    Host paused = world.hosts.get(2);
+    paused.paused.lastFor(6000);
+    for (Fleet.Sender sender : fleet.senders) {
+      sender.source.strandAt(paused, 0);
+      sender.source.delayNextBatch(6000);
+    }
+
+    assertNothingIsRedated();
+  }
+
   /** No log changes hands, and no group stands still. */
   @Test
   void aWindowWaitsForSendersWhoseNodeHasABadLink() {

@@ -505,6 +505,12 @@ final class GroupState {
     recorders.values().forEach(recorder -> recorder.add(columns, entry.open(), entry.limits()));
   }
 
+  /** By how many an open window's own events fall short of these, or 0 if they are not recorded. */
+  long lackOf(long window, long events) {
+    WindowRecorder recorder = recorders.get(window);
+    return window < recordedFrom ? 0 : events - (recorder == null ? 0 : recorder.ownEvents());
+  }
+
   /** The recorders of the windows in which the batch may have events. */
   List<WindowRecorder> recordersFor(Batch batch, OpenWindows open) {
     List<WindowRecorder> found = new ArrayList<>(2);

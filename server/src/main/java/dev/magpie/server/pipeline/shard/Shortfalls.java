@@ -45,6 +45,10 @@ final class Shortfalls {
   /** A sender that got no answer tries again within this time, unless it has long been trying. */
   private static final long REPEAT_MS = 10_000;
 
+  // By how much a group's count may fall from one window to the next without a cause.
+  private static final double USUAL_SWING = 0.1;
+  private static final double CHANCE_DEVIATIONS = 5;
+
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private final Context context;
@@ -244,7 +248,7 @@ final class Shortfalls {
                     known.source().overdue() ? known.source() : source,
                     Math.min(known.from(), owing.from())));
       }
-      Totals totals = Totals.owing(events);
+      Totals totals = Totals.owing(Math.max(events, droppedFrom(judged)));
       added.merge(window, totals, Totals::plus);
       if (window + 1 < end) {
         added.put(window + 1, totals.negated());
@@ -257,6 +261,13 @@ final class Shortfalls {
         added,
         List.copyOf(sources.values()),
         interruptions.withoutRoomIn(Range.closedOpen(oldestOpen, below)));
+  }
+
+  /** A sender whose buffer overflowed comes back without its events, and only the count shows it. */
+  private double droppedFrom(long window) {
+    long usual = interruptions.hadOutageIn(window) ? state.sessions().steadyEventsIn(window) : 0;
+    double lack = (double) state.lackOf(window, usual);
+    return lack > Math.max(USUAL_SWING * usual, CHANCE_DEVIATIONS * Math.sqrt((double) usual)) ? lack : 0;
   }
 
   /** Senders that began or ceased to be idle during an outage have had no chance to be heard. */

@@ -38,6 +38,7 @@ final class WindowRecorder {
   // The size of the batches that were charged for, and are not yet in an entry.
   private long coming;
   private boolean measured = true;
+  private long recorded;
   private long redated;
   private long sampled;
   private final Doubts.Recorder doubts = new Doubts.Recorder();
@@ -53,6 +54,10 @@ final class WindowRecorder {
     this.counts = new MerchantCounts(layout, firstShard, shards);
     this.charge = new WindowCharge(shards.length);
     this.sources = new SourceRoll(layout);
+  }
+
+  long ownEvents() {
+    return recorded - redated;
   }
 
   /** The latest window in which any of the batch's events counts. */
@@ -172,6 +177,7 @@ final class WindowRecorder {
     } else {
       counted = addByTime(batch, rowStart, open, tally);
     }
+    recorded += counted;
     if (counted > 0 && bad.endBatch(source, !layout.spansGroups(firstShard + rowStart), counted)) {
       sources.add(source);
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.Context;
@@ -125,7 +126,11 @@ final class WindowSealer {
   /** To be called for each batch that the log takes. */
   void noteArrival(Batch batch, OpenWindows open, long nowMs) {
     shortfalls.noteNewBatch(batch.id().source());
-    if (batch.size() > 0 && state.sessions().wasPunctual(batch.id())) {
+    boolean punctual =
+        Fingerprint.namesSpans(batch.id())
+            ? state.sessions().roster().wasPunctual(batch.id().source())
+            : state.sessions().wasPunctual(batch.id());
+    if (batch.size() > 0 && punctual) {
       long window = Math.max(open.oldest(), layout.windowOf(batch.earliestMs()));
       rule.noteArrival(window, batch.earliestMs(), nowMs);
     }

@@ -36,6 +36,8 @@ final class Coverage {
   /** Until its habits are known, a skip of so many mean gaps between events may be chance. */
   private static final double CHANCE_GAPS = 8;
 
+  private static final int FEW_EVENTS = 4;
+  private static final long AT_ONCE_MS = 500;
   private static final int MAX_HOLES = 8;
   private static final int MAX_WINDOWS = ClusterSettings.MAX_OVERDUE_WINDOWS + 2;
   private static final int UNKNOWN = -1;
@@ -46,6 +48,13 @@ final class Coverage {
   // When it was last heard, and the time of its latest event or watermark.
   long heardMs;
   long coveredMs;
+
+  // Whether it has kept up with its windows, and whether it has missed one since the last seal.
+  boolean punctual;
+  private boolean late;
+
+  // When a batch last showed that its events had waited, be it for each other or for a retry.
+  private long waitedMs;
 
   // Its usual rate: so many events in so much of their time.
   private long events;
@@ -132,6 +141,8 @@ final class Coverage {
     if (holes.asRanges().size() > MAX_HOLES) {
       holes.remove(Collections.min(holes.asRanges(), Comparator.comparing(Coverage::lengthOf)));
     }
+    late |= (fromMs + toMs) / 2 < layout.startOf(oldestOpen);
+    waitedMs = batch.size() > FEW_EVENTS || nowMs - fromMs > AT_ONCE_MS ? nowMs : waitedMs;
     events += batch.size();
     spanMs += Math.max(0, Math.min(toMs - coveredMs, toMs - fromMs + LONGEST_PAUSE_MS));
     surge = Surge.add(surge, batch, toMs - coveredMs);
@@ -203,9 +214,16 @@ final class Coverage {
 
   /** A count varies by chance, so it is judged only where times cannot show what is missing. */
   private double belowLeast(long index) {
-    long least = countBefore == 0 ? lastCount : Math.min(lastCount, countBefore);
-    double lack = least - (index < counts.length ? (double) counts[(int) index] : 0);
+    double lack = leastCount() - (index < counts.length ? (double) counts[(int) index] : 0);
     return overlapMs > heardMs - RATE_MS ? Math.max(0, lack) : 0;
+  }
+
+  long leastCount() {
+    return countBefore == 0 ? lastCount : Math.min(lastCount, countBefore);
+  }
+
+  boolean postsAtOnce() {
+    return lagMs != UNKNOWN && waitedMs < heardMs - Roster.BACK_OFF_MS;
   }
 
   /** Whether it has been sending for over a window. */
@@ -236,6 +254,8 @@ final class Coverage {
       skipMs = Math.max(Math.min(longestMs, mostMs), skipMs * 9 / 10);
     }
     closed.clear();
+    punctual = !late && (punctual || clear);
+    late = false;
     counts =
         Arrays.copyOfRange(
             counts, (int) Math.min(counts.length, below - oldestOpen), counts.length);
@@ -248,7 +268,8 @@ final class Coverage {
   void writeTo(ByteSink out) {
     out.signed(heardMs).signed(heardMs - coveredMs).unsigned(events).unsigned(spanMs);
     out.signed(lagMs).signed(skipMs).unsigned(lastCount).unsigned(countBefore).unsigned(overlapMs);
-    out.unsigned(Math.round(surge)).unsigned(pauseMs).unsigned(counts.length);
+    out.unsigned(Math.round(surge)).unsigned(pauseMs).signed(heardMs - waitedMs);
+    out.unsigned(punctual ? 1 : 0).unsigned(counts.length);
     for (float count : counts) {
       out.unsigned(Math.round(count));
     }
@@ -270,6 +291,8 @@ final class Coverage {
     overlapMs = in.unsigned();
     surge = (float) in.unsigned();
     pauseMs = in.unsigned();
+    waitedMs = heardMs - in.signed();
+    punctual = in.unsigned() != 0;
     counts = new float[in.count()];
     for (int i = 0; i < counts.length; i++) {
       counts[i] = (float) in.unsigned();

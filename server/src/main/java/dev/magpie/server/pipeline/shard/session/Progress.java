@@ -58,19 +58,20 @@ final class Progress {
     return Math.max(usualEvents(), eventsWindowBefore);
   }
 
-  Laggard asLaggard(String source, String session, Layout layout) {
+  Laggard asLaggard(Session session, String name, long window, Layout layout) {
     long usual = eventsBeforeSilence();
     // Until it has been through a whole window, its events say little about its rate.
     long unsent =
         eventsWindowBefore <= 0 ? usual : Math.min(eventsLastWindow, eventsWindowBefore) - events;
-    long gapBelow = markSequence < needed ? Long.MIN_VALUE : gapWindow + 1;
+    long lastOfWindow = hasMarked(layout.endOf(window)) ? markSequence : session.highest();
+    long gapBelow = lastOfWindow < needed ? Long.MIN_VALUE : gapWindow + 1;
     long surged = (long) (Surge.eventsPerMs(surge) * layout.windowMs());
     return new Laggard(
-        source,
+        session.source.name,
         doneBelow,
         usual,
         sendsWatermarks()
-            ? new Laggard.Watermark(session, markMs, gapBelow, unsent, surged, heardWindow)
+            ? new Laggard.Watermark(name, markMs, gapBelow, unsent, surged, heardWindow)
             : null);
   }
 
@@ -99,6 +100,12 @@ final class Progress {
   /** About how many events it sends in a window. */
   long usualEvents() {
     return Math.max(events, eventsLastWindow);
+  }
+
+  /** The fewest that it has lately sent in a window, if it was still sending in this one. */
+  long steadyEventsIn(long window) {
+    boolean steady = punctual && heardWindow >= window && markMs < Long.MAX_VALUE;
+    return steady ? Math.min(eventsLastWindow, eventsWindowBefore > 0 ? eventsWindowBefore : eventsLastWindow) : 0;
   }
 
   boolean lacksBatchOf(Session session) {

@@ -31,6 +31,9 @@ public final class Roster {
   /** An entry with a usual name and a few holes, and its part of a checkpoint. */
   private static final int BYTES_EACH = 1024;
 
+  /** Random events skip the time for so many once in 160,000. */
+  private static final double CHANCE_EVENTS = 12;
+
   private static final double SHARE_OF_BUDGET = 0.08;
 
   /** Stands for all the senders for which there is no room. */
@@ -45,6 +48,8 @@ public final class Roster {
     long doubtedUntilMs;
     // When a try of it may last have failed.
     long failedMs;
+    // The first seal of those at which it has been in doubt.
+    long doubtedSinceMs = Long.MAX_VALUE;
     // In seals, so that an outage does not use the time up.
     long owingSeals;
 
@@ -173,6 +178,19 @@ public final class Roster {
     return entry != null && entry.coverage.heardMs > sinceMs;
   }
 
+  /** Whether a source without watermarks has kept up with its windows. */
+  public boolean wasPunctual(String source) {
+    Entry entry = entries.get(source);
+    return entry != null && entry.coverage.punctual;
+  }
+
+  long steadyEventsIn(long window) {
+    return entries.values().stream()
+        .filter(entry -> entry.coverage.heardMs >= layout.startOf(window))
+        .mapToLong(entry -> entry.coverage.leastCount())
+        .sum();
+  }
+
   /** Whether further doubt would add to what this window lacks. */
   public boolean wouldOweMore(long window, long oldestOpen, long nowMs) {
     return entries.values().stream()
@@ -198,7 +216,7 @@ public final class Roster {
         (key, entry) -> {
           if (isInDoubt(entry, window)) {
             double more =
-                entry.coverage.owedTo(window, oldestOpen, nowMs, layout)
+                owedBy(entry, window, oldestOpen, nowMs)
                     - shown.getOrDefault(key, 0.0);
             if (more > 0) {
               bySource.merge(entry.source, more, Double::sum);
@@ -206,6 +224,13 @@ public final class Roster {
           }
         });
     return bySource;
+  }
+
+  /** A sparse sender that the fault has so far spared may be silent by chance. */
+  private double owedBy(Entry entry, long window, long oldestOpen, long nowMs) {
+    double owed = entry.coverage.owedTo(window, oldestOpen, nowMs, layout);
+    boolean spared = entry.coverage.heardMs > entry.doubtedSinceMs && entry.coverage.postsAtOnce();
+    return spared && owed < CHANCE_EVENTS ? 0 : owed;
   }
 
   /** The windows from {@code oldestOpen} on and below the other have closed. */
@@ -216,6 +241,7 @@ public final class Roster {
       Coverage coverage = entry.coverage;
       boolean clear = !isInDoubt(entry, oldestOpen);
       boolean owes = !clear && coverage.owedTo(below - 1, oldestOpen, nowMs, layout) > 0;
+      entry.doubtedSinceMs = clear ? Long.MAX_VALUE : Math.min(entry.doubtedSinceMs, nowMs);
       entry.owingSeals = owes ? entry.owingSeals + 1 : 0;
       if (entry.session.isEmpty()
           && entry.failedMs < Math.min(endMs, coverage.coveredMs)

@@ -155,7 +155,7 @@ final class Session {
   /** Null if it is done with the window, or is not live. */
   @Nullable Laggard laggardAt(long window, String name, Layout layout) {
     if (progress != null) {
-      return progress.isDoneWith(window) ? null : progress.asLaggard(source.name, name, layout);
+      return progress.isDoneWith(window) ? null : progress.asLaggard(this, name, window, layout);
     }
     return untrackedWindow == LiveSessions.NOT_LIVE ? null : Laggard.untracked(source.name);
   }

@@ -468,6 +468,11 @@ public final class Sessions {
         batch, progress != null && progress.sendsWatermarks(), order, open.oldest(), timeMs);
   }
 
+  /** How many events its steady senders would give an open window. */
+  public long steadyEventsIn(long window) {
+    return live.steadyEventsIn(window) + roster.steadyEventsIn(window);
+  }
+
   public boolean hasLiveSenders() {
     return !live.isEmpty();
   }

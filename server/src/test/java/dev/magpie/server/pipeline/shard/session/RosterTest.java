@@ -220,6 +220,54 @@ class RosterTest {
     assertThat(owing).isBetween(2 * 18, 2 * 18 + 1);
   }
 
+  @Test
+  void aBatchThatIsMissingCountsThoughTheWatermarkHasNotReachedTheEnd() {
+    for (int i = 0; i < 40; i++) {
+      long fromMs = i % 10 * 1000L;
+      long endMs = fromMs + (i < 39 ? 1000 : 950);
+      Batch batch = Batch.of(new BatchId("api", "s", i), eventsAt(i == 30 ? 200 : 100, n -> fromMs + 4 * n));
+      if (i != 35) {
+        saveInSession(batch.withWatermark(LAYOUT.startOf(window) + endMs), endMs);
+      }
+      if (endMs == 10_000) {
+        seal();
+      }
+    }
+    assertThat(owed()).isGreaterThanOrEqualTo(100);
+  }
+
+  @Test
+  void oneThatPostsEachEventAtOnceMayPauseByChanceUntilOneComesLate() {
+    for (int i = 0; i < 40; i++) {
+      long atMs = i % 10 * 500L;
+      saveInSession(new BatchId("api", "s", i), eventsAt(1, n -> atMs), atMs + 10);
+      if (i == 29) {
+        doubt();
+        assertThat(owed()).as("it has not been heard since the fault").isPositive();
+      }
+      if (i % 10 == 9 && i < 39) {
+        seal();
+      }
+    }
+    doubt();
+    assertThat(owed()).isZero();
+    saveInSession(new BatchId("api", "s", 40), eventsAt(1, n -> 5000), 7000);
+    assertThat(owed()).isPositive();
+  }
+
+  @Test
+  void oneIsPunctualUntilItMissesAWindowAndAgainOnlyInClearTime() {
+    warmUp("api");
+    doubt();
+    seal();
+    assertThat(sessions.roster().wasPunctual("api")).isTrue();
+    send("api", -5000, 1000);
+    seal();
+    assertThat(sessions.roster().wasPunctual("api")).isFalse();
+    warmUp("api");
+    assertThat(sessions.roster().wasPunctual("api")).isTrue();
+  }
+
   private List<Event> eventsAt(int count, LongUnaryOperator sinceStartMs) {
     return LongStream.range(0, count)
         .mapToObj(
