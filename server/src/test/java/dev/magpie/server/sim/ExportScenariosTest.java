@@ -240,7 +240,8 @@ class ExportScenariosTest {
         () -> {
           long nextMs = beganMs + 500L * exports.size();
           if (answered.size() == exports.size() && nextMs <= scheduler.timeOfDayMs()) {
-            Batch batch = Spans.batchOf("api", exports.size(), List.of(new Event(nextMs, "m", "eu", 1)));
+            Batch batch =
+                Spans.batchOf("api", exports.size(), List.of(new Event(nextMs, "m", "eu", 1)));
             exports.add(new Export(batch, world.model.sendSpans(batch)));
           }
           if (answered.size() < exports.size()) {

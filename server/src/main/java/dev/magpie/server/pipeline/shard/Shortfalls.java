@@ -263,11 +263,15 @@ final class Shortfalls {
         interruptions.withoutRoomIn(Range.closedOpen(oldestOpen, below)));
   }
 
-  /** A sender whose buffer overflowed comes back without its events, and only the count shows it. */
+  /**
+   * A sender whose buffer overflowed comes back without its events, and only the count shows it.
+   */
   private double droppedFrom(long window) {
     long usual = interruptions.hadOutageIn(window) ? state.sessions().steadyEventsIn(window) : 0;
     double lack = (double) state.lackOf(window, usual);
-    return lack > Math.max(USUAL_SWING * usual, CHANCE_DEVIATIONS * Math.sqrt((double) usual)) ? lack : 0;
+    return lack > Math.max(USUAL_SWING * usual, CHANCE_DEVIATIONS * Math.sqrt((double) usual))
+        ? lack
+        : 0;
   }
 
   /** Senders that began or ceased to be idle during an outage have had no chance to be heard. */

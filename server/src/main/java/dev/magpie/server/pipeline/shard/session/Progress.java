@@ -105,7 +105,9 @@ final class Progress {
   /** The fewest that it has lately sent in a window, if it was still sending in this one. */
   long steadyEventsIn(long window) {
     boolean steady = punctual && heardWindow >= window && markMs < Long.MAX_VALUE;
-    return steady ? Math.min(eventsLastWindow, eventsWindowBefore > 0 ? eventsWindowBefore : eventsLastWindow) : 0;
+    return steady
+        ? Math.min(eventsLastWindow, eventsWindowBefore > 0 ? eventsWindowBefore : eventsLastWindow)
+        : 0;
   }
 
   boolean lacksBatchOf(Session session) {

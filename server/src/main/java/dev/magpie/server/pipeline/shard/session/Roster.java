@@ -215,9 +215,7 @@ public final class Roster {
     entries.forEach(
         (key, entry) -> {
           if (isInDoubt(entry, window)) {
-            double more =
-                owedBy(entry, window, oldestOpen, nowMs)
-                    - shown.getOrDefault(key, 0.0);
+            double more = owedBy(entry, window, oldestOpen, nowMs) - shown.getOrDefault(key, 0.0);
             if (more > 0) {
               bySource.merge(entry.source, more, Double::sum);
             }

@@ -225,7 +225,8 @@ class RosterTest {
     for (int i = 0; i < 40; i++) {
       long fromMs = i % 10 * 1000L;
       long endMs = fromMs + (i < 39 ? 1000 : 950);
-      Batch batch = Batch.of(new BatchId("api", "s", i), eventsAt(i == 30 ? 200 : 100, n -> fromMs + 4 * n));
+      Batch batch =
+          Batch.of(new BatchId("api", "s", i), eventsAt(i == 30 ? 200 : 100, n -> fromMs + 4 * n));
       if (i != 35) {
         saveInSession(batch.withWatermark(LAYOUT.startOf(window) + endMs), endMs);
       }
