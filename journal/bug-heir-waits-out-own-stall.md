@@ -1,7 +1,6 @@
 # An heir that has just had a long stall seals after the deadline
 
-Status: open again. For a while it was called stated behaviour, and its test asserted the bug. A review of the eased checks found that no settled conflict covers it.
-The strict test is back as `StutterScenariosTest.anHeirWhoseSendersDoNotComeKeepsTheDeadline`, and is expected to fail.
+Status: fixed, as the last section tells. For a while it was called stated behaviour, and its test asserted the bug.
 
 Found by the author of the fix that left it open.
 
@@ -30,6 +29,14 @@ None.
 
 `StutterScenariosTest.soDoesOneWhoseStallEndedJustBeforeTheOwnerFailed`, which is expected to fail.
 
-## How it ended
+## When it was called stated behaviour
 
 [The closing rule](closing-rule.md) was replaced. After a late takeover the new owner still waits 4.5 s for punctual senders, so the result can take over 11 s. The test is `StutterScenariosTest.anHeirWhoseStallEndedJustBeforeTheOwnerFailedSealsInTimeToo`.
+
+## The fix
+
+A trace showed the logs moving 6.9 to 7.5 s after the window's end, and the seal 4.5 s later. Those 4.5 s allow for two tries, of which one may hang at the failed node.
+A try at a dead node ends at once. So if the roll call finds a node dead and none silent, the wait ends 10.5 s after the window's end, provided that this leaves the senders 2 s. Events that are arriving still prolong it.
+All three heirs of `StutterScenariosTest` are held to 11 s again.
+
+With a node that hangs, the whole wait stays. In `aWindowWaitsForSendersThatNeedFourSecondsAfterALateTakeover` the senders come after 10.8 s, and until then nothing tells them from senders that never come. There the events win over the time.

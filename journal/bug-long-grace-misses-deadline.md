@@ -1,7 +1,6 @@
 # With a grace of over 7 s, one node's fault makes a result late
 
-Status: open again. For a while it was called stated behaviour, and its test asserted the bug. A review of the eased checks found that no settled conflict covers it.
-The strict test is back as `StutterScenariosTest.aGraceOfFiveSecondsDoesNotPutTheDeadlineOff`, and is expected to fail.
+Status: fixed, as the last section tells. For a while it was called stated behaviour, and its test asserted the bug.
 
 Found by the author of the fix that left it open.
 
@@ -31,6 +30,14 @@ None.
 
 `StutterScenariosTest.norDoesAGraceOfOverSevenSeconds`, which is expected to fail.
 
-## How it ended
+## When it was called stated behaviour
 
 [The closing rule](closing-rule.md) was replaced. A new owner gives senders the whole `grace` again, so a long grace delays a result twice. The test is `StutterScenariosTest.withAGraceOfOverSevenSecondsTheResultComesSoonAfterTheTakeover`.
+
+## The fix
+
+With a grace of 7.5 s, the logs moved after 12.1 s and the seal came after 19.6. Now the second grace ends 10.5 s after the window's end, if that leaves senders their usual pause.
+And a standby takes the log from an owner that is stalled 9 s after that end. That no longer risks a fight, since [an owner that runs is left alone](bug-move-restarts-wait.md).
+A sender whose watermark is behind is awaited as before, so the earlier attempt's cost does not return for it. One without watermarks may get less than a second whole grace.
+
+`StutterScenariosTest` holds graces of 2, 5 and 7.5 s to 11 s. Over 8.5 s there is no room for a takeover after the grace, and no hurry is made.

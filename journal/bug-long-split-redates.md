@@ -49,3 +49,9 @@ In `HeldUpSendersScenariosTest`, `aWindowWaitsForSendersThatWaitForAGroupWithout
 
 [The closing rule](closing-rule.md) was replaced. If a group has no owner for longer than `partial_after`, the other groups of its senders close their windows too, so that the partial result can come. It is `cut_short`, and the backlog is redated. The test is `HeldUpSendersScenariosTest.aWindowThatGivesUpOnSendersBehindAGroupWithoutAnOwnerSaysSo`.
 The other half is fixed: senders without watermarks are awaited too while a group is unserved (`aWindowWaitsForASenderWithoutWatermarksThatWaitsForASlowTakeover`).
+
+## A conflict of two promises
+
+We looked again, and made no change. While a group has no owner, a sender that waits for its receipt sends nothing to the healthy groups. At `partial_after`, each of those can do three things.
+It can seal, and the backlog is redated. It can wait, and the partial result is late by up to `max_wait`. Or the result can leave it out, and then lacks a group that works, and never gets the backlog either.
+`sendersThatWaitForAGroupWhichCannotWriteDelayNoPartialResult` and the torture demand the first, and the strict test the second. Every client library stalls like that, so the second would take all meaning from `partial_after`.

@@ -1,6 +1,6 @@
 # A whole window can be marked after a fault is over
 
-Status: open, and not traced.
+Status: fixed.
 
 Found by the simulation's judge of `cut_short`, with fresh seeds.
 
@@ -11,9 +11,18 @@ All four had windows of 10 s, and senders without watermarks whose events come a
 
 ## Cause
 
-Unknown. A guess: a sender stays in doubt until it seems to have caught up, and a count that is low by chance, or a hole that was left over, both marks the window and keeps it in doubt.
-[Doubt](cut-short-by-one-rule.md) ends a minute after its cause in any case.
+The random numbers had shifted, and the four seeds passed before any fix. So we fed the roster alone with a thousand windows of such a sender. In window 129 it owed 60 events of 250, with none missing.
+In doubt, any sender's count was held against its last one or two, and three standard deviations of one count are only two of a difference. The same low count kept the sender in doubt.
+By reading, an empty batch could also overlap the next one, so that one sender passed for several, whose count has no allowance at all.
+
+## Fix
+
+A count is judged only where senders share a name, and only batches with events show that. For any other sender, times or numbers say what is missing.
+
+## Cost
+
+None known.
 
 ## Test
 
-None is marked as expected to fail, since any change of the random numbers would move the failure to other seeds. `ShortWindowScenariosTest` with `-Dseed=8000 -Dseeds=200` should show it.
+`RosterTest.oneWhoseEventsComeAtRandomAndInTimeOwesNothingHoweverLongItIsInDoubt` failed before. [The judge's fresh seeds](cut-short-by-one-rule.md#the-judge-came-first) are the other evidence.

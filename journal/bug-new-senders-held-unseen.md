@@ -53,3 +53,13 @@ One report to each group that has waiting batches: ten a second under a backlog,
 
 On full processors, a cold cluster with TLS got its very first senders 1.3 s before a window's end, and gave their first receipts 4.5 s after it. That window was empty and unmarked.
 It was not traced. The senders may have been in their handshakes, when no node has a batch yet, or a node's report may have been late.
+
+## Long back-offs
+
+Doubt used to end a minute after its cause. A back-off that doubles can pause for as long as it has already waited, so doubt now lasts that long, up to five minutes.
+`RosterTest.oneThatWasKeptAwayForThreeMinutesMayBackOffForAsLong` failed before. The cost is that a sender which really ended in a long outage marks windows for longer.
+
+## What stays open
+
+A new sender that knows only a dead node, or is still in its handshake, has told no running node of any event. Only marking every window while a node is down would cover it, and a takeover is promised to mark nothing.
+`NewSenderScenariosTest.aWindowIsMarkedForASenderThatBeginsAtADeadNode` is expected to fail.

@@ -1,6 +1,6 @@
 # A client calls a batch settled before its parts are saved
 
-Status: open for the Python and Node clients.
+Status: fixed.
 
 Found by an outside test of the clients.
 
@@ -13,13 +13,17 @@ One event in 200 named a region that the cluster refuses. With Python, 5 of 16 w
 A batch is in flight, and the next is saved with a watermark beyond the window's end. Then the first is withdrawn, and its events go again in parts, under new numbers.
 The first part already calls the withdrawn batch settled. So the watermark counts, and the window can close before the other parts come. No rule in the cluster can mend a false watermark.
 
-## What remains
+## Fix
 
-The clients now [send the good events again as one part](bug-refused-regions-starve-client.md), and the first case no longer showed, in one run of 16 windows.
-The cause is still there wherever a batch goes again in several parts, as after a 413. That was not tried on real nodes.
+The clients first learnt to [send the good events again as one part](bug-refused-regions-starve-client.md), and the first case no longer showed. The cause stayed wherever a batch goes again in several parts, as after a 413. The Java client had it too.
 
-The fix would keep "settled below" at the withdrawn batch until all its parts are answered, and then send the watermark again. It has not been tried, for lack of time.
+Each part now remembers the number of the refused batch, and "settled below" stays there until all parts are answered. Then the watermark is sent again.
+The limit on batches in flight still goes by the oldest unanswered one, or a batch with over sixteen parts could never finish.
+
+## Cost
+
+Up to one empty batch for each part.
 
 ## Test
 
-`test_it_is_not_called_settled_before_they_are_saved`, among the Python client's tests, is expected to fail.
+`test_it_is_not_called_settled_before_they_are_saved`, among the Python client's tests, failed before. Node has the same case in `sender.test.js`, and Java in `SenderTest.aBatchThatIsTooLargeIsCalledSettledOnlyAfterItsHalves`.

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender begins around a window's end, and a node holds its first batch back. */
 class NewSenderScenariosTest {
@@ -62,6 +63,22 @@ class NewSenderScenariosTest {
     assertThat(resultsIfSenderBeginsAt(5, Wait.REGIONS, 1200))
         .isNotEmpty()
         .allMatch(one -> !one.cutShort() && one.redatedEvents() == 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No running node has heard of the sender",
+      withExceptions = AssertionError.class)
+  void aWindowIsMarkedForASenderThatBeginsAtADeadNode() {
+    Host dead = world.hosts.get(2);
+    world.sources.forEach(source -> source.strandAt(dead, 0));
+    dead.crash();
+    world.scheduler.runFor(2 * WINDOW_MS);
+    Source source = new Source(world, "new", "session", 0);
+    source.knowOnly(dead);
+    source.send(Collections.nCopies(EVENTS, new Event(source.clockMs(), "m1", "eu", 1000)));
+
+    assertThat(Scenario.resultsWithin(world, 2 * WINDOW_MS)).anyMatch(one -> one.result().cutShort());
   }
 
   private List<WindowResult> resultsIfSenderBeginsAt(long afterEndMs, Wait wait, long waitMs) {
