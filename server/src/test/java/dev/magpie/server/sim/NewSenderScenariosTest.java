@@ -78,7 +78,8 @@ class NewSenderScenariosTest {
     source.knowOnly(dead);
     source.send(Collections.nCopies(EVENTS, new Event(source.clockMs(), "m1", "eu", 1000)));
 
-    assertThat(Scenario.resultsWithin(world, 2 * WINDOW_MS)).anyMatch(one -> one.result().cutShort());
+    assertThat(Scenario.resultsWithin(world, 2 * WINDOW_MS))
+        .anyMatch(one -> one.result().cutShort());
   }
 
   private List<WindowResult> resultsIfSenderBeginsAt(long afterEndMs, Wait wait, long waitMs) {
