@@ -67,6 +67,8 @@ final class Shortfalls {
   private final Map<String, Long> repeatedMs = new HashMap<>();
   // The last doubt about all sources that the roster has been told of.
   private long toldMs;
+  // The first seal after an outage changes what senders seem to send in a window.
+  private long eventsBeforeOutage;
   private long waitingSinceMs = NOT_WAITING;
 
   Shortfalls(
@@ -267,11 +269,14 @@ final class Shortfalls {
    * A sender whose buffer overflowed comes back without its events, and only the count shows it.
    */
   private double droppedFrom(long window) {
-    long usual = interruptions.hadOutageIn(window) ? state.sessions().steadyEventsIn(window) : 0;
-    double lack = (double) state.lackOf(window, usual);
-    return lack > Math.max(USUAL_SWING * usual, CHANCE_DEVIATIONS * Math.sqrt((double) usual))
-        ? lack
-        : 0;
+    if (!interruptions.hadOutageIn(window)) {
+      eventsBeforeOutage = 0;
+    } else if (eventsBeforeOutage == 0) {
+      eventsBeforeOutage = state.sessions().steadyEventsIn(window);
+    }
+    double usual = (double) eventsBeforeOutage;
+    double lack = (double) state.lackOf(window, eventsBeforeOutage);
+    return lack > Math.max(USUAL_SWING * usual, CHANCE_DEVIATIONS * Math.sqrt(usual)) ? lack : 0;
   }
 
   /** Senders that began or ceased to be idle during an outage have had no chance to be heard. */
