@@ -2,11 +2,13 @@
 
 import socket
 import tempfile
+import threading
 import unittest
 from decimal import Decimal
 from pathlib import Path
+from unittest import mock
 
-from magpie_client import Client, Stats
+from magpie_client import Client, Stats, _sender, _wire
 
 
 class ClientTest(unittest.TestCase):
@@ -32,6 +34,24 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(client.close(), Stats(invalid=17))
         self.assertEqual(len(logs.output), 1)
         self.assertIn("merchant must be a str", logs.output[0])
+
+    def test_close_in_a_signal_handler_does_not_hold_up_the_sending_thread(self):
+        def save_all(sender):
+            interrupted.wait()
+            sender.outbox.cut(0)
+            sender.outbox.number(0)
+            sender.outbox.settle(_wire.Answer(0, 200, "", "", "", [], 1, 0))
+            sender._sent_watermark_ms = _wire.LAST_WATERMARK
+            sender.outbox.closed = True
+
+        interrupted = threading.Event()
+        with mock.patch.object(_sender.Sender, "_connect", save_all):
+            client = Client("api-17", self.url)
+            client.record("acct", "eu", 1)
+            # As if the signal had come in the middle of stats().
+            with client._sender().outbox._changed:
+                interrupted.set()
+                self.assertEqual(client.close(), Stats(saved=1))
 
     def test_close_without_a_cluster_reports_what_was_never_sent(self):
         client = Client("api-17", self.url)

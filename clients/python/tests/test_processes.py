@@ -48,6 +48,11 @@ class ProcessesTest(unittest.TestCase):
     def test_a_worker_closes_a_client_that_its_module_used_at_import(self):
         self.assert_closes_once_with_all_events("used_at_import")
 
+    # journal/bug-uvicorn-stop-loses-events.md
+    @unittest.expectedFailure
+    def test_a_server_that_ends_by_its_signal_closes_the_client(self):
+        self.assertEqual(self.output_of([WORKERS], "spawn", "ends_by_signal"), ["3"])
+
     def test_an_idle_thread_pool_does_not_hang_a_worker(self):
         self.assert_closes_once_with_all_events("pool_stays_open")
 

@@ -1,6 +1,7 @@
 """Runs one case of test_processes.py. A worker prints how many events its client holds when it is closed."""
 
 import multiprocessing
+import signal
 import sys
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -35,6 +36,12 @@ def record_late(count):
 def used_at_import():
     for _ in range(3):
         record()
+
+
+def ends_by_signal():
+    used_at_import()
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.raise_signal(signal.SIGTERM)
 
 
 def thread_goes_on():

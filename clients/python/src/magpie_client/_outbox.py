@@ -62,6 +62,7 @@ class Outbox:
         self.batch_events = min(_BATCH_EVENTS, (max_pending + 1) // 2)
         self.closed = False
         self.abandoned = False
+        self._sender_ended = False
         self._max_pending = max_pending
         self._log = log
         self._cut_events = 0
@@ -120,6 +121,16 @@ class Outbox:
         with self._changed:
             end = self._cut_events + len(self.buffer)
             self._changed.wait_for(lambda: self.abandoned or self._settled_events() >= end, timeout)
+
+    def note_senders_end(self) -> None:
+        with self._changed:
+            self._sender_ended = True
+            self._changed.notify_all()
+
+    def await_senders_end(self, timeout: float | None) -> None:
+        """A signal handler may have interrupted a holder of the lock. This wait releases that hold too."""
+        with self._changed:
+            self._changed.wait_for(lambda: self.abandoned or self._sender_ended, timeout)
 
     def abandon(self) -> None:
         """Gives up on what is pending. The counts are then final, even if the sending thread is stuck."""

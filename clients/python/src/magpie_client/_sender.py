@@ -42,7 +42,6 @@ class Sender:
         self._nodes = Nodes(settings)
         self._session = b"stamped:raw:" + secrets.token_hex(8).encode()
         self._starting = threading.Lock()
-        self._stopped = threading.Event()
         self._waiter: Waiter | None = None
         self._link: Link | None = None
         self._last_clock: ClusterClock | None = None
@@ -78,8 +77,8 @@ class Sender:
         self.send_now()
 
     def finish_close(self, timeout: float | None) -> None:
-        if self._starting.locked() and not self.outbox.abandoned:
-            self._stopped.wait(timeout)
+        if self._starting.locked():
+            self.outbox.await_senders_end(timeout)
         self.outbox.abandon()
         if self._waiter:
             self._waiter.wake()
@@ -114,7 +113,7 @@ class Sender:
         finally:
             self._disconnect()
             waiter.close()
-            self._stopped.set()
+            self.outbox.note_senders_end()
 
     def _is_done(self) -> bool:
         """The last watermark is worth waiting for on a link that works, but not worth a search for one."""
