@@ -12,7 +12,7 @@ A group that forgets keeps only a bound on time. Below it, new data and a late r
 ## Options
 
 Such events could now count as [doubtful](pairing-by-proof.md), which would keep the data and the bounds. But a late retry would then raise `count` and `events`, where today it is promised to count once.
-One of the two promises must give way. That was not decided, and nothing was built.
+One of the two promises must give way. The refusal stays: no confirmed event is lost by it, the sender is told, and every count stays true. Nothing was built.
 
 ## Test
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class ClusterApi {
 
   private static final int MAX_NODES = 5;
   private static final int SILENCE_MS = 10_000;
+  private static final int HURRIED_SILENCE_MS = 1500;
   private static final int PAUSE_MS = 200;
   private static final long PATIENCE_MS = 30_000;
   // A node hears of a handover within moments, unless it is cut off from the voters.
@@ -141,6 +143,19 @@ public final class ClusterApi {
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MS));
     }
+  }
+
+  /**
+   * For a sender's request, whose events lose their window if it waits out a paused node. The first
+   * try allows little silence, and each further one twice as much, up to the usual.
+   */
+  public static <T> Read<T> hurried(Read<T> read) {
+    AtomicInteger nextMs = new AtomicInteger(HURRIED_SILENCE_MS);
+    return node -> {
+      int allowedMs = Math.min(nextMs.get(), node.silenceMs());
+      nextMs.set(2 * allowedMs);
+      return read.from(new NodeApi(node.url(), allowedMs, node.pin()));
+    };
   }
 
   synchronized List<NodeApi> inOrder() {

@@ -158,17 +158,16 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
   private byte[] post(String path, Body body, Predicate<JsonNode> fits)
       throws InterruptedException {
     byte[] json = Json.toBytes(body);
-    return untilAnswered(
-        body.source,
-        () ->
-            cluster.readOnce(
-                node -> {
-                  byte[] answer = node.send("POST", path, json);
-                  if (!fits.test(Json.MAPPER.readTree(answer).path("saved"))) {
-                    throw new IOException(node.url() + " gave an answer that is no receipt");
-                  }
-                  return answer;
-                }));
+    ClusterApi.Read<byte[]> request =
+        ClusterApi.hurried(
+            node -> {
+              byte[] answer = node.send("POST", path, json);
+              if (!fits.test(Json.MAPPER.readTree(answer).path("saved"))) {
+                throw new IOException(node.url() + " gave an answer that is no receipt");
+              }
+              return answer;
+            });
+    return untilAnswered(body.source, () -> cluster.readOnce(request));
   }
 
   private interface Question {

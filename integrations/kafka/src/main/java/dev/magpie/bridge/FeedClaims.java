@@ -56,7 +56,8 @@ final class FeedClaims {
       return;
     }
     try {
-      byte[] answer = cluster.readOnce(node -> node.send("POST", path, new byte[0]));
+      ClusterApi.Read<byte[]> claim = node -> node.send("POST", path, new byte[0]);
+      byte[] answer = cluster.readOnce(begins ? claim : ClusterApi.hurried(claim));
       if (begins && !Json.MAPPER.readTree(answer).path("first").asBoolean(true)) {
         throw new IllegalStateException(
             ("the group %s has fed %s into this cluster before, but its offset there was lost or has"

@@ -18,6 +18,7 @@ import dev.magpie.protocol.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -68,6 +70,7 @@ class DeliveryTest {
   private final Set<String> demandedGenerations = ConcurrentHashMap.newKeySet();
   private final Map<String, String> readers = new ConcurrentHashMap<>();
   private final Queue<Integer> claimStatuses = new ConcurrentLinkedQueue<>();
+  private Function<URI, ClusterApi> connector = url -> new ClusterApi(List.of(url));
   private volatile long generation;
   private volatile long clusterAheadMs;
   // Whether it cannot tell of an old batch, as a cluster cannot that has seen many sessions.
@@ -124,6 +127,17 @@ class DeliveryTest {
     Lane lane = new Lane(PARTITION, Mark.startingAt(0), InDoubt.SKIP, Map.of());
     lane.read(recordsOf(regions), new OffsetAndMetadata(regions.length));
     return requireNonNull(lane.nextCommit(0, true));
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aBatchLeavesAPausedNodeSoonerThanAReaderWould() throws Exception {
+    try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      URI first = URI.create("http://127.0.0.1:" + paused.getLocalPort());
+      connector = url -> new ClusterApi(List.of(first, url), (int) HOUR_MS, HOUR_MS);
+
+      assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
+    }
   }
 
   @Test
@@ -232,7 +246,7 @@ class DeliveryTest {
 
   private Delivery newDelivery() {
     URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-    ClusterApi cluster = new ClusterApi(List.of(url));
+    ClusterApi cluster = connector.apply(url);
     return new Delivery(
         cluster, new ClusterTime(cluster), new DeadLetters(settings), new FeedClaims(cluster, "g"));
   }
