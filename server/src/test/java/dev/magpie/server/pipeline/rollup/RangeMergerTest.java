@@ -14,16 +14,30 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class RangeMergerTest {
   private final ClusterSettings settings =
       new ClusterSettings(Layout.of(10_000, 1, 1), "auto", "auto", 0, 8000, 3_600_000);
 
+  private Context context = withHeap(2L << 30);
+
   @SuppressWarnings("NullAway")
-  private final Context context =
-      new Context(
-          "n", settings, 0, null, null, null, () -> 0, Runnable::run, new HeapShares(2L << 30));
+  private Context withHeap(long bytes) {
+    return new Context(
+        "n", settings, 0, null, null, null, () -> 0, Runnable::run, new HeapShares(bytes));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Parts are folded only once they weigh more than such a node allows",
+      withExceptions = Refusal.class)
+  void aNodeWithOnlyTheRoleApiFoldsWhatOthersDo() {
+    context = withHeap(512 << 20);
+
+    assertThat(fold(120, window -> 0).regionCount()).isEqualTo(1024);
+  }
 
   @Test
   void theSameRegionsFoldHoweverOftenTheyCome() {
