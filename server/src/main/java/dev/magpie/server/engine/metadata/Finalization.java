@@ -7,12 +7,13 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Release;
 import dev.magpie.server.contracts.cluster.Documents.Document;
+import dev.magpie.server.contracts.runtime.Futures;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Raises the cluster's format to the newest that its members know, if all are up and agree on it.
@@ -25,25 +26,50 @@ final class Finalization {
   private Finalization() {}
 
   /** Gives the format that is then in force, or fails with a {@link Refusal}. */
-  static CompletableFuture<Integer> run(Store store) {
+  static CompletableFuture<Integer> run(Store store, Presence presence) {
     return store
         .readLatest(Metadata.DEFINITION)
         .thenCompose(
             definition ->
                 store
                     .children(StoredDirectory.MEMBERS)
-                    .thenCompose(members -> raise(store, definition, members)));
+                    .thenCompose(members -> raise(store, presence, definition, members)));
   }
 
   private static CompletableFuture<Integer> raise(
-      Store store, Document definition, List<String> members) {
+      Store store, Presence presence, Document definition, List<String> members) {
     return store
         .readAll(Presence.STARTS, members)
         .thenCompose(
             starts ->
                 store
                     .readAll(StoredDirectory.PRESENT, members)
-                    .thenCompose(runs -> raise(store, definition, agreedFormat(runs), starts)));
+                    .thenCompose(runs -> releasesOf(runs, presence))
+                    .thenCompose(
+                        up -> raise(store, definition, agreedFormat(members, up), starts)));
+  }
+
+  /** By id, of the members that answer. An entry outlasts its process by some seconds. */
+  private static CompletableFuture<Map<String, Release>> releasesOf(
+      Map<String, Document> entries, Presence presence) {
+    Map<String, Release> releases = new ConcurrentHashMap<>();
+    List<CompletableFuture<?>> asked = new ArrayList<>();
+    entries.forEach(
+        (id, entry) -> {
+          if (entry.exists()) {
+            Presence.Run run = Json.read(entry.bytes(), Presence.Run.class);
+            asked.add(
+                presence
+                    .answers(run, run.peerAddress())
+                    .thenAccept(
+                        up -> {
+                          if (up) {
+                            releases.put(id, run.release());
+                          }
+                        }));
+          }
+        });
+    return Futures.all(asked).thenApply(done -> releases);
   }
 
   private static CompletableFuture<Integer> raise(
@@ -69,16 +95,9 @@ final class Finalization {
             });
   }
 
-  private static int agreedFormat(Map<String, Document> runs) {
-    SortedMap<String, Release> releases = new TreeMap<>();
-    runs.forEach(
-        (id, run) -> {
-          if (run.exists()) {
-            releases.put(id, Json.read(run.bytes(), Presence.Run.class).release());
-          }
-        });
+  private static int agreedFormat(List<String> members, Map<String, Release> releases) {
     refuseFor(
-        runs.keySet().stream().filter(id -> !releases.containsKey(id)).toList(),
+        members.stream().filter(id -> !releases.containsKey(id)).toList(),
         "these members are down, so start or remove them first");
     int newest = releases.values().stream().mapToInt(Release::newestFormat).max().orElseThrow();
     releases.values().removeIf(release -> release.knows(newest));

@@ -209,7 +209,7 @@ public final class Metadata implements AutoCloseable {
 
   /** Moves the cluster to the newest format that all members know, and gives that. */
   public CompletableFuture<Integer> finalizeUpgrade() {
-    return Finalization.run(store);
+    return Finalization.run(store, presence);
   }
 
   public long firstWindow() {

@@ -199,10 +199,14 @@ final class Presence {
   }
 
   private boolean stillRuns(Run run, String address) {
+    return answers(run, address).join();
+  }
+
+  /** Whether that very run answers there. Never fails. */
+  CompletableFuture<Boolean> answers(Run run, String address) {
     return peers
         .ask(address, new IsRunning(run.token()), ASK_MS)
         .thenApply(Running::yes)
-        .exceptionally(silent -> false)
-        .join();
+        .exceptionally(silent -> false);
   }
 }

@@ -53,6 +53,24 @@ class MetadataTest {
     rig.close();
   }
 
+  /** A bare quorum relies on that when it asks the nodes without a vote. */
+  @Test
+  void aNodeRemembersHowFarItHasSeenTheVotersCommit(@TempDir Path folder) throws Exception {
+    try (Rig single = new Rig(folder, 1)) {
+      TestNode voter = single.startVoter(0);
+      Metadata reader = single.startOther("n").join();
+      voter.join().documents().write("news", new byte[0], Documents.ABSENT).get();
+      long written = voter.join().lastSeenWrite();
+      assertThat(written).isPositive();
+
+      Rig.await("it has seen the write", () -> reader.lastSeenWrite() >= written);
+      voter.close();
+      Rig.await("it has lost the voter", () -> !reader.connected());
+
+      assertThat(reader.lastSeenWrite()).isGreaterThanOrEqualTo(written);
+    }
+  }
+
   @Test
   void laterNodesGetTheFoundersDefinitionAndAreSeen() throws Exception {
     TestNode node = rig.startOther("n");
