@@ -135,6 +135,8 @@ class DeliveryTest {
     try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       URI first = URI.create("http://127.0.0.1:" + paused.getLocalPort());
       connector = url -> new ClusterApi(List.of(first, url), (int) HOUR_MS, HOUR_MS);
+      // Both fail the claim, so the paused one is still the first for the batch.
+      claimStatuses.add(503);
 
       assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
     }
