@@ -21,6 +21,8 @@ A bridge knew its place only from its group's offsets in Kafka. If those were lo
 A partition that begins without an offset gets a random name in its mark. Before its first batch, the bridge sends that to `POST /v1/feeds`, with the group and the topic's id. The cluster keeps the first name in its metadata. A bridge with another name stops, and asks for a reset.
 An offset that an operator has set, or that 0.4.0 committed, is believed. Such a partition is noted too, so that a later loss shows.
 
+At first only partitions were noted. A check of the fix showed that those which had never had a record were then fed before the bridge stopped, and the advised reset doubled 40 of 80 records. So the topic is noted too, under the name in its first partition's mark.
+
 ## Cost
 
 A new group's first batch needs a quorum of voters. Whoever deletes a group on purpose must reset its offsets, or take another name. The metadata holds up to 32,768 notes of about 80 bytes, and the token with the most makes room.

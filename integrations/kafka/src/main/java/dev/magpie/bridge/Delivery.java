@@ -1,6 +1,7 @@
 package dev.magpie.bridge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.bridge.DeadLetters.Letter;
@@ -44,17 +45,30 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
     }
   }
 
-  /** Tries until there is an answer. */
-  PlanOutcome deliver(
-      TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
+  /**
+   * Throws if the plan is a first one, but the group has read the topic or the partition before.
+   */
+  void requireFirstReader(TopicPartition partition, Mark plan, Beginning ofGroup)
       throws InterruptedException {
     String source = sourceOf(partition);
     untilAnswered(
         source,
         () -> {
-          claims.check(partition, source, plan);
+          claims.check(
+              partition.topic(), sourceOf(new TopicPartition(partition.topic(), 0)), ofGroup, plan);
+          claims.check(
+              partition.toString(),
+              source,
+              requireNonNullElse(plan.beginning(), Beginning.UNKNOWN),
+              plan);
           return new byte[0];
         });
+  }
+
+  /** Tries until there is an answer. */
+  PlanOutcome deliver(
+      TopicPartition partition, Mark plan, List<ConsumerRecord<byte[], byte[]>> records)
+      throws InterruptedException {
     EventFormat format = new EventFormat(requireNonNull(plan.fields()));
     List<Event> events = new ArrayList<>();
     List<Long> offsets = new ArrayList<>();
@@ -76,7 +90,7 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
         bad.add(new Letter(record, refusal.detail()));
       }
     }
-    Body body = new Body(source, plan.session(), plan.sequence(), true, events);
+    Body body = new Body(sourceOf(partition), plan.session(), plan.sequence(), true, events);
     try {
       if (!events.isEmpty()) {
         post("/v1/events", body, saved -> saved.isInt() && saved.intValue() == events.size());

@@ -12,13 +12,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Tells a new group from one whose offsets are gone, which Kafka cannot. The cluster remembers
- * which beginning of each partition it saw first. Thread-safe.
+ * which beginning of each topic and partition it saw first. Thread-safe.
  */
 final class FeedClaims {
   private static final Logger LOG = LoggerFactory.getLogger(FeedClaims.class);
@@ -36,14 +35,15 @@ final class FeedClaims {
   }
 
   /**
-   * Stops the bridge if the plan is the first of a partition that the group has read before.
+   * Stops the bridge if the plan is a first one, but the group has begun this topic or partition
+   * before.
    *
    * @throws IOException if it is such a first plan, and the cluster cannot tell now
    */
-  void check(TopicPartition partition, String source, Mark plan) throws IOException {
-    String reader = requireNonNullElse(plan.beginning(), Beginning.UNKNOWN).reader();
+  void check(String log, String source, Beginning beginning, Mark plan) throws IOException {
+    String reader = beginning.reader();
     boolean begins = reader != null && plan.counts().equals(Counts.NONE);
-    String feed = String.join("\n", group, plan.topicId(), partition.toString());
+    String feed = String.join("\n", group, plan.topicId(), log);
     // Kafka's names have no character that a URL must escape.
     String path =
         "/v1/feeds?source=%s&feed=%s&reader=%s"
@@ -63,7 +63,7 @@ final class FeedClaims {
             ("the group %s has fed %s into this cluster before, but its offset there was lost or has"
                     + " expired. Stop all bridges, and reset the group's offsets to where they"
                     + " should go on. To begin anew on purpose, give another --group")
-                .formatted(group, partition));
+                .formatted(group, log));
       }
       answered.add(path);
     } catch (IOException | Refusal e) {
@@ -72,7 +72,7 @@ final class FeedClaims {
       }
       LOG.warn(
           "The cluster has not noted {}, so a loss of its offset could go unseen: {}",
-          partition,
+          log,
           e.getMessage());
       failedNanos.put(path, System.nanoTime());
     }

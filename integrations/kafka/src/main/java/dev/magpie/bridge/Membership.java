@@ -77,6 +77,9 @@ final class Membership implements AutoCloseable {
   private final Map<Lane, Future<PlanOutcome>> sending = new HashMap<>();
   private final Queue<Commit> answeredCommits = new ArrayDeque<>();
   private final Set<TopicPartition> unopened = new HashSet<>();
+  // Their marks are committed.
+  private final List<Lane> unsent = new ArrayList<>();
+  private @Nullable Beginning ofGroup;
 
   Membership(
       Consumer<byte[], byte[]> consumer,
@@ -352,7 +355,7 @@ final class Membership implements AutoCloseable {
       List<Lane> current = commit.lanes.stream().filter(this::isCurrent).toList();
       if (failure == null) {
         commit.lanes.forEach(lane -> memory.noteCommitted(lane.partition(), lane.mark().topicId()));
-        current.forEach(this::send);
+        unsent.addAll(current);
       } else if (!(failure instanceof CommitFailedException
           || failure instanceof RebalanceInProgressException)) {
         throw failure instanceof KafkaException known ? known : new KafkaException(failure);
@@ -361,18 +364,40 @@ final class Membership implements AutoCloseable {
         consumer.enforceRebalance();
       }
     }
+    unsent.removeIf(this::trySend);
+  }
+
+  /** That of the first partition stands for the group's. Its bridge commits it at once. */
+  private @Nullable Beginning beginningOfGroup() {
+    if (ofGroup == null) {
+      TopicPartition first = new TopicPartition(settings.topic(), 0);
+      OffsetAndMetadata stored = consumer.committed(Set.of(first), PATIENCE).get(first);
+      ofGroup = stored == null ? null : Mark.beginningIn(stored).orElse(Beginning.UNKNOWN);
+    }
+    return ofGroup;
   }
 
   private boolean isCurrent(Lane lane) {
     return lane.equals(lanes.get(lane.partition()));
   }
 
-  private void send(Lane lane) {
-    List<ConsumerRecord<byte[], byte[]>> batch = lane.committed();
+  private boolean trySend(Lane lane) {
     Mark plan = lane.mark();
-    if (batch != null) {
-      sending.put(lane, senders.submit(() -> delivery.deliver(lane.partition(), plan, batch)));
+    Beginning group = plan.hasPlan() ? beginningOfGroup() : Beginning.UNKNOWN;
+    if (group == null) {
+      return false;
     }
+    List<ConsumerRecord<byte[], byte[]>> batch = lane.committed();
+    if (batch != null) {
+      sending.put(
+          lane,
+          senders.submit(
+              () -> {
+                delivery.requireFirstReader(lane.partition(), plan, group);
+                return delivery.deliver(lane.partition(), plan, batch);
+              }));
+    }
+    return true;
   }
 
   private void collectOutcomes() throws InterruptedException {
@@ -412,6 +437,8 @@ final class Membership implements AutoCloseable {
     sending.values().forEach(outcome -> outcome.cancel(true));
     sending.clear();
     lanes.clear();
+    unsent.clear();
+    ofGroup = null;
     unopened.clear();
   }
 

@@ -135,8 +135,6 @@ class DeliveryTest {
     try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       URI first = URI.create("http://127.0.0.1:" + paused.getLocalPort());
       connector = url -> new ClusterApi(List.of(first, url), (int) HOUR_MS, HOUR_MS);
-      // Both fail the claim, so the paused one is still the first for the batch.
-      claimStatuses.add(503);
 
       assertThat(deliver("eu", "us")).isEqualTo(new Counts(2, 0, 0));
     }
@@ -209,6 +207,17 @@ class DeliveryTest {
 
     runBridge(Map.of(PARTITION, new OffsetAndMetadata(1)), hasReadAll);
     assertThat(savedRegions).containsExactly("eu", "us", "us");
+  }
+
+  @Test
+  void afterALossNotEvenAPartitionThatWasNeverFedIsRead() throws Exception {
+    runBridge(Map.of(), mark -> mark.offset() == 2);
+    Beginning anew = Beginning.UNKNOWN.withReader("second");
+    Mark plan = Mark.startingAt(0).withTopicId("id").withBeginning(anew).planning(1, 0);
+
+    assertThatThrownBy(
+            () -> newDelivery().requireFirstReader(new TopicPartition("t", 1), plan, anew))
+        .hasMessageContaining("has fed t into this cluster before");
   }
 
   @Test
