@@ -48,7 +48,14 @@ The inner span still stands in these cases:
 - The group has no room to hold it.
 - The source's shards lie in several groups. Its arbiter cannot write to the group that would count it.
 
-If disk or memory is full at the seal, held spans stay held, and count in a later window.
+If memory is full at the seal, or the disks' reserve is nearly spent, held spans count in a later window. Their own is then said to lack them. No test covers that.
+
+## What a check of the fix found
+
+- At first the spans stayed held whenever the disks took no events. A disk that was full for 2.6 s so emptied a window, once without a mark. They now use the reserve, like the seal.
+- The batch that counts held spans passed for a sign of life of their source. So one held span took `cut_short` off a window with 225 of 1,000 requests. A source is now heard when its span is held, and not later.
+
+`heldSpansKeepTheirWindowThoughTheDisksAreFullAtItsEnd` and `aSourceIsHeardWhenItsSpanIsHeldAndNotWhenThatCounts` show these two.
 
 ## Test
 

@@ -162,7 +162,7 @@ public final class SpanIds {
     int from = (records + 1) * BYTES_EACH;
     return from <= bytes.length && headOf(records) == head
         ? Arrays.copyOfRange(bytes, from, bytes.length)
-        : new byte[0];
+        : NONE.bytes;
   }
 
   /**

@@ -171,6 +171,22 @@ class NestedSpanScenariosTest {
     }
   }
 
+  @Test
+  void heldSpansKeepTheirWindowThoughTheDisksAreFullAtItsEnd() {
+    Simulation world = started(1, Layout.of(10_000, 4, 4), 2L << 30);
+    world.scheduler.runFor(11_000 - world.scheduler.timeOfDayMs() % 10_000);
+    long window = world.scheduler.timeOfDayMs() / 10_000;
+    for (int i = 0; i < 8; i++) {
+      send(world, newRequest(world), INNER);
+    }
+    world.scheduler.runFor(6000);
+
+    world.logs.machines.forEach(machine -> machine.disk.noRoom.lastFor(30_000));
+    world.scheduler.runFor(60_000);
+
+    assertThat(world.model.savedIn(window)).hasSize(requests.size());
+  }
+
   /** As a node does that then dies. */
   private static void onlyArbitrate(Simulation world, Request request, int span) {
     Arbitrate question = Arbitrate.of(request.exports.get(span), world.plan.layout());

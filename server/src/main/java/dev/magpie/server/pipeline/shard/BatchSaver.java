@@ -278,18 +278,23 @@ final class BatchSaver {
     return batch;
   }
 
-  /** Those for which disk or memory has no room stay held, and are redated like refused ones. */
+  /**
+   * They may use the disks' reserve, since no further spans are held meanwhile. Those that do not
+   * fit stay held, and their window is said to lack them.
+   */
   void countHeldSpansBelow(long window) {
-    if (!sealer.hasRoomForEvents() || state.lostBelow() > state.oldestOpen()) {
+    OpenWindows open = state.openWindows();
+    List<Batch> due = state.sessions().heldSpansBelow(window, open);
+    boolean fit =
+        term.hasRoom() || due.stream().mapToLong(Columns::bytesOf).sum() <= term.fittingBytes();
+    if (!fit || state.lostBelow() > state.oldestOpen()) {
       return;
     }
-    OpenWindows open = state.openWindows();
     NextEntry entry = new NextEntry(open);
-    for (Batch batch : state.sessions().heldSpansBelow(window, open)) {
+    for (Batch batch : due) {
       try {
         admission.admit(batch, open);
       } catch (Refusal lacksMemory) {
-        sealer.noteRepeat(batch);
         continue;
       }
       state.sessions().add(batch, open, term.nextIndex());

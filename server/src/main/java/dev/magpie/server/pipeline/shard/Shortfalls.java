@@ -1,6 +1,7 @@
 package dev.magpie.server.pipeline.shard;
 
 import com.google.common.collect.Range;
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
@@ -297,6 +298,9 @@ final class Shortfalls {
       seen.merge(batch.source(), (double) batch.events() / groupsOf(batch.source()), Double::sum);
     }
     seen.forEach((source, events) -> owed.merge(source, events, Math::max));
+    for (Batch held : state.sessions().heldSpansBelow(window + 1, state.openWindows())) {
+      owed.merge(held.id().source(), (double) held.size(), Double::sum);
+    }
     owed.values().removeIf(events -> events == 0);
     return owed;
   }

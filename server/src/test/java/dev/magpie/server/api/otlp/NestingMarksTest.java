@@ -387,6 +387,18 @@ class NestingMarksTest {
   }
 
   @Test
+  void aSourceIsHeardWhenItsSpanIsHeldAndNotWhenThatCounts() {
+    groups.keepsHolding = true;
+    send(server(2, 1, 1, 8));
+    assertThat(groups.hasHeard(source, NOW_MS - 1)).isTrue();
+
+    groups.timeMs += 9000;
+    assertThat(groups.countHeld()).hasSize(1);
+
+    assertThat(groups.hasHeard(source, NOW_MS)).isFalse();
+  }
+
+  @Test
   void aHostThatIsAheadPutsNoOtherHostsRequestsInDoubt() {
     source = "";
     statesFlags = false;

@@ -40,6 +40,7 @@ public final class SpanGroups {
   private final SpanLog log;
   private final long budgetBytes;
   private long window;
+  long timeMs;
   boolean logsDetails = true;
   boolean readsDetails = true;
 
@@ -53,6 +54,7 @@ public final class SpanGroups {
   /** Each batch lies so many entries after the last. */
   SpanGroups(long nowMs, long budgetBytes, int stride) {
     this.log = new SpanLog(stride);
+    this.timeMs = nowMs;
     this.window = LAYOUT.windowOf(nowMs);
     this.budgetBytes = budgetBytes;
     Arrays.setAll(groups, group -> new Sessions(SETTINGS, budgetBytes));
@@ -93,6 +95,10 @@ public final class SpanGroups {
         .toList();
   }
 
+  boolean hasHeard(String source, long sinceMs) {
+    return Arrays.stream(groups).anyMatch(group -> group.roster().hasHeard(source, sinceMs));
+  }
+
   int held() {
     return Arrays.stream(groups)
         .flatMap(
@@ -115,6 +121,7 @@ public final class SpanGroups {
 
   private List<String> append(Sessions group, Batch added, OpenWindows open) {
     log.add(group, logsDetails ? added : withoutDetails(added), open);
+    group.noteSaved(added, open, timeMs);
     List<Event> events = added.events();
     for (int i = 0; i < events.size(); i++) {
       saved.add(new Saved(events.get(i), added.flagsOf(i)));

@@ -22,8 +22,8 @@ import java.util.List;
  * spanIds = length byte*                 only for a batch of an OpenTelemetry export
  * </pre>
  */
-final class Heads {
-  record Head(
+public final class Heads {
+  public record Head(
       BatchId id,
       long settledBelow,
       BatchLabel label,

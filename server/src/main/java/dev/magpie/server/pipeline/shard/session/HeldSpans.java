@@ -3,11 +3,13 @@ package dev.magpie.server.pipeline.shard.session;
 import com.google.common.collect.Iterables;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.pipeline.shard.entry.Heads;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -93,6 +95,33 @@ public final class HeldSpans {
     for (ByteSource in = new ByteSource(logged.holds()); in.hasMore(); ) {
       set(in.sized(), new Held(sender, in.sized()));
     }
+  }
+
+  /** Whether the group itself has made this batch, from held spans. Those have no marks. */
+  static boolean isRelease(SpanIds logged) {
+    return logged.records() == logged.size() && logged.holds().length > 0;
+  }
+
+  /** A sender's batch as if its spans had counted at once. */
+  static BatchHead asSent(BatchHead logged) {
+    byte[] changes = logged.spans().holds();
+    if (changes.length == 0) {
+      return logged;
+    }
+    int size = logged.size();
+    for (ByteSource in = new ByteSource(changes); in.hasMore(); ) {
+      in.sized();
+      size += in.sized().length > 0 ? 1 : -1;
+    }
+    SpanIds spans = logged.spans();
+    return new Heads.Head(
+        logged.id(),
+        logged.settledBelow(),
+        logged.label(),
+        spans,
+        size,
+        spans.earliestMs(),
+        spans.latestMs());
   }
 
   private void set(byte[] fingerprint, Held held) {

@@ -376,7 +376,7 @@ public final class Sessions {
     Account account = accounts.accountOf(batch.label().token());
     spanMemory.add(batch.id(), batch.spans(), entry, account, layout.endOf(open.newest()));
     // A process that serves no requests may export links too.
-    if (!batch.spans().beginsWith(SpanIds.Use.DETAIL)) {
+    if (!batch.spans().beginsWith(SpanIds.Use.DETAIL) && !HeldSpans.isRelease(batch.spans())) {
       live.noteUntracked(open.newest() - 1);
       spanMemory.noteLive(batch.id().source(), open.newest() - 1, account);
     }
@@ -453,7 +453,11 @@ public final class Sessions {
   }
 
   /** Tells the roster of a batch that was added, in an entry of this time. */
-  public void noteSaved(BatchHead batch, OpenWindows open, long timeMs) {
+  public void noteSaved(BatchHead logged, OpenWindows open, long timeMs) {
+    if (HeldSpans.isRelease(logged.spans())) {
+      return;
+    }
+    BatchHead batch = HeldSpans.asSent(logged);
     if (batch.label().leavesNumber()) {
       return;
     }
