@@ -46,7 +46,7 @@ class HistoryIT {
       assertThat(csv)
           .hasLineCount(3)
           .startsWith("start,end,merchant,lower,upper,status\n2026-12-01T00:00:00Z,")
-          .endsWith(",2027-01-01T00:00:00Z,\"=a,b\",3,3,partial\n");
+          .endsWith(",2027-01-01T00:00:00Z,\"'=a,b\",3,3,partial\n");
 
       rig.cluster.kill();
       rig.cluster.start();
