@@ -4,8 +4,10 @@ import static dev.magpie.server.sim.Scenario.resultsWithin;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Reason;
@@ -14,6 +16,7 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
+import dev.magpie.server.Spans;
 import dev.magpie.server.pipeline.credit.Claim;
 import dev.magpie.server.pipeline.credit.Credit;
 import dev.magpie.server.pipeline.credit.Credits;
@@ -21,6 +24,7 @@ import dev.magpie.server.pipeline.rollup.LatencyQuestion;
 import dev.magpie.server.pipeline.rollup.Rollups;
 import dev.magpie.server.pipeline.rollup.Step;
 import dev.magpie.server.sim.Model.Published;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -325,6 +329,46 @@ class CutShortScenariosTest {
     world.scheduler.every(200, () -> refuse("small", 0, 2));
 
     assertNoneIsCutShort(3 * WINDOW_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRefusedExportMarksItsWindowUnlessItIsRetriedInTime(boolean retried) {
+    for (int i = 0; i < 140; i++) {
+      boolean refused = i == 110;
+      long first = 10L * i;
+      long fromMs = world.scheduler.timeOfDayMs();
+      world.scheduler.runFor(400);
+      if (refused) {
+        Credit credit = credits().ask(new Claim("", "api", null, 1, Claim.UNKNOWN_TIME), 0, 1000);
+        credit.cover(1, 10);
+        credit.answered(Refusal.overloaded("no memory").because(Reason.MEMORY_FULL));
+      }
+      List<Event> spans =
+          IntStream.range(0, 10)
+              .mapToObj(n -> new Event(fromMs + 40L * n, "m" + n, "eu", 1))
+              .toList();
+      if (retried || !refused) {
+        Batch batch = Spans.batchOf("api", first, spans);
+        world.model.sendSpans(batch);
+        world.calls.askAny(core -> core.ingest().save(batch), receipt -> {}, refusal -> {});
+      }
+    }
+
+    assertThat(world.model.published().stream().anyMatch(one -> one.result().cutShort()))
+        .isEqualTo(!retried);
+  }
+
+  @Test
+  void eventsThatWereRedatedIntoAWindowDoNotHideWhatItLacks() {
+    addSenders(4, true);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(7000);
+    fleet.senders.get(0).dead = true;
+    Source backlog = new Source(world, "backlog", "s", 0);
+    backlog.send(Collections.nCopies(8000, new Event(backlog.clockMs() - 60_000, "m", "eu", 1)));
+
+    assertThat(results(WINDOW_MS)).singleElement().matches(WindowResult::cutShort);
   }
 
   @Test

@@ -70,8 +70,8 @@ class ShortWindowScenariosTest {
 
   static LongStream seeds() {
     long first = Long.getLong("seed", 0);
-    // Each of these once showed a short window that was not marked.
-    LongStream finds = LongStream.of(7085, 7163);
+    // Each of these once showed a wrong mark, or a missing one.
+    LongStream finds = LongStream.of(7085, 7163, 9088);
     return LongStream.concat(LongStream.range(first, first + Long.getLong("seeds", 40)), finds);
   }
 

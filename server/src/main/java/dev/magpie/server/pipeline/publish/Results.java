@@ -103,7 +103,7 @@ public final class Results {
         layout.endOf(window),
         missing.isEmpty() ? WindowResult.COMPLETE : WindowResult.PARTIAL,
         missing,
-        counts.behind().cutsShort(answer.events()),
+        counts.behind().cutsShort(answer.events() - counts.redated()),
         answer.events(),
         counts.redated(),
         counts.sampled(),

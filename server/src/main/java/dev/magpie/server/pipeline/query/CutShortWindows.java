@@ -90,8 +90,12 @@ final class CutShortWindows {
   private static Verdict verdictOf(byte[] result) {
     Lacks lacks = WindowResult.lacksIn(result);
     boolean partial = !lacks.missing().isEmpty();
-    long events = partial ? Json.read(result, WindowResult.class).events() : 0;
+    long events = partial ? ownEventsOf(Json.read(result, WindowResult.class)) : 0;
     return new Verdict(!lacks.cutShort().isEmpty(), partial, events);
+  }
+
+  private static long ownEventsOf(WindowResult result) {
+    return result.events() - result.redatedEvents();
   }
 
   private void failed(Throwable failure) {

@@ -40,8 +40,8 @@ final class RefusedEvents {
   /**
    * About how many refused events the window that begins then may lack, by source.
    *
-   * @param behind the sources that owe it something. Any other's watermarks or numbers can show
-   *     that its refused batches have come
+   * @param behind the sources that owe it something. Any other's watermarks, numbers or times can
+   *     show that its refused batches have come
    */
   Map<String, Double> lackedFrom(long startMs, Sessions sessions, Set<String> behind) {
     boolean manyChronic =
@@ -53,11 +53,13 @@ final class RefusedEvents {
             BatchId id = told.id();
             boolean marked = id != null && sessions.sendsWatermarks(id);
             boolean heard = sessions.roster().hasHeard(sender.source(), told.lastMs());
+            boolean traced =
+                id == null
+                    ? sessions.roster().showsHoles(sender.source())
+                    : sessions.lacksNoBatch(id);
             boolean settled =
-                id != null
-                    && ((told.onlyThatBatch() && sessions.hasTaken(id))
-                        || (!behind.contains(sender.source())
-                            && (marked || (heard && sessions.lacksNoBatch(id)))));
+                (id != null && told.onlyThatBatch() && sessions.hasTaken(id))
+                    || (!behind.contains(sender.source()) && (marked || (heard && traced)));
             boolean back = marked || heard || sender.isUnknown();
             if (!settled
                 && (manyChronic || !refused.isChronic())

@@ -84,7 +84,7 @@ public record Shortfall(Totals totals, List<Source> largest, boolean interrupted
     return !interrupted && totals.owedEvents == 0;
   }
 
-  /** The share is that of the whole window, which has these events, and not of any one group. */
+  /** The share is that of the whole window, which has these events of its own time. */
   public boolean cutsShort(long events) {
     return interrupted || 100 * totals.owedEvents > events + totals.offset;
   }

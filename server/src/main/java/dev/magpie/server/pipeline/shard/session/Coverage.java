@@ -61,7 +61,8 @@ final class Coverage {
   private long spanMs;
   private float surge;
 
-  // Its longest recent silence. It is forgotten once the sender has been heard for as long.
+  // Its longest recent silence. It is forgotten once the sender has been heard for eight times as
+  // long.
   private long pauseMs;
 
   // How old its latest event usually gets before the next batch comes. It follows the low values.
@@ -100,7 +101,7 @@ final class Coverage {
 
   private void hear(long nowMs) {
     long silentMs = heardMs == 0 ? 0 : Math.max(0, nowMs - heardMs);
-    pauseMs = Math.max(silentMs, pauseMs - silentMs);
+    pauseMs = Math.max(silentMs, pauseMs - silentMs / 8);
     heardMs = nowMs;
   }
 
@@ -215,7 +216,11 @@ final class Coverage {
   /** A count varies by chance, so it is judged only where times cannot show what is missing. */
   private double belowLeast(long index) {
     double lack = leastCount() - (index < counts.length ? (double) counts[(int) index] : 0);
-    return overlapMs > heardMs - RATE_MS ? Math.max(0, lack) : 0;
+    return isShared() ? Math.max(0, lack) : 0;
+  }
+
+  boolean isShared() {
+    return overlapMs > heardMs - RATE_MS;
   }
 
   long leastCount() {

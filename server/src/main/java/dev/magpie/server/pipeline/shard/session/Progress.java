@@ -21,6 +21,9 @@ final class Progress {
   /** Up to one event in so many may be a straggler, such as a long request dated by its start. */
   private static final int STRAGGLERS_ONE_IN = 10;
 
+  /** An event that is older than its batch's last by more than this may be a straggler. */
+  private static final long BATCH_MS = 500;
+
   // The cluster's window when the last batch came.
   private long heardWindow;
   // The latest watermark, and the first batch that had one in the same window.
@@ -30,7 +33,7 @@ final class Progress {
   private long doneBelow;
   // The first batch that is still expected.
   private long expected;
-  // The last window that a missing batch can have events of: that in which a later one came.
+  // The last window that a missing batch can have events of: that in which the next one began.
   private long gapWindow;
   // The first batch that is still expected, and can have events of an open window.
   private long needed;
@@ -138,8 +141,11 @@ final class Progress {
         sequence == session.highest()
             && sequence > needed
             && session.find(sequence - 1) == Session.ABSENT;
-    if (opensGap || batch.label().withdrawal()) {
+    if (batch.label().withdrawal() || (opensGap && batch.size() == 0)) {
       gapWindow = window;
+    } else if (opensGap) {
+      long beganMs = Math.max(batch.earliestMs(), batch.latestMs() - BATCH_MS);
+      gapWindow = Math.max(gapWindow, Math.min(window, layout.windowOf(beganMs)));
     }
     long markBeforeMs = markMs;
     if (batch.label().hasWatermark()) {

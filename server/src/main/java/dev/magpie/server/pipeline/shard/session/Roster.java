@@ -178,6 +178,12 @@ public final class Roster {
     return entry != null && entry.coverage.heardMs > sinceMs;
   }
 
+  /** Whether a batch of it that is missing would leave a hole in its times. */
+  public boolean showsHoles(String source) {
+    Entry entry = entries.get(source);
+    return entry != null && entry.coverage.isSteady() && !entry.coverage.isShared();
+  }
+
   /** Whether a source without watermarks has kept up with its windows. */
   public boolean wasPunctual(String source) {
     Entry entry = entries.get(source);
