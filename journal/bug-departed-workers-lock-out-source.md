@@ -16,14 +16,21 @@ Each process is a session. A group keeps it for 15 minutes plus the retention, e
 ## Fix
 
 `Departed` lists the stamped sessions that have left with no batch missing, and those that have been silent for 15 minutes, as after a kill. The source gives up its oldest, or the token does if it is the one at its limit.
-What they leave is one session without a name, which has the stamp of their newest batch. A stamped batch of that source from no later than that gets 409, unless its session is known. So no retry counts twice, and known sessions, other sources and other kinds of session are not touched.
-Only stamps from before the oldest open window are forgotten. A replay retires nothing, which is safe since it then knows more. It needs format 10, because 0.4 would not heed the bound.
+Each leaves 32 bits of its name's hash in `RetiredNames`, and a batch under such a name that is no newer gets 409. After 15 minutes the names give way to the source's usual bound on times.
+A replay retires nothing, which is safe since it then knows more. It needs format 10, because 0.4 would not know the names.
+
+## The first fix lost events
+
+It kept no names, but raised one recent time for all stamped sessions of the source. That seemed to hit only a worker whose first batch takes minutes. A tester of the fix ran 30 jobs at once under a limit of ten sessions, and 110 and 150 of their 300 events counted.
+A batch that waits for room keeps its stamp, so the very retirement that made room made it too old. No bound on times is recent now.
 
 ## Cost
 
-A retired session's retry gets 409 in place of its receipt. So does a new worker whose first batch is older than all that its source still remembers. By arithmetic, that is 73 minutes at 2.2 workers a second, and 97 s at 100.
-A source is still refused if it begins about 9,000 sessions within two windows, or has over 10 workers a second killed. `MagpieSessionsFilling` still counts departed sessions. Listing them sorts a group's sessions once in a window, while room is short.
+A retired session's retry gets 409 in place of its receipt. A name takes 8 bytes for up to 20 minutes, and all take an eighth of the sessions' budget at most. By arithmetic, a source on a 2 GB heap is now refused at about 200 workers a second, or at 10 if they are killed.
+A new session passes for a retired one once in 17,000 at that rate, and then loses only batches that were made before the last retirement.
+`MagpieSessionsFilling` still counts departed sessions. Listing them sorts a group's sessions once in a window, while room is short.
 
 ## Test
 
 `SessionsTest.workersThatHaveLeftDoNotLockOutTheirSource` was expected to fail, and passes. `aRetiredSessionsBatchIsNeverTakenAgainAndNoOtherSenderPaysForIt` and `workersThatWereKilledMakeRoomAfterFifteenMinutesButNotBesideTheLastRelease` are new.
+`workersThatWaitForRoomGetItOnceOthersHaveLeft` has the second find. On a real node, all of the first finder's 15,000 workers now save their events, and so do the second's 30.

@@ -18,3 +18,4 @@ None: nobody could have read the answers to that input.
 ## Test
 
 `HeldBytesTest.theInputOfAHeldCallerThatHasHungUpIsFreedAtOnceAndCostsNoOtherItsPlace`.
+The finder's run ended the node just before the fix, and does not after it.

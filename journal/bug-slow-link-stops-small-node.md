@@ -23,3 +23,4 @@ Under pressure, requests between nodes fail and are sent again where they used t
 ## Test
 
 `NettyPeersTest.allSlowLinksTogetherStayWithinOneBudgetAndHoldUpNoPing`, `aRequestThatEndsWhileItWaitsIsNeverSent` and `aStalledFrameKeepsItsRoomOnlyUntilAnotherNeedsIt`.
+In the finder's run the node now lives through the 120 s, with at most 17 MB of direct memory. The run among 1,000 nodes was not repeated.

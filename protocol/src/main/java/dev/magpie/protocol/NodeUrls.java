@@ -17,7 +17,10 @@ public final class NodeUrls {
     }
     if (url.getHost() == null
         || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
-      throw new IllegalArgumentException("'" + url + "' is not a URL like http://127.0.0.1:7401");
+      throw new IllegalArgumentException(
+          "'"
+              + Credentials.withoutTokens(url.toString())
+              + "' is not a URL like http://127.0.0.1:7401");
     }
     if (url.getRawUserInfo() != null) {
       throw new IllegalArgumentException(

@@ -43,7 +43,8 @@ final class Checkpoint {
     KEY_PAGE,
     KEY_BUFFER,
     ROSTER,
-    HELD_SPAN
+    HELD_SPAN,
+    RETIRED_NAMES
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

@@ -61,12 +61,10 @@ final class Departed {
     return listed;
   }
 
-  /** What a source's only session would leave behind takes as much room as it does. */
   private boolean mayGo(Sessions.Key key, long beforeMs) {
     Session session = sessions.get(key);
     return session != null
         && key.session().startsWith(BatchId.STAMPED)
-        && session.source.sessions > 1
         && session.newestMs() < beforeMs
         && session.idleSeals() >= (session.hasLeft() ? 1 : silentSeals);
   }

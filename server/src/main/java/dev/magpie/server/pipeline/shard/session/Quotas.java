@@ -32,9 +32,11 @@ final class Quotas {
 
   private final Accounts accounts;
   private final SpanMemory spanMemory;
+  private final long retiredBytes;
   private final long budgetBytes;
 
-  Quotas(Accounts accounts, SpanMemory spanMemory, long budgetBytes) {
+  Quotas(Accounts accounts, SpanMemory spanMemory, long retiredBytes, long budgetBytes) {
+    this.retiredBytes = retiredBytes;
     this.accounts = accounts;
     this.spanMemory = spanMemory;
     this.budgetBytes = budgetBytes;
@@ -52,7 +54,11 @@ final class Quotas {
    */
   long excessBytes() {
     return Math.max(
-        0, accounts.sessionBytes() + spanMemory.bytes() - (long) (SHARE_OF_BOTH * budgetBytes));
+        0,
+        accounts.sessionBytes()
+            + retiredBytes
+            + spanMemory.bytes()
+            - (long) (SHARE_OF_BOTH * budgetBytes));
   }
 
   /** Null if there is room. Throws a {@link Refusal} if fewer sessions would not help. */
@@ -169,6 +175,9 @@ final class Quotas {
     return (long)
         Math.min(
             SHARE_OF_EACH * budgetBytes - takenBytes,
-            SHARE_OF_BOTH * budgetBytes - accounts.sessionBytes() - spanMemory.bytes());
+            SHARE_OF_BOTH * budgetBytes
+                - accounts.sessionBytes()
+                - retiredBytes
+                - spanMemory.bytes());
   }
 }

@@ -55,13 +55,6 @@ public final class Sessions {
   private static final long MAX_BUDGET_BYTES =
       (long) Datings.BYTES_EACH * (Session.MAX_DATINGS - 8);
 
-  /**
-   * No sender can use this name. Its session stands for all of a source's that were retired to make
-   * room, and has the time of their newest batch. That time may be recent, so until it expires it
-   * is kept apart from the {@link ForgottenTimes}, which other sources may come to share.
-   */
-  private static final String RETIRED = "";
-
   /** Comparable, so that names chosen to collide cost a tree's depth and no more. */
   record Key(String source, String session) implements Comparable<Key> {
     Key(BatchId id) {
@@ -89,6 +82,7 @@ public final class Sessions {
       new HistoryBudget(sessions.values(), accounts, datings, this::freeForHistories);
   private final LiveSessions live;
   private final Departed departed;
+  private final RetiredNames retired = new RetiredNames();
   private final Tombstones tombstones;
   private final SpanMemory spanMemory;
   private Roster roster;
@@ -121,7 +115,7 @@ public final class Sessions {
   }
 
   private Quotas quotas() {
-    return new Quotas(accounts, spanMemory, budgetBytes);
+    return new Quotas(accounts, spanMemory, retired.bytes(), budgetBytes);
   }
 
   /**
@@ -161,9 +155,7 @@ public final class Sessions {
   }
 
   private long forgottenBelowMs(BatchId id) {
-    Session retired = id.isStamped() ? sessions.get(new Key(id.source(), RETIRED)) : null;
-    return Math.max(
-        tombstones.forgottenBelowMs(id.source()), retired == null ? 0 : retired.newestMs() + 1);
+    return Math.max(tombstones.forgottenBelowMs(id.source()), retired.forgottenBelowMs(id));
   }
 
   /**
@@ -328,20 +320,16 @@ public final class Sessions {
       if (key == null) {
         throw lack.refusal();
       }
-      retire(key);
+      tryToRetire(key);
     }
   }
 
-  private void retire(Key key) {
-    Session session = Objects.requireNonNull(sessions.remove(key));
-    Session retired = sessions.get(new Key(key.source, RETIRED));
-    if (retired == null) {
-      retired = new Session(session.source, 0, 0);
-      remember(RETIRED, retired);
+  private void tryToRetire(Key key) {
+    Session session = Objects.requireNonNull(sessions.get(key));
+    if (retired.tryAdd(key.source, key.session, session.newestMs(), budgetBytes)) {
+      sessions.remove(key);
+      release(key, session);
     }
-    retired.noteTime(session.newestMs());
-    retired.endSilence();
-    release(key, session);
   }
 
   private void release(Key key, Session session) {
@@ -559,6 +547,7 @@ public final class Sessions {
     spanMemory.age(layout.startOf(oldestOpen), liveFrom);
     lasting.noteSeal();
     departed.noteSeal();
+    retired.expire(horizonMs(oldestOpen), tombstones);
     for (Iterator<Map.Entry<Key, Session>> all = sessions.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Key, Session> named = all.next();
       Key key = named.getKey();
@@ -581,10 +570,6 @@ public final class Sessions {
   }
 
   private void bury(Key key, Session session) {
-    if (key.session.equals(RETIRED)) {
-      tombstones.forget(key.source, session.newestMs());
-      return;
-    }
     int last = session.find(session.highest());
     OpenWindows dating = last == Session.ABSENT ? null : datings.get(session.datingAt(last));
     tombstones.add(key.source, key.session, session, dating);
@@ -600,6 +585,7 @@ public final class Sessions {
     Checkpoint checkpoint = new Checkpoint();
     datings.writeTo(checkpoint);
     tombstones.writeTo(checkpoint);
+    retired.writeTo(checkpoint);
     spanMemory.writeTo(checkpoint);
     if (lostBelowMs > 0) {
       checkpoint.begin(Checkpoint.Item.LOSS).unsigned(lostBelowMs);
@@ -638,6 +624,7 @@ public final class Sessions {
           in.text();
           in.unsigned();
         }
+        case RETIRED_NAMES -> retired.load(in);
         case TOMBSTONE -> tombstones.load(in);
         case ACCOUNT -> accounts.accountOf(in.text()).depth = (int) in.unsigned();
         case SESSION -> {
@@ -667,6 +654,7 @@ public final class Sessions {
         + live.bytes()
         + datings.bytes()
         + tombstones.bytes()
+        + retired.bytes()
         + spanMemory.bytes()
         + spanMemory.markIndexBytes()
         + spanMemory.overheadBytes();

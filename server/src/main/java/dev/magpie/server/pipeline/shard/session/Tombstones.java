@@ -71,8 +71,8 @@ final class Tombstones {
   }
 
   /** For sessions that leave no tombstone, and whose newest batch was made at this time. */
-  void forget(String source, long newestMs) {
-    forgotten.add(ForgottenTimes.hashOf(source), newestMs);
+  void forget(long source, long newestMs) {
+    forgotten.add(source, newestMs);
   }
 
   long bytes() {
@@ -120,7 +120,7 @@ final class Tombstones {
   }
 
   /** Cryptographic, so that nobody can leave a tombstone under the names of another sender. */
-  private static long hashOf(String source, String session) {
+  static long hashOf(String source, String session) {
     return Hashing.sha256()
         .hashBytes(new ByteSink(64).text(source).text(session).toBytes())
         .asLong();

@@ -36,6 +36,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -182,6 +183,17 @@ class SessionsTest {
       age(100);
     }
     assertThat(sessions.usage().all()).isZero();
+  }
+
+  @Test
+  void workersThatWaitForRoomGetItOnceOthersHaveLeft() {
+    sessions = new Sessions(SETTINGS, 100_000);
+    long beganMs = oldestOpen * WINDOW_MS;
+    IntFunction<Batch> workers = i -> ofWorker(id("stamped:" + i, 0), beganMs, Long.MAX_VALUE);
+    int taken = fill(workers, Reason.SOURCE_LIMIT);
+    pass(1);
+
+    IntStream.range(taken, taken + 30).mapToObj(workers).forEach(this::offer);
   }
 
   @Test
