@@ -30,4 +30,4 @@ While some region's limit is rough, a name with few events needs a higher share 
 ## The tests
 
 `BaselineTest` has `anOutdatedLimitBlamesNobody`, `aLimitFromAWindowThatWasCutShortBlamesNobody` and `aRoughFirstLimitStillNamesASlowServer`. All failed before.
-`OrdinaryTrafficTest` now names nobody with the seeds 6,000 to 9,999, of which two had. The other 6,000 were not run again.
+`OrdinaryTrafficTest` now names nobody with the seeds 6,000 to 9,999, of which two had. The seeds 0 to 5,999 were run again later, after [the excuse had been narrowed](bug-slow-source-no-suspect.md). They named nobody and showed no change, in 150,000 windows.

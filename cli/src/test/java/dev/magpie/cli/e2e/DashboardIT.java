@@ -443,6 +443,17 @@ class DashboardIT {
       eventually(() -> assertThat(page.run(overflowing)).isEqualTo(List.of()));
       page.photograph("phone-" + view);
     }
+    page.follow("at=" + window + "&merchant=__proto__");
+    page.await("#breakdown thead", "p99.9");
+    page.run("document.getElementById('detail').scrollTop = 10_000");
+    assertThat(
+            page.run(
+                """
+                const top = (selector) => document.querySelector(selector).getBoundingClientRect().top;
+                return top("#detail .close") >= top("#detail");
+                """))
+        .isEqualTo(true);
+    page.photograph("phone-merchant");
     page.resize(1440, 900);
   }
 

@@ -69,6 +69,13 @@ class DashboardModulesIT {
 
           page.follow("at=503");
           page.await("#incidents", "11 findings", "api-17");
+          page.run(
+              "[1005, 1006, 1007, 1008].forEach((w) => test.cluster.oddResults[w] = test.cluster.oddResults[w === 1005 ? 501 : 1001])");
+          page.run("test.cluster.publish(1005, 1006, 1007, 1008)");
+          page.follow("at=1008");
+          page.await("#incidents .ended", "and 8 more");
+          page.click("#incidents .ended button");
+          page.await("#incidents .ended", "api-17");
           page.follow("from=995&to=1004");
           page.await("#incidents", "2 findings");
           for (long unknown : new long[] {1002, 900}) {
@@ -138,6 +145,21 @@ class DashboardModulesIT {
           eventually(() -> assertThat(page.text("#incidents")).doesNotContain("or before"));
           page.follow("from=600&to=650");
           page.await("#incidents", "No change or suspect found");
+        });
+  }
+
+  @Test
+  void totalsAllowForDoubtfulSpans() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const percentiles = [0.5, 0.99, 0.999].map((q) => ({ q, value_us: 5, lower_us: 5, upper_us: 5 }));
+              test.cluster.oddResults[1000] = { regions: [{ region: "eu", events: 2_000, doubtful_events: 30, percentiles }] };
+              return test.start();
+              """);
+          page.await("#tiles", "2,000 in all; 30 may be repeats");
+          page.await("#ranking tfoot", "400", "−30 +0");
         });
   }
 
@@ -358,6 +380,7 @@ class DashboardModulesIT {
           page.run("test.cluster.roles = []; test.cluster.down = ['n3']; return test.start()");
           page.await("#alerts", "1 of 3 nodes is down: n3");
           page.await("#connection.down", "Live · 1 node down");
+          page.await("#alerts", "moved to n2");
           page.click("#share");
           await(page, "window.copied", "\"http://n2.invalid/#at=1000\"");
           page.follow("view=nodes");
