@@ -22,6 +22,7 @@ A partition that begins without an offset gets a random name in its mark. Before
 An offset that an operator has set, or that 0.4.0 committed, is believed. Such a partition is noted too, so that a later loss shows.
 
 At first only partitions were noted. A check of the fix showed that those which had never had a record were then fed before the bridge stopped, and the advised reset doubled 40 of 80 records. So the topic is noted too, under the name in its first partition's mark.
+The same check saw a node refuse a third of 256 claims that came at once. They now go one at a time.
 
 ## Cost
 

@@ -8,7 +8,6 @@ import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import java.io.IOException;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,9 +24,10 @@ final class FeedClaims {
 
   private final ClusterApi cluster;
   private final String group;
-  // Both hold the paths of claims.
-  private final Set<String> answered = ConcurrentHashMap.newKeySet();
-  private final Map<String, Long> failedNanos = new ConcurrentHashMap<>();
+  // The paths of the claims that the cluster has answered, or refused for good.
+  private final Set<String> settled = ConcurrentHashMap.newKeySet();
+  // After a failure, only first plans claim before this time. Guarded by this.
+  private long pausedUntilNanos = System.nanoTime();
 
   FeedClaims(ClusterApi cluster, String group) {
     this.cluster = cluster;
@@ -51,8 +51,14 @@ final class FeedClaims {
                 source,
                 UUID.nameUUIDFromBytes(feed.getBytes(UTF_8)),
                 requireNonNullElse(reader, "earlier"));
-    Long failed = failedNanos.get(path);
-    if (answered.contains(path) || (failed != null && System.nanoTime() - failed < PAUSE_NANOS)) {
+    if (!settled.contains(path)) {
+      claim(log, path, begins);
+    }
+  }
+
+  /** One at a time, since a node takes only a few at once. */
+  private synchronized void claim(String log, String path, boolean begins) throws IOException {
+    if (settled.contains(path) || (!begins && System.nanoTime() - pausedUntilNanos < 0)) {
       return;
     }
     try {
@@ -65,7 +71,7 @@ final class FeedClaims {
                     + " should go on. To begin anew on purpose, give another --group")
                 .formatted(group, log));
       }
-      answered.add(path);
+      settled.add(path);
     } catch (IOException | Refusal e) {
       if (begins && e instanceof IOException passing) {
         throw passing;
@@ -74,7 +80,10 @@ final class FeedClaims {
           "The cluster has not noted {}, so a loss of its offset could go unseen: {}",
           log,
           e.getMessage());
-      failedNanos.put(path, System.nanoTime());
+      pausedUntilNanos = System.nanoTime() + PAUSE_NANOS;
+      if (begins) {
+        settled.add(path);
+      }
     }
   }
 }

@@ -21,13 +21,16 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -218,6 +221,30 @@ class DeliveryTest {
     assertThatThrownBy(
             () -> newDelivery().requireFirstReader(new TopicPartition("t", 1), plan, anew))
         .hasMessageContaining("has fed t into this cluster before");
+  }
+
+  @Test
+  void manyPartitionsAreNotedOneAtATime() throws Exception {
+    Delivery delivery = newDelivery();
+    ExecutorService senders = Executors.newCachedThreadPool();
+    CyclicBarrier together = new CyclicBarrier(50);
+    List<Callable<Integer>> claims = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      claims.add(
+          () -> {
+            int number = together.await();
+            delivery.requireFirstReader(
+                new TopicPartition("t", number), Mark.startingAt(0), Beginning.UNKNOWN);
+            return number;
+          });
+    }
+    // Claims that overlap would each note the topic again.
+    claimStatuses.addAll(Collections.nCopies(100, 200));
+    senders.invokeAll(claims);
+    senders.shutdown();
+
+    assertThat(readers).hasSize(51);
+    assertThat(claimStatuses).hasSize(100 - 51);
   }
 
   @Test

@@ -102,7 +102,7 @@ public final class HeldSpans {
     return logged.records() == logged.size() && logged.holds().length > 0;
   }
 
-  /** A sender's batch as if its spans had counted at once. */
+  /** The batch as if no span had ever been held. A release is then empty. */
   static BatchHead asSent(BatchHead logged) {
     byte[] changes = logged.spans().holds();
     if (changes.length == 0) {

@@ -442,9 +442,6 @@ public final class Sessions {
 
   /** Tells the roster of a batch that was added, in an entry of this time. */
   public void noteSaved(BatchHead logged, OpenWindows open, long timeMs) {
-    if (HeldSpans.isRelease(logged.spans())) {
-      return;
-    }
     BatchHead batch = HeldSpans.asSent(logged);
     if (batch.label().leavesNumber()) {
       return;
