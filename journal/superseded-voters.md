@@ -12,7 +12,7 @@ Every node keeps the latest committed seats in the file `latest-voters`, with a 
 - Once a second, each node compares seats with the first voter and the former voters: those that it lists, has used in this run, or finds among the members.
 - Each voter asks all members at its start, and then one a second.
 - A superseded voter notes that on disk, stops, and says why. Voters that all start give no receipt in their first 2.5 s, so that others can tell them first.
-- A node that has joined the past tells its other members, and exits. Receipts need no voters, so stopping the voters alone would not do.
+- A node that has joined the past tells [those members that know it](bug-repeated-drill-stops-cluster.md), and exits. Receipts need no voters, so stopping the voters alone would not do.
 
 ## The options
 

@@ -1,6 +1,7 @@
 package dev.magpie.server.engine.metadata;
 
 import static dev.magpie.server.engine.metadata.Rig.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.config.Endpoint;
@@ -641,6 +642,36 @@ class BranchTest {
     }
     cluster.start("n");
     await("the real one does", () -> cluster.node("n").seatKeeper.servers().size() == 3);
+  }
+
+  /** Its second run is superseded by its first, and has the real n as a member. */
+  @Test
+  void aDrillThatIsRunTwiceStopsNoRealNode() throws Exception {
+    cluster.found().start("n");
+    Metadata real = cluster.node("n").join();
+    cluster.assertNothingLost(ALL);
+    cluster.stop(ALL);
+    try (VoterCluster drill = new VoterCluster(Files.createDirectory(dir.resolve("drill")), 3)) {
+      startCopies(drill, ALL);
+      drill.handOver("v1", "x");
+      drill.handOver("v2", "y");
+      drill.awaitNoted("y", "y");
+      drill.write("y", 5);
+      drill.stopAll();
+      Rig.delete(drill.retirement("v1"));
+      Rig.delete(drill.retirement("v2"));
+      startCopies(drill, ALL);
+      Metadata past = drill.node("v1").join();
+
+      drill.start("x", "y");
+      await("the drill has stopped", past.evicted()::isDone);
+    }
+
+    cluster.start(ALL);
+    cluster.assertNothingLost(ALL);
+    assertThat(real.evicted()).isNotDone();
+    assertThat(cluster.files("n", "latest-voters"))
+        .allSatisfy(note -> assertThat(note).content(ISO_8859_1).doesNotContain("\"y\""));
   }
 
   /** Each restarts with a name where there was a number, and the old address still reaches it. */

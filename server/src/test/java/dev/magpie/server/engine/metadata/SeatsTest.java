@@ -197,7 +197,9 @@ class SeatsTest {
   @Test
   void anHeirThatDiesAtOnceCanHandTheSeatBack() throws Exception {
     Node heir = other("x");
-    heir.askToReplace("v2");
+    await(
+        "it has the seat",
+        () -> unlessFailed(() -> heir.askToReplace("v2").voters().contains("x")));
     heir.close();
     founders.get(0).write();
 

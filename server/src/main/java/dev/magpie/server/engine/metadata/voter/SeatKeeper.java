@@ -275,7 +275,9 @@ public final class SeatKeeper implements AutoCloseable {
 
   private void spreadSuccession() {
     gossip.remember(servers());
-    gossip.tellFormerVoters(metadata != null);
+    Metadata member = metadata;
+    gossip.tellFormerVoters(
+        member != null && !seating.succession().known().supersedes(seatsUsedBy(member)));
     if (voter != null) {
       gossip.callMembers();
     }
@@ -306,8 +308,7 @@ public final class SeatKeeper implements AutoCloseable {
     if (member == null || member.evicted().isDone()) {
       return;
     }
-    List<Seat> told = member.directory().view().guidance().seats();
-    List<Seat> used = told.isEmpty() ? seating.seats() : told;
+    List<Seat> used = seatsUsedBy(member);
     Succession.Known latest = seating.succession().known();
     if (latest.supersedes(used) && !latest.continues(history())) {
       // Receipts need no voters, so the other nodes of the branch must stop too.
@@ -321,6 +322,11 @@ public final class SeatKeeper implements AutoCloseable {
           "this node has used metadata from before the voters changed; see "
               + (used.size() == 1 ? WaitReason.ADDING_VOTERS : WaitReason.FORMER_VOTERS));
     }
+  }
+
+  private List<Seat> seatsUsedBy(Metadata member) {
+    List<Seat> told = member.directory().view().guidance().seats();
+    return told.isEmpty() ? seating.seats() : told;
   }
 
   /** Notes the committed seats at once, and their history when a voter has told it. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,19 +82,20 @@ final class SuccessionGossip {
   /**
    * The first voter is among them, since it may have been alone once.
    *
-   * @param joined until then, the members with that role may be those of a copy's original
+   * @param current whether the members are those of the latest voters. Earlier ones may be those of
+   *     a copy's original
    */
-  void tellFormerVoters(boolean joined) {
+  void tellFormerVoters(boolean current) {
     List<Seat> latest = seating.succession().known().seats();
     if (latest.size() > 1) {
       Stream.concat(
               usedVoters.stream(),
               members.get().stream()
-                  .filter(member -> joined && member.has(Role.VOTER))
+                  .filter(member -> current && member.has(Role.VOTER))
                   .map(Contact::of))
           .distinct()
           .filter(voter -> Seating.indexOf(voter.node(), latest) <= 0)
-          .forEach(this::tell);
+          .forEach(voter -> tell(voter, any -> true));
     }
   }
 
@@ -112,17 +114,24 @@ final class SuccessionGossip {
     }
   }
 
-  /** Only for a node that is superseded itself. A copy of the cluster has the real members. */
+  /**
+   * Tells those that share this node's voters, and know it at its address. A copy of the cluster
+   * has the real nodes as members too.
+   */
   CompletableFuture<Void> tellMembers() {
-    return Futures.all(members.get().stream().map(Contact::of).map(this::tell).toList());
+    long generation = Seating.lastHandover(seating.seats());
+    Predicate<Compared> isFellow =
+        its -> its.knowsAsker() && Seating.lastHandover(its.seats()) == generation;
+    return Futures.all(
+        members.get().stream().map(member -> tell(Contact.of(member), isFellow)).toList());
   }
 
-  private CompletableFuture<?> tell(Contact other) {
+  private CompletableFuture<?> tell(Contact other, Predicate<Compared> mayBeTold) {
     return ask(other, null)
         .thenCompose(
             its -> {
               Known news = newsTo(its.seats());
-              return news == null ? completedFuture(its) : ask(other, news);
+              return news == null || !mayBeTold.test(its) ? completedFuture(its) : ask(other, news);
             })
         .handle((its, silent) -> true);
   }
