@@ -26,3 +26,4 @@ For a while after a start, about one core, and one reader's share of the disk.
 ## Test
 
 `RereadTest` has 10 GB on a disk that answers at once. It was not whole after a minute before, and now takes a few seconds.
+In the tester's case, a real node with 6.5 GB was whole after 29 s, on cores that it shared with other tests.

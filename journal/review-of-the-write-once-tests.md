@@ -39,6 +39,7 @@ Since then, every fourth entry of such classes is over 4 KB (`Written.mixed`), s
 `TortureIT`'s light load gives a group about 16 events in a beat. Only the run with full disks, at 470, comes near 4 KB.
 Fewer groups would make larger entries at little cost: `--shards=2 --spread=2 --rate=40k` gives 1,000. That suits the runs with bad disks, power cuts and failing writes.
 It was not tried. Such a run should assert that a ledger holds pointers, or it may stop covering them unnoticed.
+`TortureIT.keepsEveryPromiseWithLargeEntriesOnBadDisks` is now such a run, but lacks that assertion. In one run a node's ledger files had 1.5 MB, results included, beside 13.7 MB of shared files.
 
 ## Faults in the new code
 

@@ -73,6 +73,15 @@ final class TortureIT {
     tortureWhileTrimming("failing-disks", "failing-writes,failing-syncs,flaky-disks");
   }
 
+  /** Two groups share this load, so their entries are over 4 KB and stay in the shared files. */
+  @Test
+  void keepsEveryPromiseWithLargeEntriesOnBadDisks() throws Exception {
+    assumeTrue(FaultyDisk.isAvailable() || "true".equals(System.getenv("CI")), "no C compiler");
+    List<String> load =
+        List.of("--seed=1", "--rate=40k", "--sources=4", "--shards=2", "--spread=2");
+    tortureWhileTrimming("large-entries", "power-cut,failing-syncs,corrupt", load, "512m");
+  }
+
   @Test
   void keepsEveryPromiseAgainstSendersThatAttackItsMemory() throws Exception {
     // A heap that a sender could fill in the time that a test has.
