@@ -18,6 +18,7 @@ Four copies on four machines covered that case. It remained if one of four was a
 From then on such a node is like any that is down: `status` shows it, segments list it, it fetches its copies when it comes, and it can be drained and removed.
 
 There is no such file if five voters store, since a cluster needs four of them to begin.
+If only some of five do, they are listed too. We had left them out, and a tester then got three copies on four storing voters, of which one was absent.
 
 | Another way | Why not |
 |---|---|
@@ -35,4 +36,4 @@ A listed machine that never comes must be drained and removed before `/-/safe-to
 
 ## Test
 
-`FourCopiesIT.aNewClusterKeepsFourCopiesThoughOneOfItsMachinesIsDown` had been expected to fail. `aListedMachineThatNeverComesCanBeDrainedAndRemoved` has the way out.
+`FourCopiesIT.aNewClusterKeepsFourCopiesThoughOneOfItsMachinesIsDown` had been expected to fail. `aListedMachineThatNeverComesCanBeDrainedAndRemoved` has the way out, and `soItDoesIfThatMachineIsOneOfFiveVotersOfWhichFourStore` the tester's case.

@@ -26,3 +26,7 @@ A writer gives its log up if a silent member has recorded an entry that it never
 A member could refuse any append that comes on a new connection, since connections seldom outlast a resume. But one that has carried nothing since the snapshot does, and that is the very link that matters.
 
 The simulation has no resume, and its bookies take no announcements. So it runs none of these guards.
+
+## Review
+
+A tester saw by reading that half of the first fix was dead: nothing noted that a member had turned an entry away. It had had no test. `aMemberThatFailsItsAppendsRefuses...` failed, and passes now.

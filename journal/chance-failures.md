@@ -53,3 +53,8 @@ The end-to-end tests ran beside other clusters, at a load of over 100 on 32 core
   Its set-up has little slack, and each further roll-over takes about 1 MB: in one run each, it ended with 31.8 MB free under 0.4.0 and 33.0 MB now, against a reserve of about 30. The test was wrong to let its own set-up race the retention.
   It now loads with a retention of an hour, and so without roll-overs, and the nodes get the 20 s with the restart after the power cut. Its load, disks and assertions are the same.
 - `DoubtfulSpansIT` assumed that one export lands in one window. A slow start made the groups redate it into two. It now has a grace of 10 s, with the same assertions.
+
+## A restore that met a broken connection
+
+`WrongBookieTest.aRestoreThatReachesAnotherNodeHangsUp` once got "failed" in place of "refused" on a busy machine. By reading, the test raced: it breaks the connection itself, and probes that reach the wrong node hang it up again. A restore repeats such a failure for only 400 ms.
+"Failed" means that the caller may try again. The test now does, and still demands the refusal, and that no try succeeds.

@@ -79,6 +79,22 @@ final class FourCopiesIT {
   }
 
   @Test
+  void soItDoesIfThatMachineIsOneOfFiveVotersOfWhichFourStore() throws Exception {
+    try (Rig rig = new Rig(5, 16)) {
+      Rig.edit(rig.node(4), toml -> toml.replace("\"storage\", ", ""));
+      for (int node = 1; node <= 4; node++) {
+        rig.node(node).start();
+      }
+      rig.save(rig.node(1), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
+
+      assertThat(rig.node(1).api().status().copies()).isEqualTo(4);
+
+      rig.node(5).start();
+      rig.awaitWhole();
+    }
+  }
+
+  @Test
   void aListedMachineThatNeverComesCanBeDrainedAndRemoved() throws Exception {
     try (Rig rig = new Rig(4, 16)) {
       for (int node = 1; node <= 3; node++) {

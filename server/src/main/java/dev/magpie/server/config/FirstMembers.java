@@ -20,19 +20,23 @@ public final class FirstMembers {
 
   private FirstMembers() {}
 
-  /** A cluster needs four of five voters to begin. If those store, it needs no list. */
+  /**
+   * A cluster begins with all of three voters, or with four of five. So voters are listed only if
+   * there are five, and if all five store, it needs no list.
+   */
   public static void writeBeside(Path configFile, List<NodeConfig> nodes) throws IOException {
     List<NodeConfig> storing = nodes.stream().filter(node -> node.has(Role.STORAGE)).toList();
-    List<Member> withoutVote =
+    List<Member> mayBeAbsent =
         storing.stream()
-            .filter(node -> !node.has(Role.VOTER))
+            .filter(node -> !node.has(Role.VOTER) || node.voters().size() == 5)
             .map(FirstMembers::asStorage)
             .toList();
     Path file = configFile.resolveSibling(FILE);
-    if (withoutVote.isEmpty() || storing.size() - withoutVote.size() == 5) {
+    if (mayBeAbsent.isEmpty()
+        || storing.stream().filter(node -> node.has(Role.VOTER)).count() == 5) {
       Files.deleteIfExists(file);
     } else {
-      Files.write(file, Json.toBytes(withoutVote));
+      Files.write(file, Json.toBytes(mayBeAbsent));
     }
   }
 

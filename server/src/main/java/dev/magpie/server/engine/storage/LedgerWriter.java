@@ -580,7 +580,10 @@ final class LedgerWriter {
         fenced |= countedRollOvers == rollOvers;
       }
       case REFUSED -> copy.dropped = true;
-      case FAILED -> copy.failed = true;
+      case FAILED -> {
+        copy.failed = true;
+        copy.failedBelow = Math.max(copy.failedBelow, id + 1);
+      }
     }
     verify(copy.synced <= copy.sentBelow, "a member has synced what it was never sent");
     long before = durable;

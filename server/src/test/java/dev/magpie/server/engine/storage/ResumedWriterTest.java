@@ -10,21 +10,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.magpie.protocol.Json;
 import dev.magpie.server.contracts.cluster.Crowd;
 import dev.magpie.server.contracts.cluster.Documents.Document;
-import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.ThreadLoop;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
 import dev.magpie.server.engine.storage.fleet.Bookies;
 import dev.magpie.server.engine.storage.fleet.Bookies.Added;
-import dev.magpie.server.engine.storage.fleet.Fleet;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
 import dev.magpie.server.engine.storage.manifest.History;
 import dev.magpie.server.engine.storage.manifest.Manifest;
 import dev.magpie.server.engine.storage.manifest.Progress;
 import dev.magpie.server.engine.storage.manifest.Segment;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -134,17 +130,31 @@ class ResumedWriterTest extends OldMetadataFixture {
     Client client = cluster.client();
     try (ThreadLoop loop = new ThreadLoop("lagging", ThreadLoop.HALT)) {
       LogWriter writer =
-          writerWhoseRequestsHang(
-              client,
-              loop,
-              (method, arguments) ->
-                  method.equals("append")
-                      && arguments[0].equals("c")
-                      && Arrays.equals(((LedgerEntry) arguments[1]).payload(), FORGOTTEN));
+          writerWhoseRequestsHang(client, loop, ResumedWriterTest::isForgottenEntryForC);
       Futures.all(Stream.generate(() -> writer.append(FORGOTTEN)).limit(1100).toList()).join();
 
       await(() -> sendMarker(client.store, writer.mark().segment(), "c") == Added.FENCED);
     }
+  }
+
+  /** Member c is sent every entry, and turns each away, as a disk does that is too far behind. */
+  @Test
+  void aMemberThatFailsItsAppendsRefusesAWriterThatHasForgottenThem() throws Exception {
+    Client client = cluster.client();
+    try (ThreadLoop loop = new ThreadLoop("failing", ThreadLoop.HALT)) {
+      LogWriter writer =
+          writerWhoseRequestsGive(
+              completedFuture(Added.FAILED), client, loop, ResumedWriterTest::isForgottenEntryForC);
+      writer.append(FORGOTTEN).join();
+
+      await(() -> sendMarker(client.store, writer.mark().segment(), "c") == Added.FENCED);
+    }
+  }
+
+  private static boolean isForgottenEntryForC(String method, Object[] arguments) {
+    return method.equals("append")
+        && arguments[0].equals("c")
+        && Arrays.equals(((LedgerEntry) arguments[1]).payload(), FORGOTTEN);
   }
 
   /** Its senders' retries go out to b before it sees that b is silent. */
@@ -598,31 +608,9 @@ class ResumedWriterTest extends OldMetadataFixture {
     assertThat(sendMarker(cluster.client("a").store, ledger, "c")).isEqualTo(Added.REFUSED);
   }
 
-  /** Takes the log over. The requests are picked by their method in {@link Bookies}. */
   private LogWriter writerWhoseRequestsHang(
       Client client, ThreadLoop loop, BiPredicate<String, Object[]> hangs) throws Exception {
-    await(() -> Stream.of(ALL).allMatch(node -> client.store.health().of(node).isFit()));
-    Fleet fleet = client.store.fleet();
-    Bookies bookies =
-        proxy(
-            Bookies.class,
-            (self, method, arguments) ->
-                hangs.test(method.getName(), arguments)
-                    ? new CompletableFuture<>()
-                    : method.invoke(fleet.bookies(), arguments));
-    Fleet lossy =
-        proxy(
-            Fleet.class,
-            (self, method, arguments) ->
-                method.getName().equals("bookies") ? bookies : method.invoke(fleet, arguments));
-    LogStore store =
-        new LedgerLogStore(
-            lossy, client.store.health(), client.documents, cluster.settings, loop, () -> {});
-    return StorageCluster.takeOver(store, LOG, 1);
-  }
-
-  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    return writerWhoseRequestsGive(new CompletableFuture<>(), client, loop, hangs);
   }
 
   private static Added sendMarker(LedgerLogStore store, long ledger, String node) {

@@ -2,9 +2,16 @@ package dev.magpie.server.engine.storage;
 
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.log.LostEntries;
+import dev.magpie.server.contracts.runtime.ThreadLoop;
+import dev.magpie.server.engine.storage.fleet.Bookies;
+import dev.magpie.server.engine.storage.fleet.Fleet;
 import dev.magpie.server.engine.storage.fleet.Health;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +46,44 @@ abstract class StorageFixture {
     LogWriter writer = client.takeOver(LOG, epoch);
     StorageCluster.await(() -> writer.copies() == 3);
     return writer;
+  }
+
+  /**
+   * Takes the log over, once all nodes are fit.
+   *
+   * @param picked by their method in {@link Bookies} and its arguments, the requests that get this
+   *     answer in place of the bookie's
+   */
+  LogWriter writerWhoseRequestsGive(
+      CompletableFuture<?> answer,
+      StorageCluster.Client client,
+      ThreadLoop loop,
+      BiPredicate<String, Object[]> picked)
+      throws Exception {
+    Fleet fleet = client.store.fleet();
+    Health health = client.store.health();
+    StorageCluster.await(
+        () -> fleet.sites().stream().allMatch(site -> health.of(site.node()).isFit()));
+    Bookies bookies =
+        proxy(
+            Bookies.class,
+            (self, method, arguments) ->
+                picked.test(method.getName(), arguments)
+                    ? answer
+                    : method.invoke(fleet.bookies(), arguments));
+    Fleet faulty =
+        proxy(
+            Fleet.class,
+            (self, method, arguments) ->
+                method.getName().equals("bookies") ? bookies : method.invoke(fleet, arguments));
+    return StorageCluster.takeOver(
+        new LedgerLogStore(faulty, health, client.documents, cluster.settings, loop, () -> {}),
+        LOG,
+        1);
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   /** Waits until a reader is told that this entry was given up. */

@@ -4,7 +4,12 @@ import static dev.magpie.server.engine.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.contracts.cluster.Copies;
+import dev.magpie.server.contracts.log.LogWriter;
+import dev.magpie.server.contracts.runtime.ThreadLoop;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,29 @@ class UnevenZonesTest extends TenEntriesFixture {
     own.documents.out = false;
 
     assertThatThrownBy(written.append(writer)::join).hasMessageContaining("waiting for");
+  }
+
+  /** Both answer their probes, and one of them is in no segment that has entries. */
+  @Test
+  void receiptsGoOnWhileTheDisksOfTheLargeZoneHang() throws Exception {
+    AtomicBoolean hanging = new AtomicBoolean();
+    StorageCluster.Client client = cluster.client("b");
+    try (ThreadLoop loop = new ThreadLoop("hanging", ThreadLoop.HALT)) {
+      LogWriter next =
+          writerWhoseRequestsGive(
+              new CompletableFuture<>(),
+              client,
+              loop,
+              (method, arguments) ->
+                  hanging.get()
+                      && method.equals("append")
+                      && Set.of("a", "d").contains((String) arguments[0]));
+      written.append(next, 10);
+
+      hanging.set(true);
+      written.append(next, 10);
+      written.check(client.store, 0);
+    }
   }
 
   @Test

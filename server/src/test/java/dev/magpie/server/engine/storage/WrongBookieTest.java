@@ -47,7 +47,13 @@ class WrongBookieTest extends StorageFixture {
     await(() -> other.store.health().of("a").isUp());
     Bookies bookies = other.store.fleet().bookies();
     other.to("a").reset(cluster.node("b").port);
-    assertThat(bookies.restore("a", entry).join()).isEqualTo(Added.REFUSED);
+    // A try may only find that the connection is broken, or that a probe has just hung it up.
+    await(
+        () -> {
+          Added answer = bookies.restore("a", entry).join();
+          assertThat(answer).isIn(Added.REFUSED, Added.FAILED);
+          return answer == Added.REFUSED;
+        });
     other.to("a").divert(cluster.node("a").port);
 
     await(() -> bookies.restore("a", entry).join() == Added.SYNCED);

@@ -72,6 +72,8 @@ public final class Health {
     private volatile long syncedAt = metAt - PROBE_MS;
     private volatile long slowUntil = loop.nowMs();
     private volatile long stuckUntil = loop.nowMs();
+    // When it was first found slow since it last synced anything.
+    private volatile long owingSince = Long.MAX_VALUE;
 
     public boolean isUp() {
       return report != null && !isSilentFor(DOWN_MS);
@@ -124,6 +126,7 @@ public final class Health {
     public void noteSynced() {
       syncedAt = loop.nowMs();
       stuckUntil = syncedAt;
+      owingSince = Long.MAX_VALUE;
     }
 
     /** Notes that some entry has been with the bookie, unanswered, for this long. */
@@ -140,6 +143,12 @@ public final class Health {
 
     public void markSlow() {
       slowUntil = loop.nowMs() + SLOW_FOR_MS;
+      owingSince = Math.min(owingSince, loop.nowMs());
+    }
+
+    /** Unlike {@link #isStuck}, this needs no writer to go on waiting for it. */
+    private boolean takesEntries() {
+      return isUp() && !isFull() && !isStuck() && owingSince >= loop.nowMs() - STUCK_AFTER_MS;
     }
 
     private boolean isDue(boolean large) {
@@ -325,8 +334,7 @@ public final class Health {
   public boolean isDownToTwoByALostZone() {
     Set<@Nullable String> working = new HashSet<>();
     for (Site site : sites) {
-      State node = of(site.node());
-      boolean works = !site.draining() && node.isUp() && !node.isFull() && !node.isStuck();
+      boolean works = !site.draining() && of(site.node()).takesEntries();
       if (works && working.add(site.zone()) && working.size() > 2) {
         return false;
       }
