@@ -71,7 +71,7 @@ class ShortWindowScenariosTest {
   static LongStream seeds() {
     long first = Long.getLong("seed", 0);
     // Each of these once showed a wrong mark, or a missing one.
-    LongStream finds = LongStream.of(7085, 7163, 9088);
+    LongStream finds = LongStream.of(7085, 7163, 9088, 10027);
     return LongStream.concat(LongStream.range(first, first + Long.getLong("seeds", 40)), finds);
   }
 

@@ -144,7 +144,9 @@ final class Progress {
     if (batch.label().withdrawal() || (opensGap && batch.size() == 0)) {
       gapWindow = window;
     } else if (opensGap) {
-      long beganMs = Math.max(batch.earliestMs(), batch.latestMs() - BATCH_MS);
+      long firstMs = Math.max(batch.earliestMs(), batch.latestMs() - BATCH_MS);
+      // The event before its first came about one gap earlier.
+      long beganMs = firstMs - (batch.latestMs() - firstMs) / batch.size();
       gapWindow = Math.max(gapWindow, Math.min(window, layout.windowOf(beganMs)));
     }
     long markBeforeMs = markMs;
