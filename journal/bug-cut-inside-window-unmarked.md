@@ -24,3 +24,4 @@ While the voters have no majority, all senders are in doubt. A cut between only 
 ## Test
 
 `CutShortScenariosTest.aSenderThatBacksOffFromANodeWhichWasCutOffWithinOneWindowMarksIt` failed for each of the three nodes without the fix.
+The tester's script then no longer showed the bug on real nodes, in one run.

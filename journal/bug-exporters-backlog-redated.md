@@ -22,4 +22,5 @@ Results wait for such a backlog. Until an upgrade is finalized, checkpoints lack
 
 ## Test
 
-`ExportScenariosTest.theBacklogOfAPunctualExporterCountsInItsOwnWindows`.
+`ExportScenariosTest.theBacklogOfAPunctualExporterCountsInItsOwnWindows` fails without the fix.
+The tester's script then no longer showed the bug on real nodes, in one run.

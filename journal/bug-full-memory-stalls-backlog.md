@@ -27,3 +27,6 @@ A large batch that is refused can close overdue windows at a lower fill than bef
 
 Its earlier, strict form demanded the whole backlog within 2.5 s. With the fix that still failed in 3 of 24 runs. In the one that was traced, the group's node had more logs and so a smaller allowance.
 All overdue windows had given way within 0.5 s, and the redated events then filled the present one, which must not close before its end. So the strict form was not restored.
+
+The present form also fails with some salts, in 2 of 24 runs. In the one that we traced, the allowance was 3.6 MB and one batch needed up to 1.1 MB, so each present window took only a few of the forty.
+The oldest window gives way even if the refused batch is a later one's. Letting the oldest window's batches go first would redate fewer. That was not built.

@@ -22,4 +22,5 @@ One empty batch for each such refusal.
 
 ## Test
 
-`SenderTest.aBatchThatIsRefusedForGoodIsCalledSettledAtOnce`.
+`SenderTest.aBatchThatIsRefusedForGoodIsCalledSettledAtOnce` fails without the fix.
+The tester's script then no longer showed the bug on real nodes, in one run.

@@ -23,3 +23,4 @@ None known.
 ## Test
 
 `RosterTest.aBatchThatIsMissingCountsThoughTheWatermarkHasNotReachedTheEnd` failed before, with 5 events owed of 100.
+The tester's script then no longer showed the bug on real nodes, in one run.

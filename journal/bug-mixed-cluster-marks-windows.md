@@ -22,4 +22,5 @@ Until then a planned move raises doubt too. An old node that owns no log, and re
 
 ## Test
 
-`RollCallTest.aNodeOfTheLastReleaseThatAnswersRaisesNoDoubt`. It was written with the fix.
+`RollCallTest.aNodeOfTheLastReleaseThatAnswersRaisesNoDoubt` fails without the fix.
+The tester's script then no longer showed the bug on real nodes, in one run.

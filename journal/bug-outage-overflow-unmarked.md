@@ -25,3 +25,4 @@ A true fall of over a tenth during an outage is marked too. A drop of less than 
 ## Test
 
 `CutShortScenariosTest.theWindowsOfAnOutageAreMarkedIfASenderComesBackWithoutItsEvents` failed before.
+The tester's script then no longer showed the bug on real nodes, in one run.

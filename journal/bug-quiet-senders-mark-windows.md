@@ -25,3 +25,4 @@ The window in which the node dies is still marked for such senders. If one is fi
 ## Test
 
 `RosterTest.oneThatPostsEachEventAtOnceMayPauseByChanceUntilOneComesLate` failed before.
+The tester's script then no longer showed the bug on real nodes, in one run.

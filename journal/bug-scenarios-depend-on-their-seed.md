@@ -59,3 +59,12 @@ The next change shifted the random numbers, and the unchanged test passes again,
 One came 1,396 ms after the window's end while another was missing, so the window waited 500 ms more, as it must for events that a fault held up. The test's senders retried after up to 2 s, which no limit of 1.5 s can allow for.
 The code of 0.4.0 missed the limit too, in 2 of 80 runs. The senders now retry within 200 ms and stay with their node, as clients do. The limit and the fault are unchanged, and 100 of 100 runs passed.
 This changes the workload. On [the review's advice](review-of-replaced-tests-0-5.md), a second test keeps the old senders, allows the promised 6 s, and forbids any takeover.
+
+`FailoverScenariosTest.aPauseOfAllMachinesMovesNoLog` took 4,050 ms of its 4,000 in 1 of 48 runs. A group without senders had waited half the pause's length for senders that might have begun meanwhile.
+Clients pause for a sixth of their trouble. So where no sender is known to be missing, the wait is now a third, which allows two tries. Then 48 of 48 runs passed.
+
+The strict form of the hanging disks is back, as `aWindowWaitsForASenderWithoutWatermarksThatBackedOffWhileAllDisksHung`. After an outage of over 2.5 s, a punctual sender without watermarks that has not been heard now gets 3 s, where it got half the outage. It passed with 12 of 12 salts.
+That delays such results by up to 1.75 s.
+
+The dead owner on full processors passed 24 runs before these changes, and 60 after them. The two slowest closed after 2.7 s. A punctual sender's event came 1.9 s after the window's end, and the group waited three quarters of its outage for more.
+The test's senders keep trying the dead node at random, with pauses of up to 2 s, so such an event can come at any time. That probably explains the 3,121 ms. We changed nothing, and the test can still fail.

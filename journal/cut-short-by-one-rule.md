@@ -24,11 +24,15 @@ unless the test's own fault was going on and the senders have no watermarks, or 
 | The rule at first | 7000 to 7199 | 2, each with one unmarked short window | 299 | 1,756 | 16 |
 | With those two mended | the same | none | 301 | 1,785 | 17 |
 | The same code | 8000 to 8200, and those two three times | 4, with five false marks and no unmarked short window | 310 | 1,994 | 24 |
+| After [those](bug-marks-outlast-fault.md) and the outside test's finds | 9000 to 9199 | 1, with a false mark | 381 | 1,769 | 16 |
+| A gap is dated by its successor's first event | 10000 to 10199 | 1, likewise | 325 | 1,904 | 10 |
+| And one event earlier | 11000 to 11199, and those two | 1, likewise | 380 | 1,950 | 19 |
 
-The windows are those of the runs that passed. [The five false marks](bug-marks-outlast-fault.md) are still open.
+The windows are those of the runs that passed. All three of the last false marks had senders with watermarks. In the two that we traced, a batch of the window before was missing.
+Seed 11018 still fails, on a marked window that lacked 0.1%. We did not trace it. A missing batch could be charged only for the time before its successor, but a burst at a window's start would then go unmarked.
 
 On real nodes, the eleven scripts of the testers' finds about closing and marks were run, and none showed its bug at its last run. One needed a fix in the clients, and one was undecided on crowded cores at first.
-The shares of missed and false marks were not measured on real nodes. The torture judges the mark too, by its receipts (`CutShortCheck`).
+An outside test then ran 107 faults on real nodes, before the fixes for its finds. Of 310 short windows 7 were unmarked, and of 1,082 whole ones 54 were marked, 52 of them with exporters. The torture judges the mark too, by its receipts (`CutShortCheck`).
 
 ## The rule
 
@@ -56,7 +60,7 @@ These were decided by reasoning. The other option was not built.
 |---|---|---|
 | When is a sender overdue? | After its longest recent lag | After about its shortest. An irregular sender could hide behind its longest pause. If this errs, the window does lack those events. |
 | What is its rate? | Events in a window, learnt in clear time | Events over the time that they cover. A backlog or a late sender then does not distort it. |
-| Several senders under one name | Only `otlp-N` is judged by its count | Any source whose batches overlap in time. Any other is too, beyond three standard deviations. |
+| Several senders under one name | Only `otlp-N` is judged by its count | Any source whose batches overlap in time. Judging any other by its count [marked whole windows](bug-marks-outlast-fault.md). |
 | A silent node | The seal waits a second for it | 200 ms, and the call begins 300 ms early. No answer by then is doubt for this seal. |
 | The outage of an idle cluster | A flag for the root | The group owes a hundredth of an event. The seal's two numbers can express fractions, so its form and the root's formula stay those of 0.4.0. |
 | Is the roster a function of the log? | Yes, with doubt in each seal | Only checkpoints hold doubt. Between them, a standby doubts all if the seal owed anything. The seal records the verdict, so replays still agree. |
@@ -78,10 +82,12 @@ These were decided by reasoning. The other option was not built.
 ## Cost
 
 - **More code, where less was the aim.** About 540 lines went and 1,060 came, with comments. Most of the new ones are the estimate and its checkpoint.
+  The later fixes added to that. The files that do only this had 642 lines in 0.4.0 (`Shortfalls`, `Interruptions`, `Absentees`, `StrandedSenders`), and have 1,124 now (the first two, `RefusedEvents`, `Roster`, `Coverage`, `Surge`).
+  The one much shorter rule that we saw marks a window for any sender that is overdue in doubt, whatever its size. By reasoning, one sender that ends in a large fleet would then mark a minute after each takeover. It was not built.
 - Each source without watermarks is charged 1 KB, up to 8% of the sessions' budget, and adds about 40 bytes and its name to a checkpoint.
-- A live session takes 143 bytes in place of 125, to count its redated events and to date a missing batch. So a group follows about 13,000 where it followed 15,000. Beyond that it waits for the grace.
+- A live session takes 151 bytes in place of 125, to count its redated events and to date a missing batch. So a group follows about 12,500 where it followed 15,000. Beyond that it waits for the grace.
 - Groups call the roll once in each window if they have senders without watermarks, as before, and now also for any session that is 200 ms late.
-- Until an upgrade is finalized, checkpoints lack the roster. A new owner then has what it replayed, the live sessions, and what the last seal owed. A node of 0.4.0 affirms nothing, so all are in doubt while one runs.
+- Until an upgrade is finalized, checkpoints lack the roster. A new owner then has what it replayed, the live sessions, and what the last seal owed. [Each move of a log raises doubt](bug-mixed-cluster-marks-windows.md) until then.
 - The CPU cost was not measured.
 
 ## What it cannot know
@@ -90,18 +96,13 @@ Marked, meaning "not shown to be whole":
 
 - A sender that ends within ten seconds before a fault, or during one. While a node is down, that can pause the alerts on changes for eleven minutes.
 - A true fall of senders that share a name, while they are in doubt.
-- An export that was refused and then retried in time, if it has over 1% of the window. It has no number to be known by.
+- An export that was refused and then retried in time, if it has over 1% of the window and [its source is shared or unknown](bug-retried-export-marks-windows.md).
+- A fall of over a tenth [in an outage](bug-outage-overflow-unmarked.md).
 
 Not marked:
 
 - A sender that no running node has taken a batch from. A handshake says nothing of how many events wait behind it.
-- One that still backs off a minute after the cluster is well.
+- One that still backs off a minute after the cluster is well, or as long after a longer absence as that had lasted.
+- A [surge](bug-surge-owes-too-little.md) that begins after its sender was cut off, and the first few events of [a sparse sender](bug-quiet-senders-mark-windows.md).
 - One that is late or cut off while the cluster is well, and that no node sees trying. With watermarks it marks two windows, which is not long if windows are short.
-
-## Leads from a reader
-
-An outside tester read the rule, but got no run to a verdict. So it has not yet been attacked on real processes. These leads are untried:
-
-- A timed session has no numbers by which a hole shows. If one batch backs off while later ones arrive, only the count notices, and that tolerates 21% of a source with 200 events a window.
-- A source's rate is averaged over 30 to 60 s. One that has just risen thirtyfold could owe under 1% while the window lacks 6%.
-- A source that is silent for a whole window, and not in doubt, is forgotten. If a kill then delays its next burst, it owes nothing.
+  So it is when answers are lost, and the sender waits 10 s before it tries again. With windows of 2 s, 5 of 15 short ones were unmarked on real nodes.

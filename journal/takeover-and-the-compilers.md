@@ -61,3 +61,4 @@ At most 0.04% of a window was redated, against 24% with 0.3.0, whose host was so
 
 `rehearse.py --nodes 5 --window 1` ran on seven cores of a busy machine. Its latest result took 0.50 s in the rolling restart and 0.40 s in the rolling upgrade, where the goal is 1 s.
 Through the crash of all pods it lost nothing, but 59,350 of the run's 886,000 events were redated, and 31 windows were marked as cut short. That was not traced.
+Those events are about 15 s of the traffic. Only 36 overdue windows stay open, which is 36 s here, so an outage of about 50 s would explain them. Its length was not recorded.
