@@ -149,6 +149,9 @@ public final class Roster {
   public void doubtAfter(ToLongFunction<String> failedMs, long leastBackOffMs) {
     for (Entry entry : entries.values()) {
       long atMs = failedMs.applyAsLong(entry.source);
+      if (atMs == 0) {
+        continue;
+      }
       long silentMs = Math.min(CHRONIC_MS / 2, atMs - entry.coverage.heardMs);
       entry.failedMs = Math.max(entry.failedMs, atMs);
       entry.doubtedUntilMs =
