@@ -54,8 +54,9 @@ If memory is full at the seal, or the disks' reserve is nearly spent, held spans
 
 - At first the spans stayed held whenever the disks took no events. A disk that was full for 2.6 s so emptied a window, once without a mark. They now use the reserve, like the seal.
 - The batch that counts held spans passed for a sign of life of their source. So one held span took `cut_short` off a window with 225 of 1,000 requests. A source is now heard when its span is held, and not later.
+- An outer span that took a place could get a microsecond more of latency, since both of its times were rounded.
 
-`heldSpansKeepTheirWindowThoughTheDisksAreFullAtItsEnd` and `aSourceIsHeardWhenItsSpanIsHeldAndNotWhenThatCounts` show these two.
+`heldSpansKeepTheirWindowThoughTheDisksAreFullAtItsEnd`, `aSourceIsHeardWhenItsSpanIsHeldAndNotWhenThatCounts` and `anOuterSpanHasTheSameLatencyInAHeldOnesPlace` failed without these three fixes.
 
 ## Test
 

@@ -67,7 +67,9 @@ final class LossyProxy implements AutoCloseable {
         if (answer.startsWith("HTTP/1.1 400")) {
           refused.add(request.toByteArray());
         }
-        boolean saved = asked.startsWith("POST /v1/events") && answer.startsWith("HTTP/1.1 200");
+        boolean saved =
+            (asked.startsWith("POST /v1/events") || asked.startsWith("POST /v1/traces"))
+                && answer.startsWith("HTTP/1.1 200");
         Fate chosen = saved ? fate.get() : Fate.PASS;
         if (chosen != Fate.PASS) {
           unanswered.add(request.toByteArray());

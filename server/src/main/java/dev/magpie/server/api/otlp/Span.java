@@ -75,7 +75,7 @@ final class Span {
   }
 
   SpanTimes times() {
-    return new SpanTimes(startNanos / 1000, endNanos / 1000);
+    return new SpanTimes(endNanos / 1000 - latencyUs(), endNanos / 1000);
   }
 
   boolean hasTimes() {

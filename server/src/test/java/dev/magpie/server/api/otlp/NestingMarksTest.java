@@ -399,6 +399,16 @@ class NestingMarksTest {
   }
 
   @Test
+  void anOuterSpanHasTheSameLatencyInAHeldOnesPlace() {
+    groups.keepsHolding = true;
+    String outer = server(1, CALLER, 0, 9).replace(NOW_MS + "000000", NOW_MS + "000900");
+
+    send(server(2, 1, 1, 8), outer);
+
+    assertThat(groups.saved).map(saved -> saved.event().latencyUs()).containsExactly(8999L);
+  }
+
+  @Test
   void aHostThatIsAheadPutsNoOtherHostsRequestsInDoubt() {
     source = "";
     statesFlags = false;
