@@ -17,6 +17,8 @@ Each user of the heap is bounded, but several have a least size that exceeds the
 
 [Filled as far as load could](memory-budgets.md#all-at-once), such a node held 103 of its 117 MB after a collection. That run had no fold for the history.
 
+Two answers are bounded by the number of regions only, and have no share while they are made: a scrape of about 10 MB, and a series of up to 16 MB. They concern any small node with the role `api`.
+
 ## What was tried
 
 - It now works on one range at a time, and its cache of answers follows the heap. With two unbounded queues mended too, the peak fell from 113 MB.

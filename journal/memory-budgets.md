@@ -43,6 +43,7 @@ Three storage nodes and the small nodes shared three cores. Each small node got 
 | | queries, reads and ranges too | 103 | 26 | 268 |
 | One with `ingest` and `api`, and 16 queries | links and hang-ups mended | exited | 22 | |
 | | queries, reads and ranges too | 74 | 31 | 266 |
+| The same with four queries, and 4,000 regions of 128 bytes | the same, before [the scrape's fix](bug-scrape-triples-page.md) | 112 | 34 | 273 |
 
 In the second row, 248 MB of the resident memory were anonymous; the rest is mapped files. Results came up to 11 s late, one was partial while the link was slow and a storage node paused, and all were on time again 20 s after the load.
 The first row took heap dumps, which paused the nodes further. Reading the code had found neither of the two bugs on the heap. The dumps did.

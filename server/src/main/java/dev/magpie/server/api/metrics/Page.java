@@ -1,5 +1,8 @@
 package dev.magpie.server.api.metrics;
 
+import com.google.common.io.CountingOutputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -8,8 +11,8 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,12 +66,17 @@ public final class Page {
     List<MetricSnapshot> all = new ArrayList<>(others);
     gauges.values().forEach(gauge -> all.add(gauge.build()));
     counters.values().forEach(counter -> all.add(counter.build()));
-    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    MetricSnapshots snapshots = new MetricSnapshots(all);
+    PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
     try {
-      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
+      // With thousands of regions it has 10 MB, and a buffer that grows would take thrice as much.
+      CountingOutputStream size = new CountingOutputStream(OutputStream.nullOutputStream());
+      writer.write(size, snapshots);
+      byte[] text = new byte[Math.toIntExact(size.getCount())];
+      writer.write(new ByteBufOutputStream(Unpooled.wrappedBuffer(text).clear()), snapshots);
+      return text;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return text.toByteArray();
   }
 }
