@@ -36,3 +36,9 @@ Until a region has had a whole window, an incident raises its limit, as it does 
 
 These failed before: `BaselineTest.aFirstLimitFromFewEventsDoesNotStickWhileWindowsAreCutShort`, `aSlowServerOfASmallRegionIsNamedThoughNoWindowWasWhole`, `aLimitThatIsALittleOutOfDateExcusesOnlyALittle`,
 and `CheckpointTest.anOwnerThatHasHeardOfNoResultGoesOnWithTheLoggedLimitForSlowEvents`. The tests that an innocent source is spared are unchanged.
+
+## The recorded runs again
+
+Three runs of three minutes each, with three nodes on two cores, had one complaint among 950 cases. They had the seeds of the stuck limit and of the vanished suspects, and five crashes of all nodes.
+The complaint was about a region's fourth window, whose limit of 102 µs came from the one event of its first. All 77 requests of its only source counted as slow, and the checker wanted it named.
+That source was as fast as ever, so we hold that it was rightly spared. The next window had the right limit.
