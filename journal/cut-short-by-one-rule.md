@@ -106,3 +106,12 @@ Not marked:
 - A [surge](bug-surge-owes-too-little.md) that begins after its sender was cut off, and the first few events of [a sparse sender](bug-quiet-senders-mark-windows.md).
 - One that is late or cut off while the cluster is well, and that no node sees trying. With watermarks it marks two windows, which is not long if windows are short.
   So it is when answers are lost, and the sender waits 10 s before it tries again. With windows of 2 s, 5 of 15 short ones were unmarked on real nodes.
+
+## The torture's judge
+
+Its first form passed all eleven cases of `TortureIT` once, and then failed two on a crowded machine. It had two faults of its own.
+
+- It called a marked window whole, since it left out the torture's odd senders. Those misdate, spoil and abandon batches on purpose, and the window had 4% fewer events than its neighbours.
+  A window is now whole only if nothing was moved out of it. That is rare while they send, so the torture says little about false marks.
+- It demanded a mark for events that broke their sender's own watermark. A window lacked 20% unmarked, while the load caught up at 820,000 events a second.
+  We take it that the load was recording late, but that record cannot show it. Such events are now counted apart, so another cause would fail the judge again.

@@ -51,12 +51,13 @@ final class CutShortCheck {
       }
       findings.checked(Promise.MARKED, 1);
       long lack = lacks.getOrDefault(window.window(), 0L);
+      boolean isWhole = !lacks.containsKey(window.window());
       boolean metAFault =
           timeline.faults().stream()
               .anyMatch(
                   fault ->
                       fault.atMs() <= window.shownMs() && startMs <= fault.endMs() + BACK_OFF_MS);
-      if (result.cutShort() ? lack == 0 && !metAFault : lack > SHORT * (result.events() + lack)) {
+      if (result.cutShort() ? isWhole && !metAFault : lack > SHORT * (result.events() + lack)) {
         findings.broken(
             Promise.MARKED,
             "window %s has %s events and lacks %s, but cut_short is %s"

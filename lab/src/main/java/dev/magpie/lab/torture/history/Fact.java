@@ -45,9 +45,11 @@ public sealed interface Fact {
   record Acknowledged(long atMs, long window, List<Cell> cells) implements Fact {}
 
   /**
-   * Events of this window that count in another, from sources with good clocks. More may follow.
+   * Events of this window that count in another. More may follow.
+   *
+   * @param untimely further ones, which were misdated on purpose or broke their sender's watermark
    */
-  record Redated(long atMs, long window, long events) implements Fact {}
+  record Redated(long atMs, long window, long events, long untimely) implements Fact {}
 
   /** The cluster said that none of this batch is saved. */
   record Refused(long atMs, BatchId id) implements Fact {}

@@ -36,7 +36,7 @@ public final class Receipts implements BatchListener {
   private final Duration batchInterval;
   private final Notebook notebook;
   private final TreeMap<Long, CellSums> unwritten = new TreeMap<>();
-  private final Map<Long, Long> redatedFrom = new TreeMap<>();
+  private final MissedEvents missed = new MissedEvents();
   private final Histogram lastSecond = Timings.histogram();
   private final Histogram wholeRun = Timings.histogram();
   private long redated;
@@ -73,12 +73,12 @@ public final class Receipts implements BatchListener {
       notebook.broken(Promise.SAME_RECEIPT, receipt + " does not fit " + batch.id());
     }
     Map<Place, Share> shares = new HashMap<>();
-    Map<Long, Long> missed = new HashMap<>();
+    long timelyFromMs = missed.noteWatermark(batch);
     int rowStart = layout.rowStartOf(batch.id().source());
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
       Long movedTo = moved.isEmpty() ? null : moved.get(event.index());
-      if (movedTo != null && !batch.id().source().startsWith(ODD_SOURCE)) {
-        missed.merge(layout.windowOf(event.timeMs()), 1L, Long::sum);
+      if (movedTo != null) {
+        missed.add(layout.windowOf(event.timeMs()), event.timeMs() >= timelyFromMs);
       }
       int column = layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength());
       Place place =
@@ -90,7 +90,6 @@ public final class Receipts implements BatchListener {
       share.fingerprint += CellSums.hashOf(batch, event);
     }
     synchronized (this) {
-      missed.forEach((window, events) -> redatedFrom.merge(window, events, Long::sum));
       shares.forEach(
           (place, share) ->
               unwritten
@@ -107,15 +106,11 @@ public final class Receipts implements BatchListener {
   /** Writes the cells of the windows before this one. */
   public void writeBefore(long window) {
     Map<Long, CellSums> due;
-    Map<Long, Long> missed;
     synchronized (this) {
       due = new TreeMap<>(unwritten.headMap(window));
       unwritten.headMap(window).clear();
-      missed = new TreeMap<>(redatedFrom);
-      redatedFrom.clear();
     }
-    missed.forEach(
-        (own, events) -> notebook.write(new Fact.Redated(notebook.nowMs(), own, events)));
+    missed.take(notebook.nowMs()).forEach(notebook::write);
     due.forEach(
         (each, cells) ->
             notebook.write(new Fact.Acknowledged(notebook.nowMs(), each, cells.finish())));
