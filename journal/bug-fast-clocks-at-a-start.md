@@ -21,7 +21,7 @@ Two options were turned down by reasoning. If senders set the time, one hostile 
 
 ## Cost
 
-A start of all takes one or two polls longer if there are machines without a voter. If half of all clocks are slow, the time starts behind. An idle cluster's windows are marked while half of its voters' clocks are slow, and so is a load of only old events just after a restart.
+A start of all takes one or two polls longer if there are machines without a voter. If half of all clocks are slow, the time starts behind. An idle cluster's windows are marked while half of the voters that answer have slow clocks, as a tester saw with one slow and one stopped, and so is a load of only old events just after a restart.
 
 ## What remains
 

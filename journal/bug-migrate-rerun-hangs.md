@@ -12,7 +12,7 @@ A node left once nobody *answered* that it was still busy. A silent node counted
 
 ## Fix
 
-A voter leaves only once it has heard that every voter and storage node is done. Only nodes that are done ask, so a question counts as that word too. Otherwise the first to leave would strand those that had not asked it yet.
+A voter leaves only once it has heard that every voter and storage node is done. Questions and answers both name all that are known to be done. At first each node spoke only for itself, and a tester found that the second run then waited for a fourth node that had already left.
 
 A note of "done" in each folder was turned down. One that is left from an earlier migration would [say so falsely](bug-second-migrate-drops-data.md).
 

@@ -21,4 +21,4 @@ A node of the past that has not yet seen the leaver as a member is not told by i
 
 ## Test
 
-`BranchTest.aDrillThatIsRunTwiceStopsNoRealNode`.
+`BranchTest.aDrillThatIsRunTwiceStopsNoRealNode`. Its first version passed without the fix, so it now also reads the real node's note. It then failed without the fix. The tester's script no longer shows the bug.

@@ -14,6 +14,8 @@ Having the leader stand aside was not built. It learns of the failure only after
 
 After a stop of all, three voters still wait if the one with the blocked port has writes that the others lack. Only it may lead then, since going on without those could lose committed ones. `status` names the port there too.
 
+A tester found that two voters also wait while the third is down, if the one that wins has its port blocked.
+
 ## Cost
 
 An election can take two seconds longer after a term that failed to begin.

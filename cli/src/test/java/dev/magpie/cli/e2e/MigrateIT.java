@@ -115,7 +115,7 @@ class MigrateIT {
   @Test
   void theOthersWaitForAVoterOnWhichTheCommandWasKilled(@TempDir Path old) throws Exception {
     unzip(old);
-    try (Rig rig = new Rig(3, 16);
+    try (Rig rig = new Rig(4, 16);
         ExternalServices services = new ExternalServices(old)) {
       List<String> migrate = startAllBookies(services);
       Map<String, CompletableFuture<Integer>> exits = start(migrate, rig.cluster.nodes());
@@ -123,6 +123,7 @@ class MigrateIT {
 
       rig.node(2).kill();
       eventually(() -> assertThat(rig.node(1).logTail(1000)).contains("Waiting for n2 to learn"));
+      assertThat(exitOf(exits, rig.node(4))).isZero();
       exits.putAll(start(migrate, List.of(rig.node(2))));
 
       assertAllSucceed(rig, exits);

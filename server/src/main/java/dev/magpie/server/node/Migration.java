@@ -36,11 +36,11 @@ import org.slf4j.LoggerFactory;
  * say that it is done. Each compares the copy with its source, since it may be an earlier one.
  */
 final class Migration {
-  /** Only a node that runs the migration answers, and only one that is done asks. */
+  /** Only a node that runs the migration answers. Each side names all that it knows to be done. */
   @Peers.Named("migration.how-far")
-  record HowFar(String asker) implements Peers.Request<Progress> {}
+  record HowFar(List<String> finished) implements Peers.Request<Progress> {}
 
-  record Progress(boolean done) {}
+  record Progress(List<String> finished) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
   private static final long POLL_MS = 250;
@@ -52,7 +52,6 @@ final class Migration {
   private final Consumer<String> status;
   // The ids of the nodes that are known to be done.
   private final Set<String> finished = ConcurrentHashMap.newKeySet();
-  private volatile boolean done;
   private String awaited = "";
 
   Migration(NodeConfig config, NettyPeers peers, SeatKeeper seatKeeper, Consumer<String> status) {
@@ -63,8 +62,8 @@ final class Migration {
     peers.serve(
         HowFar.class,
         asked -> {
-          finished.add(asked.asker());
-          return completedFuture(new Progress(done));
+          finished.addAll(asked.finished());
+          return completedFuture(new Progress(List.copyOf(finished)));
         });
   }
 
@@ -141,7 +140,7 @@ final class Migration {
       taking.add(voter.id());
     }
     boolean votes = seatKeeper.seating().isVoter(config.id());
-    done = true;
+    finished.add(config.id());
     while (true) {
       Set<String> busy = new ConcurrentSkipListSet<>(votes ? taking : Set.of());
       Futures.all(
@@ -161,8 +160,13 @@ final class Migration {
 
   private CompletableFuture<?> ask(String node, String address, Set<String> busy) {
     return peers
-        .ask(address, new HowFar(config.id()), ASK_MS)
-        .handle((its, silence) -> its != null && (its.done() ? finished : busy).add(node));
+        .ask(address, new HowFar(List.copyOf(finished)), ASK_MS)
+        .thenAccept(
+            its -> {
+              busy.add(node);
+              finished.addAll(its.finished());
+            })
+        .handle((answered, silence) -> true);
   }
 
   private String copier() {
