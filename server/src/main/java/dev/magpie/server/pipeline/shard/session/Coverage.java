@@ -181,7 +181,9 @@ final class Coverage {
 
   double owedTo(long window, long oldestOpen, long nowMs, Layout layout) {
     double tail = 0;
-    if (nowMs - coveredMs > lagMs) {
+    // However long a backlog lasts, it does not become a usual lag.
+    boolean hasBacklog = heardMs - coveredMs > LONGEST_PAUSE_MS && !hasEnded();
+    if (nowMs - coveredMs > lagMs || hasBacklog) {
       // A batch's last event comes about one gap before it is sent.
       long sentMs =
           coveredMs
