@@ -26,7 +26,7 @@ A session's names are logged at most once in a window, which is less than an emp
 
 ## Test
 
-`RetryScenariosTest.aSessionThatKeepsRetryingIsNotSilent` and `CheckpointTest.retriesReachTheNextOwnerHoweverLargeTheTableIs` failed before the fix. `CheckpointTest.aRetryJustBeforeATakeoverCountsToo` failed until retries got their entry.
+`RetryScenariosTest.aSessionThatKeepsRetryingIsNotSilent` and `CheckpointTest.retriesReachTheNextOwnerHoweverLargeTheTableIs` failed before the fix. `CheckpointTest.aRetryJustBeforeATakeoverCountsToo` and `RetryScenariosTest.theNextOwnerKnowsOfARetryThatNoSealHasFollowed` fail unless retries get their entry.
 `RetryScenariosTest.aReceiptRepeatsForFifteenMinutesAndThenTheRetryIsRefused` expected a refusal half a minute after a retry, which was this bug. It now checks the same two moments with two sessions.
 
 ## Review

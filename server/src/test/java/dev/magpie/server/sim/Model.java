@@ -79,6 +79,8 @@ final class Model {
   // events.
   final Set<BatchId> withdrawn = new HashSet<>();
 
+  private final Regions registry;
+  private final Map<BatchId, Long> refusalsWhenSent = new HashMap<>();
   private final Set<BatchId> barred = new HashSet<>();
   private final Set<BatchId> neverSaved = new HashSet<>();
   boolean lackedRoom;
@@ -104,7 +106,8 @@ final class Model {
   private final List<byte[]> chunks = new ArrayList<>();
   private final Map<String, Service> services = new HashMap<>();
 
-  Model(Scheduler scheduler, Plan plan) {
+  Model(Scheduler scheduler, Plan plan, Regions regions) {
+    this.registry = regions;
     this.scheduler = scheduler;
     this.plan = plan;
     this.settings = plan.settings();
@@ -122,6 +125,9 @@ final class Model {
     Sent batch = new Sent(id, events, new long[events.size()], watermarkMs);
     Arrays.fill(batch.windows(), UNSAVED);
     sent.put(id, batch);
+    if (events.stream().anyMatch(event -> event.region().equals(Regions.RETIRING))) {
+      refusalsWhenSent.putIfAbsent(id, registry.refusals);
+    }
     return batch;
   }
 
@@ -532,7 +538,7 @@ final class Model {
     BatchId id = piece.id();
     Sent batch = sent.getOrDefault(id, new Sent(id, List.of(), new long[0], Batch.NO_WATERMARK));
     if (piece.withdrawal() && piece.events().isEmpty()) {
-      if (batch.events().stream().anyMatch(event -> event.region().equals(Regions.RETIRING))) {
+      if (registry.refusals > refusalsWhenSent.getOrDefault(id, Long.MAX_VALUE)) {
         barred.add(id);
       }
       if (withdrawn.contains(id) || barred.contains(id)) {

@@ -18,6 +18,7 @@ final class Regions implements RegionRegistry {
 
   final Spell retired;
   long registrationMs;
+  long refusals;
   private final Scheduler scheduler;
 
   Regions(Scheduler scheduler) {
@@ -54,6 +55,7 @@ final class Regions implements RegionRegistry {
       scheduler.after(registrationMs, () -> registered.complete(null));
       return registered;
     }
+    refusals += knowsAll(regions) ? 0 : 1;
     return knowsAll(regions)
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.failedFuture(Refusal.invalid("region", "is not listed"));

@@ -64,6 +64,21 @@ class RetryScenariosTest {
   }
 
   @Test
+  void theNextOwnerKnowsOfARetryThatNoSealHasFollowed() {
+    Batch batch = batch(0, 1);
+    assertThat(answerTo(batch)).isEqualTo(SAVED);
+    world.scheduler.runFor(14 * MINUTE_MS + 5000 - world.scheduler.timeOfDayMs() % 10_000);
+    CompletableFuture<Integer> retry = send(other, batch);
+    world.scheduler.runFor(1000);
+    assertThat(retry).isCompletedWithValue(SAVED);
+
+    owner.crash();
+    world.scheduler.runFor(2 * MINUTE_MS);
+
+    assertThat(answerTo(batch)).isEqualTo(SAVED);
+  }
+
+  @Test
   void anOutageDoesNotAgeASession() {
     Batch batch = batch(0, 1);
     assertThat(answerTo(batch)).isEqualTo(SAVED);

@@ -80,13 +80,13 @@ final class Simulation {
                         scheduler, index, index % plan.machines(), rolesOf(index, plan, storage)))
             .toList();
     hosts = all.subList(0, plan.nodes());
-    model = new Model(scheduler, plan);
+    regions = new Regions(scheduler);
+    model = new Model(scheduler, plan, regions);
     network = new Network(scheduler, all);
     metadata = new Metadata(scheduler);
     logs =
         new Logs(
             this, storage, all.stream().filter(host -> host.member.has(Role.STORAGE)).toList());
-    regions = new Regions(scheduler);
     calls = new Calls(scheduler, hosts);
     clocks = new Clocks(this);
     readers = new Readers(scheduler, plan, model, calls);

@@ -315,7 +315,7 @@ final class Source {
     if (refusal.status() == Refusal.INVALID || Batch.WITHDRAWN.equals(refusal.field())) {
       model.noteNeverSaved(batch);
     }
-    if (refusal.status() == Refusal.TOO_OLD && model.isBarred(batch.id())) {
+    if (refusal.detail().equals("the batch was withdrawn") && model.isBarred(batch.id())) {
       unanswered.remove(sequence);
       return;
     }
