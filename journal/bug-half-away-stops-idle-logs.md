@@ -25,14 +25,17 @@ If the writer there had an entry acknowledged without this bookie and was then r
 That argument asks the wrong question. What matters is whether the bookie has missed entries of one writer, and not on which side of a split it is.
 [Each ledger's link is now timed](bug-resumed-writer-beside-cut-link.md), at [both of its ends](bug-resume-guards-had-gaps.md), and a writer tells a member that it leaves out. Those guards take five seconds, and need no count of machines.
 
-So a bookie now stays in touch if it reaches any other machine. On three machines that is the old rule. On more, receipts take three copies by default, and do not need it.
+So a bookie now stays in touch if it reaches half of the machines, and at least two. On an odd number that is the old rule.
 
 ## Cost
 
-With `copies = 3` on four or more machines, or without the large one of three zones, the 30 s no longer back up those guards if a second machine is cut off together with the member.
+With `copies = 3` on four or more machines, or without the large one of three zones, the 30 s no longer back up those guards in an even split.
 That matters only for a snapshot that is taken in the first second of both a segment and the cut.
 
 ## Test
 
 `ResumedWriterTest.anIdleMemberThatLacksTheVotersAndHalfOfTheMachinesWasNotAway` had been expected to fail.
-Two tests had demanded that a member on the smaller or the equal side of a split refuses a ledger that no writer had ever sent it. No bookie can pass those and this one. They now have the ledger's writer on the other side, and demand the same refusal after six seconds.
+`aMemberOnEitherSideOfAnEvenSplit...` had demanded the refusal of a ledger that no writer had ever sent. No bookie can pass both. It now has the ledger's writer on the other side, and demands the same refusal after six seconds.
+
+We first let any other machine do, and changed the test of the smaller side likewise. A reviewer saw that nothing forced that. That test is back, as `norDoesItTakeALedgerThatItHasNeverHeardOf`.
+So idle logs still stop if *more* than half of the storage is away together with most voters.

@@ -20,5 +20,5 @@ None.
 
 ## Test
 
-`FourCopiesIT.noVoterMayStopWhileAnotherHasNeverJoined` had been expected to fail. It used to watch for 90 s, so that all other obstacles would end. Now it waits until they have, and also sees the answer turn once the voter starts.
+`FourCopiesIT.noVoterMayStopWhileAnotherHasNeverJoined` had been expected to fail. It now also sees the answer turn once the voter starts.
 In the tester's case, the stop is now refused.

@@ -40,10 +40,11 @@ final class FourCopiesIT {
       }
       rig.save(rig.node(1), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
 
-      eventually(
-          () ->
-              assertThat(HungDiskIT.safeToStop(rig.node(1)).body())
-                  .contains("a voter or a storage node is down"));
+      // The time is for all other obstacles to end.
+      for (int look = 0; look < 180; look++) {
+        assertThat(HungDiskIT.safeToStop(rig.node(1)).statusCode()).isNotEqualTo(200);
+        Thread.sleep(500);
+      }
       eventually(
           () -> {
             ClusterStatus status = rig.node(1).api().status();

@@ -486,7 +486,7 @@ class ResumedWriterTest extends OldMetadataFixture {
     Client client = cluster.client();
     long ledger = writeTen(client).mark().segment();
     List.of("a", "b").forEach(node -> cluster.node("c").client().to(node).reset(1));
-    await(() -> !cluster.node("c").store().health().reachesAnotherMachine().join());
+    await(() -> !cluster.node("c").store().health().reachesHalfOfTheMachines().join());
     keepFromTheMetadataForLong("c");
 
     LedgerEntry next = LedgerEntry.of(ledger, 11, 10, 0, AFTER_THE_RESUME);
@@ -497,6 +497,18 @@ class ResumedWriterTest extends OldMetadataFixture {
   @Test
   void aMemberOnTheSmallerSideOfASplitInACrowdTakesNoMoreOfItsLedger() throws Exception {
     assertThatCIsOutOfTouchBesideDAlone(Crowd.SMALL, "e", "f", "g", "h", "i", "j");
+  }
+
+  @Test
+  void norDoesItTakeALedgerThatItHasNeverHeardOf() throws Exception {
+    String[] more = {"e", "f", "g", "h", "i", "j"};
+    startFourAnd(Crowd.SMALL, more);
+    Client client = cluster.client();
+    long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    cutCOffFromABAnd(more);
+    keepFromTheMetadataForLong("c");
+
+    assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.REFUSED);
   }
 
   @Test
@@ -590,22 +602,30 @@ class ResumedWriterTest extends OldMetadataFixture {
    */
   private void assertThatCIsOutOfTouchBesideDAlone(int bystanders, String... more)
       throws Exception {
-    cluster.stop(ALL);
-    cluster.bystanders = bystanders;
-    cluster.add(more);
-    cluster.start("a", "b", "c", "d");
-    cluster.start(more);
+    startFourAnd(bystanders, more);
     Client client = cluster.client("a");
     long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
     assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.SYNCED);
     client.to("c").reset(1);
-    Stream.concat(Stream.of("a", "b"), Stream.of(more))
-        .forEach(node -> cluster.node("c").client().to(node).reset(1));
+    cutCOffFromABAnd(more);
     cluster.node("c").documents().out = true;
     // The length of the split is the fault.
     Thread.sleep(6000);
 
     assertThat(sendMarker(cluster.client("a").store, ledger, "c")).isEqualTo(Added.REFUSED);
+  }
+
+  private void startFourAnd(int bystanders, String... more) throws Exception {
+    cluster.stop(ALL);
+    cluster.bystanders = bystanders;
+    cluster.add(more);
+    cluster.start("a", "b", "c", "d");
+    cluster.start(more);
+  }
+
+  private void cutCOffFromABAnd(String... more) {
+    Stream.concat(Stream.of("a", "b"), Stream.of(more))
+        .forEach(node -> cluster.node("c").client().to(node).reset(1));
   }
 
   private LogWriter writerWhoseRequestsHang(

@@ -22,7 +22,7 @@ final class Contact {
     this.lastNanos = nanoTime.getAsLong();
   }
 
-  /** The bookie has taken an append, or has reached the metadata store or another machine. */
+  /** The bookie has taken an append, or has reached the metadata store or enough others. */
   synchronized void note() {
     appendsFrom = appendsFrom();
     lastNanos = nanoTime.getAsLong();

@@ -253,7 +253,7 @@ public final class StorageNode implements AutoCloseable {
       if (contact.isLost()) {
         contact.regain(fleet.ids().boundary().get());
         LOG.info("Storage was out of touch, so it takes appends only for new segments");
-      } else if (contact.isFading() && (reachesMetadata() || reachesAnotherMachine())) {
+      } else if (contact.isFading() && (reachesMetadata() || reachesHalfOfTheMachines())) {
         contact.note();
       }
     } catch (ExecutionException e) {
@@ -273,11 +273,11 @@ public final class StorageNode implements AutoCloseable {
   }
 
   /** Logs must go on while the voters have no quorum, however long their windows are. */
-  private boolean reachesAnotherMachine() throws ExecutionException, InterruptedException {
+  private boolean reachesHalfOfTheMachines() throws ExecutionException, InterruptedException {
     if (Futures.millisSince(missedAllNanos) < PROBE_ALL_PAUSE_MS) {
       return false;
     }
-    boolean reached = store.health().reachesAnotherMachine().get();
+    boolean reached = store.health().reachesHalfOfTheMachines().get();
     if (!reached) {
       missedAllNanos = System.nanoTime();
     }

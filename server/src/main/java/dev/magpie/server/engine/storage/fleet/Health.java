@@ -219,11 +219,11 @@ public final class Health {
   }
 
   /**
-   * Probes every bookie, and tells whether those on two machines answer, or on the only one.
-   * Nothing is presumed, since the sessions of a crowd seem to last while the voters are out of
-   * reach. It may connect to all, so it is for when nothing cheaper can tell.
+   * Probes every bookie, and tells whether those on half of the storage machines answer, and on two
+   * if there are several. Nothing is presumed, since the sessions of a crowd seem to last while the
+   * voters are out of reach. It may connect to all, so it is for when nothing cheaper can tell.
    */
-  public CompletableFuture<Boolean> reachesAnotherMachine() {
+  public CompletableFuture<Boolean> reachesHalfOfTheMachines() {
     CompletableFuture<Boolean> reached = new CompletableFuture<>();
     loop.execute(() -> probeAll(reached));
     return reached;
@@ -240,7 +240,8 @@ public final class Health {
               .thenRun(
                   () -> {
                     answered.add(site.machine());
-                    if (answered.size() >= Math.min(2, machines)) {
+                    if (answered.size() >= Math.min(2, machines)
+                        && 2L * answered.size() >= machines) {
                       reached.complete(true);
                     }
                   }));
