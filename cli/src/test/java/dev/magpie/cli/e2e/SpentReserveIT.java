@@ -40,6 +40,10 @@ class SpentReserveIT {
       rig.cluster.start();
       for (int batch = 0; batch < BATCHES; batch++) {
         rig.save(rig.node(1), new BatchId("bulk-" + batch, "s", 0), events(2500));
+        // The load only just fits beside the ballast, which a node makes again while it has room.
+        if (batch >= BATCHES * 3 / 4) {
+          deleteBallast(rig);
+        }
       }
       long last = rig.receipts.lastWindow();
       // From the next start on, so that no event has expired however long the load took.
@@ -74,15 +78,20 @@ class SpentReserveIT {
         .toList();
   }
 
-  /** The ballast goes too. */
-  private static void spendReserves(Rig rig) throws IOException {
+  private static void deleteBallast(Rig rig) throws IOException {
     for (LocalNode node : rig.cluster.nodes()) {
-      Path disk = node.dataDir().resolve("storage");
-      try (Stream<Path> folders = Files.list(disk)) {
+      try (Stream<Path> folders = Files.list(node.dataDir().resolve("storage"))) {
         for (Path folder : folders.filter(Files::isDirectory).toList()) {
           Files.deleteIfExists(folder.resolve("ballast"));
         }
       }
+    }
+  }
+
+  private static void spendReserves(Rig rig) throws IOException {
+    deleteBallast(rig);
+    for (LocalNode node : rig.cluster.nodes()) {
+      Path disk = node.dataDir().resolve("storage");
       try (FileChannel spent = FileChannel.open(disk.resolve("spent"), CREATE, APPEND)) {
         for (long spare; (spare = disk.toFile().getUsableSpace() - LEFT_BYTES) > 0; ) {
           spent.write(ByteBuffer.allocate((int) Math.min(spare, 16 << 20)));
