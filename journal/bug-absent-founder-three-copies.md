@@ -37,3 +37,4 @@ A listed machine that never comes must be drained and removed before `/-/safe-to
 ## Test
 
 `FourCopiesIT.aNewClusterKeepsFourCopiesThoughOneOfItsMachinesIsDown` had been expected to fail. `aListedMachineThatNeverComesCanBeDrainedAndRemoved` has the way out, and `soItDoesIfThatMachineIsOneOfFiveVotersOfWhichFourStore` the tester's case.
+That tester's script now sees four copies too.

@@ -22,4 +22,4 @@ Receipts still pause for those three seconds. A shorter time would let a zone th
 ## Test
 
 `UnevenZonesTest.receiptsGoOnWhileTheDisksOfTheLargeZoneHang` failed before.
-In the tester's case, receipts now pause for 6.0 s, in two runs of two.
+In the tester's case, receipts now pause for 6.0 to 6.2 s, in three runs.
