@@ -24,7 +24,7 @@ Take voters A, B and C, and two runs.
 2. B is cut off, and A and C commit writes. C is lost, and A restarts with a disk from before those writes.
 
 A has the same files in both. If B has restarted too, it also knows the same, and going on loses the writes. If B has run all along and stayed in touch, it could vouch for A. That is untried.
-`status` says that the voter "cannot know that its disk is current", and names the one that it waits for. Five voters go on.
+`status` says that the voter "cannot know that its disk is current", and names the one that it waits for. Five voters go on, unless two are away, as with a zone.
 
 ## Cost
 

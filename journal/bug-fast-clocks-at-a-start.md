@@ -21,7 +21,7 @@ Two options were turned down by reasoning. If senders set the time, one hostile 
 
 ## Cost
 
-A start of all takes one or two polls longer if there are machines without a voter. If half of all clocks are slow, the time starts behind. An idle cluster's windows are marked while half of the voters that answer have slow clocks, as a tester saw with one slow and one stopped, and so is a load of only old events just after a restart.
+A start of all can take half a second longer if a machine without a voter is silent. The first version asked those machines only once the voters were ready, and that delay failed a scenario of takeovers after a crash of all. If half of all clocks are slow, the time starts behind. An idle cluster's windows are marked while half of the voters that answer have slow clocks, as a tester saw with one slow and one stopped, and so is a load of only old events just after a restart.
 
 ## What remains
 
@@ -34,7 +34,7 @@ A start of all takes one or two polls longer if there are machines without a vot
 The machines then read what they would after a longer outage with the other clocks slow, and there they must go on. If all voters' clocks are fast and stay so, the time also leaps to them after five minutes.
 
 Such a window lacks the mark only while most voters' clocks are still wrong: if it is empty, holds an event dated within it, or comes over ten minutes after the start. The cluster then sees what it would if its time were right and the senders were late or idle. `redated_events` shows it.
-Nobody but the author has checked this argument.
+A reviewer noted that this proves nothing where one clock is right. Letting the earliest clock win is possible, and would let one slow clock hold the start back.
 
 ## Test
 

@@ -62,7 +62,7 @@ Three further ways were weighed, and none was built:
 - **A shorter limit.** It narrows the second case, and closes nothing. Any stall of that length beside a crash then needs an operator.
 - **Four voters on four machines.** Two quorums of three share two voters, so one resumed machine would be outvoted. `setup`, the time's median and `add-voters` all assume an odd number. This is a fix that is left to try.
 
-Nobody but the author has checked this section.
+A reviewer added that the argument covers exactly five voters. Six, with quorums of four, would outlast a zone and share two. That is untried too.
 
 ## Cost
 

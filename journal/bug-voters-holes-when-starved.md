@@ -6,4 +6,4 @@ In `VoterSearchTest.oneBadDiskLosesNoCommittedWrite`, seed 0, three new voters w
 
 Other tests of that run could not elect a leader for minutes. So one guess is that terms which fail while followers catch up can leave a log that its chain of epochs does not fit. Whether 0.4.0 does the same is not known.
 
-It has no test that fails every time.
+Fifty such restarts beside 60 busy threads on four cores did not repeat it. It has no test that fails every time.

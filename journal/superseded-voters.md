@@ -38,10 +38,10 @@ A deliberate restore from before most voters were replaced must include every no
 In every deployment, the past is served until a node that knows the successors is reached. That takes a running node which the old voters have as a member, or which lists them, has used them, or has them as members.
 Without one, they have the files of a cluster after a power cut and hear the same, and that cluster must resume by itself. Receipts from before they are reached are lost to the real cluster.
 
-| Deployment | Machines that must be restored whole, and started |
+| Deployment | Machines that must start without knowing of the change |
 |---|---|
 | Grown from one voter | the first |
 | Three or four machines | all three earlier voters, of which two or more were replaced |
 | Five or more, also in three zones | four of five earlier voters, of which three or more were replaced |
 
-Nobody but the author has checked this argument.
+A reviewer showed that they need not all be restored. One may be empty, and one that has been down since before the handovers only has to start.

@@ -372,22 +372,23 @@ public final class ClusterClock implements TimeOfDay {
   private void start(Poll poll) {
     follow(poll);
     if (!time.isKnown() && poll.includes(self.id())) {
-      startingTime.from(poll).ifPresent(timeMs -> startAt(timeMs, poll));
+      startByClocks(poll);
     }
   }
 
-  /** After an outage the other machines are asked first, and a later poll then starts the time. */
-  private void startAt(long timeMs, Poll poll) {
+  /** After an outage the other machines are asked too, while the voters wait for each other. */
+  private void startByClocks(Poll poll) {
+    OptionalLong chosenMs = startingTime.from(poll);
     List<Member> known = poll.rememberedMs().isEmpty() ? List.of() : members.get();
     if (known == null) {
       return;
     }
     List<Voter> others = poller.withoutAVoter(known, MAX_WITNESSES);
     Poll heard = others.isEmpty() ? Poll.NONE : witnesses;
-    if (heard == null) {
+    if (heard != null && chosenMs.isPresent()) {
+      time.takeOnTrust(startingTime.heldBack(chosenMs.getAsLong(), poll, heard));
+    } else if (!others.isEmpty()) {
       afterPoll(() -> poller.pollClocks(others), answers -> witnesses = answers);
-    } else {
-      time.takeOnTrust(startingTime.heldBack(timeMs, poll, heard));
     }
   }
 

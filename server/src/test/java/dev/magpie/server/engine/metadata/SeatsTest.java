@@ -4,6 +4,7 @@ import static dev.magpie.server.engine.metadata.Rig.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
@@ -198,8 +199,14 @@ class SeatsTest {
   void anHeirThatDiesAtOnceCanHandTheSeatBack() throws Exception {
     Node heir = other("x");
     await(
-        "it has the seat",
-        () -> unlessFailed(() -> heir.askToReplace("v2").voters().contains("x")));
+        "no voter lags",
+        () -> {
+          Throwable refusal = catchThrowable(() -> heir.askToReplace("v2"));
+          if (refusal != null) {
+            assertThat(refusal).hasMessageContaining("must be up and have caught up");
+          }
+          return refusal == null;
+        });
     heir.close();
     founders.get(0).write();
 

@@ -17,6 +17,6 @@ record KeptProof(
         && reached >= synced
         && acceptedEpoch >= promisedEpoch
         && loaded.hasLastEpochOf(history)
-        && loaded.lastEpoch() <= promisedEpoch;
+        && loaded.lastEpoch() == history.lastEpoch();
   }
 }

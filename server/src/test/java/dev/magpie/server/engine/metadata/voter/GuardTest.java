@@ -211,6 +211,7 @@ class GuardTest {
     assertThat(proof.holdsFor(SERVED, 100, 7)).isTrue();
     assertThat(proof.holdsFor(SERVED, 99, 7)).isFalse();
     assertThat(proof.holdsFor(SERVED, 100, 6)).isFalse();
+    assertThat(proof.holdsFor(SERVED.along(3, SERVED.chainThrough(OURS)), 100, 7)).isFalse();
     assertThat(proof.holdsFor(History.EMPTY, 100, 7)).isFalse();
     assertThat(proof.holdsFor(historyUpTo(260, 0), 100, 260)).isFalse();
   }
