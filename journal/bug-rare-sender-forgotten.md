@@ -24,3 +24,4 @@ Senders that have ended keep their 1 KB for ten minutes, while the roster is und
 ## Test
 
 `RosterTest.oneThatSendsOnceAMinuteOwesItsBurstWhenThatIsDue` and `aClientThatWasIdleForSomeWindowsOwesWhatItSentBefore` failed before.
+An outside test showed the same on real nodes, with a third of a window missing. Its script no longer did after the fix, in one run.

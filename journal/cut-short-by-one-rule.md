@@ -27,6 +27,7 @@ unless the test's own fault was going on and the senders have no watermarks, or 
 | After [those](bug-marks-outlast-fault.md) and the outside test's finds | 9000 to 9199 | 1, with a false mark | 381 | 1,769 | 16 |
 | A gap is dated by its successor's first event | 10000 to 10199 | 1, likewise | 325 | 1,904 | 10 |
 | And one event earlier | 11000 to 11199, and those two | 1, likewise | 380 | 1,950 | 19 |
+| A backlog is no usual lag | 12000 to 12199 | 4, [with false marks only](bug-whole-windows-still-marked.md) | 418 | 1,787 | 13 |
 
 The windows are those of the runs that passed. All three of the last false marks had senders with watermarks. In the two that we traced, a batch of the window before was missing.
 Seed 11018 still fails, on a marked window that lacked 0.1%. We did not trace it. A missing batch could be charged only for the time before its successor, but a burst at a window's start would then go unmarked.

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Most senders are like exporters, whose batches have no numbers, with 100 events a second. */
 class RosterTest {
@@ -267,6 +268,35 @@ class RosterTest {
     assertThat(sessions.roster().wasPunctual("api")).isFalse();
     warmUp("api");
     assertThat(sessions.roster().wasPunctual("api")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each shared source is held against its own count",
+      withExceptions = AssertionError.class)
+  void spansThatAreDealtUnevenlyToSharedSourcesOweNothing() {
+    warmUp("otlp-1", "otlp-1", "otlp-2", "otlp-2");
+    doubt();
+    List.of("otlp-1", "otlp-2", "otlp-2", "otlp-2").forEach(source -> send(source, 0, 10_000));
+    assertThat(owed()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A missing batch is taken for a whole window's events",
+      withExceptions = AssertionError.class)
+  void aMissingBatchOfAFewMillisecondsOwesUnderOnePercent() {
+    for (int i = 0; i < 30; i++) {
+      long fromMs = i % 10 * 1000L;
+      Batch batch =
+          Batch.of(
+              new BatchId("api", "s", i < 25 ? i : i + 1), eventsAt(100, n -> fromMs + 10 * n));
+      saveInSession(batch.withWatermark(LAYOUT.startOf(window) + fromMs + 1000), fromMs + 1000);
+      if (i == 9 || i == 19) {
+        seal();
+      }
+    }
+    assertThat(owed()).isLessThan(10);
   }
 
   private List<Event> eventsAt(int count, LongUnaryOperator sinceStartMs) {
