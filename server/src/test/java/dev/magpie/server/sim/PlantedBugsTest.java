@@ -194,7 +194,7 @@ class PlantedBugsTest {
             new Edit(
                 SERVER + "contracts/time/ClusterClock.java",
                 "private void start(Poll poll) {",
-                "private void start(Poll poll) { time.begin(wall.millis(), false);")));
+                "private void start(Poll poll) { time.takeOnTrust(wall.millis());")));
   }
 
   static Stream<Bug> storageBugs() {
