@@ -322,7 +322,19 @@ class DashboardIT {
         return import(new URL("live.js", app)).then(({ live, nowMs }) => {
           const realFetch = fetch;
           const isLate = () => nowMs() - (live.latest + 2) * 1000 > 300 + 1000;
-          const isOfDelayed = (url) => live.delaysMs.has(Number(url.split("v1/windows/")[1]));
+          const [late, asked] = [new Set(), new Set()];
+          let seen = live.latest;
+          const noteLate = () => {
+            for (let one = seen + 1; nowMs() - (one + 1) * 1000 > 300 + 1000; one++) late.add(one);
+            seen = live.latest;
+          };
+          setInterval(noteLate, 20);
+          // Those from before this test's own watch began.
+          live.delaysMs.forEach((ms, one) => late.add(one));
+          const isOfDelayed = (url) => {
+            noteLate();
+            return late.has(Number(url.split("v1/windows/")[1])) && !asked.has(url) && asked.add(url);
+          };
           let mayMove = isLate();
           window.needless = [];
           window.fetch = (url, options) => {

@@ -199,6 +199,10 @@ class DashboardModulesIT {
           page.run("return test.start()");
           page.follow("from=995&to=1000");
           page.awaitWindow(-1);
+          for (int look = 0; look < 300; look++) {
+            assertThat(page.text("#incidents")).doesNotContain("No change");
+            Thread.sleep(100);
+          }
           page.await("#moment", "6 windows", "Complete");
           page.await("#timeline-note", "Click for a window");
           assertThat(page.text("#incidents")).contains("not known").doesNotContain("No change");

@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nested server spans that name different merchants, in a row of shards that has four groups. */
@@ -63,13 +64,14 @@ class NestedSpanScenariosTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void eachRequestCountsOnceThroughRandomFaults(long seed) {
-    sendThroughFaults(started(seed, 1000));
+    sendThroughFaults(started(seed, 1000), false);
   }
 
   /** Each row is one group here, whose heap is half full. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void eachRequestThatIsFoundByItsTraceCountsOnceThroughRandomFaults(long seed) {
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void eachRequestThatIsFoundByItsTraceCountsOnceThroughRandomFaults(
+      long seed, boolean allCrashAtTheEnd) {
     Simulation world = started(seed, Layout.of(1000, 4, 4), 32 << 20);
     Event event = new Event(world.scheduler.timeOfDayMs(), "m", "eu", 1);
     for (int i = 0; i < 256; i++) {
@@ -79,10 +81,10 @@ class NestedSpanScenariosTest {
       world.scheduler.runFor(5);
     }
 
-    sendThroughFaults(world);
+    sendThroughFaults(world, allCrashAtTheEnd);
   }
 
-  private void sendThroughFaults(Simulation world) {
+  private void sendThroughFaults(Simulation world, boolean allCrashAtTheEnd) {
     Scheduler dice = world.scheduler;
     world.addSource(500, 0);
     newRequest(world);
@@ -100,7 +102,11 @@ class NestedSpanScenariosTest {
     world.demandRecovery();
     // A held span counts when its window closes. No retry and no memory may be needed for that.
     sending.set(false);
-    restartAll(world);
+    if (allCrashAtTheEnd) {
+      restartAll(world);
+    } else {
+      world.demandRecovery();
+    }
 
     assertThat(requests).allMatch(request -> request.counted() <= 1);
     assertThat(requests)
