@@ -65,6 +65,8 @@ Read these first:
 | [old-disk-storage](old-disk-storage.md) | What if a storage node returns with an old disk? | Believe its "no" only for ledgers made since it started. |
 | [four-copies](four-copies.md) † | What if a machine goes back with its memory, or two disks at once? | Four copies with receipts at three, entries chained by their checksums, and reads with proof. † Four machines now keep four too. |
 | [resumes-by-deployment](resumes-by-deployment.md) | Which deployments outvote a machine that goes back? | Four machines keep four copies, and five in three zones need all three. |
+- [Any node stops voters that were superseded](superseded-voters.md)
+- [The budgets of a node](memory-budgets.md): every queue and buffer, what bounds it, and why the sum does not fit a small node with all its roles.
 | [suspected-storage-losses](suspected-storage-losses.md) | Which suspected losses in storage were real? | Four. The counts of shared files held. |
 | [former-members](former-members.md) | What if the metadata loses a segment whose members are down? | No entry counts in it until the members before it know of it. |
 | [old-disk-voters](old-disk-voters.md) | What if a voter does? | An election needs one more promise while a voter is unproven. |

@@ -6,68 +6,49 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Open
 
-- [With one of five machines down, the drain of another stalls](bug-drain-to-four-stalls.md)
-- [A new cluster keeps three copies until enough of its machines have joined](bug-absent-founder-three-copies.md)
-- [No critical alert fires for a dead cluster beside a live one](bug-alert-misses-dead-cluster.md)
-- [`MagpieSequencesReused` misses a token's first refusals](bug-alert-misses-first-refusals.md)
-- [`MagpieSendersLockedOut` never fires for `memory_full`](bug-alert-misses-memory-full.md)
-- [The bridge counts records again once its offsets are gone](bug-bridge-lost-offsets-count-again.md)
+- [A restore drill that leaves out storage nodes fences the real logs again and again](bug-drill-fences-real-logs.md)
+- [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
+- [A window closed unmarked while a node held the first batches of new senders](bug-new-senders-held-unseen.md)
+- [A window does not wait for a batch at a paused node, if later ones have overtaken it](bug-overtaken-batches-not-awaited.md)
+- [Some scenarios pass only with their own random numbers](bug-scenarios-depend-on-their-seed.md)
+- [A small node's limits add up to more than its heap](bug-small-limits-exceed-heap.md)
+- [A node with a small heap refuses ranges that others answer](bug-small-node-refuses-heavy-range.md)
+- [uvicorn's graceful stop loses a Python client's last events](bug-uvicorn-stop-loses-events.md)
+- [Two voters found holes in their logs after a plain restart](bug-voters-holes-when-starved.md)
+- [Some whole windows are still marked around a fault](bug-whole-windows-still-marked.md)
 - [`--since now` skips oddly dated records that come while the bridge starts](bug-bridge-since-now-gap.md)
-- [Before Kubernetes 1.34, the chart's pods roll without a pause](bug-chart-no-pause.md)
-- [A rolling restart in Kubernetes stops a second pod while one is dead](bug-chart-rolls-past-dead-pod.md)
-- [A line break in an ignored first column gets a CSV file refused](bug-csv-first-column-refused.md)
-- [Some numbers in a CSV file are misread without a warning](bug-csv-numbers-misread.md)
-- [Three voters wait for a cut link after the third has restarted](bug-cut-link-after-restart.md)
-- [The dashboard denies findings that it has not read](bug-dashboard-denies-old-findings.md)
-- [The dashboard gives findings false figures and times](bug-dashboard-false-figures.md)
-- [Short-lived workers use up their source's sessions](bug-departed-workers-lock-out-source.md)
-- [Voters that start with fast clocks publish windows of the future](bug-fast-clocks-at-a-start.md)
-- [Senders that hang up together can stop a small node](bug-hang-ups-stop-small-node.md)
-- [A node whose disk hangs counts as whole](bug-hung-disk-looks-whole.md)
-- [A leader whose disk hangs shuts out a returning voter](bug-hung-leader-shuts-out-follower.md)
-- [An inner span's latency and status stand for its request](bug-inner-span-stands.md)
 - [New spans and batches are refused if they look like forgotten retries](bug-late-new-data-refused.md)
-- [`load --csv` misdates the first events of a large unsorted file](bug-load-unsorted-misdates.md)
-- [After a stop of over six hours, a region that stays away is not listed as silent](bug-long-stop-forgets-silent-region.md)
-- [A whole window can be marked after a fault is over](bug-marks-outlast-fault.md)
-- [A restarted node reports short segments until it has read its whole store](bug-restart-rereads-slowly.md)
-- [A batch can get 400 although another try of it is saved](bug-retired-region-refuses-saved-batch.md)
-- [`/-/safe-to-stop` overlooks a voter that has never joined](bug-safe-despite-absent-voter.md)
-- [A saved batch can get 413 when it is retried in columns](bug-saved-retry-gets-413.md)
-- [A slow link can stop a small node](bug-slow-link-stops-small-node.md)
 - [A slow source was no suspect in windows that were cut short](bug-slow-source-no-suspect.md)
-- [A client calls a batch settled before its parts are saved](bug-split-batch-settled-early.md)
 - [Python and Node date events too early after some suspends](bug-stopped-clock-dates-events-early.md)
-- [Two bad disks can lose metadata, even among five voters](bug-two-bad-voter-disks.md)
-- [A voter whose quorum port is blocked keeps winning elections](bug-unreachable-leader-wins-again.md)
-- [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
-- [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
-- [A voter that was down does not learn that another has moved](bug-absent-voter-misses-move.md)
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
-- [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
 - [A step of one voter's clock just before another is lost stops the metadata](bug-clock-step-beside-crash.md)
-- [Segments that began while a zone was away stayed out of it](bug-copies-stay-in-two-zones.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bug-fast-clock-with-a-voter-down.md)
-- [An earlier cluster's note can still keep a voter out](bug-foreign-note-still-unseats.md)
-- [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
 - [After an outage of days, results take minutes to catch up](bug-long-outage-slow-catch-up.md)
 - [A voter that is lost just after a pause of the others stops the metadata](bug-loss-before-election.md)
 - [Without a quorum of voters, a range that includes a lost window gets 503](bug-lost-range-needs-quorum.md)
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
-- [A valid event is refused if a field that should be ignored exceeds the JSON parser's limits](bug-parser-limits-in-ignored-fields.md)
 - [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
 - [New ports for all voters cannot be rolled out](bug-port-change-strands-voter.md)
-- [A retry just before a takeover does not end a session's silence](bug-retrying-session-counts-as-silent.md)
 - [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
 
 ## Partly fixed
 
+- [A new cluster kept three copies until enough of its machines had joined](bug-absent-founder-three-copies.md)
+- [The bridge counted records again once its offsets were gone](bug-bridge-lost-offsets-count-again.md)
+- [A failed write beside a lost voter needed an operator](bug-failed-write-beside-lost-voter.md)
+- [Voters that start with fast clocks publish windows of the future](bug-fast-clocks-at-a-start.md)
+- [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
+- [An inner span's latency and status stood for its request](bug-inner-span-stands.md)
+- [A node that was refused had already changed its folder](bug-refused-node-changes-folder.md)
+- [A batch can get 400 although another try of it is saved](bug-retired-region-refuses-saved-batch.md)
+- [One token's holder could stop or displace another's](bug-token-displaces-others.md)
+- [Two bad disks can lose metadata, even among five voters](bug-two-bad-voter-disks.md)
+- [A voter whose quorum port is blocked keeps winning elections](bug-unreachable-leader-wins-again.md)
 - [A first voter with an old disk served alone beside the grown cluster](bug-first-voter-serves-past.md)
 - [A summary of over 3 MiB was not stored](bug-large-summary-not-stored.md)
 - [A restore silently had no summaries for the hour in which the new cluster began](bug-restore-drops-shared-hour.md)
 - [With two copies of three, a resumed writer lost entries beside a link that had been cut](bug-resumed-writer-beside-cut-link.md)
-- [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bug-log-waits-for-non-members.md)
 - [Seals and results could use up the reserve](bug-reserve-used-up.md)
@@ -90,6 +71,86 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 
 ## Fixed
 
+- [A voter that was down does not learn that another has moved](bug-absent-voter-misses-move.md)
+- [No critical alert fires for a dead cluster beside a live one](bug-alert-misses-dead-cluster.md)
+- [`MagpieSequencesReused` misses a token's first refusals](bug-alert-misses-first-refusals.md)
+- [`MagpieSendersLockedOut` never fires for `memory_full`](bug-alert-misses-memory-full.md)
+- [Several floods leave no room for a lighter sender's large request to arrive](bug-arriving-floods-refuse-light-sender.md)
+- [A lasting backlog passed for a sender's usual lag](bug-backlog-passes-for-lag.md)
+- [A regrouped retry of a backlog counted again in a long trace](bug-backlog-retry-doubles-spans.md)
+- [A backup took a proxy's 404 for a cluster without summaries](bug-backup-takes-404-for-old-cluster.md)
+- [A rebalance during an outage made the bridge run out of memory](bug-bridge-rebalance-fills-heap.md)
+- [One paused node stalled the bridge for ten seconds](bug-bridge-waits-out-paused-node.md)
+- [Three changes could be false or missing](bug-changes-false-or-missing.md)
+- [Before Kubernetes 1.34, the chart's pods roll without a pause](bug-chart-no-pause.md)
+- [A rolling restart in Kubernetes stops a second pod while one is dead](bug-chart-rolls-past-dead-pod.md)
+- [A configured limit for "slow" came late, or was rounded](bug-configured-limit-late-or-rounded.md)
+- [Segments that began while a zone was away stayed out of it](bug-copies-stay-in-two-zones.md)
+- [A line break in an ignored first column got a CSV file refused](bug-csv-first-column-refused.md)
+- [Some numbers in a CSV file were misread without a warning](bug-csv-numbers-misread.md)
+- [A node that lost its network within one window left it short and unmarked](bug-cut-inside-window-unmarked.md)
+- [Three voters wait for a cut link after the third has restarted](bug-cut-link-after-restart.md)
+- [The dashboard denied findings that it had not read](bug-dashboard-denies-old-findings.md)
+- [The dashboard gave findings false figures and times](bug-dashboard-false-figures.md)
+- [The dashboard marked punctual windows as delayed](bug-dashboard-marks-punctual-windows.md)
+- [Short-lived workers use up their source's sessions](bug-departed-workers-lock-out-source.md)
+- [The documents disagreed, and a runbook could not be followed](bug-documents-disagreed.md)
+- [With one of five machines down, the drain of another stalled](bug-drain-to-four-stalls.md)
+- [An error repeated a token that was given in the wrong place](bug-error-prints-token.md)
+- [After an outage, windows closed while exporters' backlogs were still arriving](bug-exporters-backlog-redated.md)
+- [On Jetty, the filter missed an asynchronous request whose caller had left before a large answer](bug-filter-misses-abandoned-answer.md)
+- [An upgrade was finalized beside a member that had just died](bug-finalize-beside-dead-member.md)
+- [An earlier cluster's note can still keep a voter out](bug-foreign-note-still-unseats.md)
+- [Senders that hang up together can stop a small node](bug-hang-ups-stop-small-node.md)
+- [An heir that has just had a long stall seals after the deadline](bug-heir-waits-out-own-stall.md)
+- [A node whose disk hung counted as whole](bug-hung-disk-looks-whole.md)
+- [On four machines in three zones, hung disks in the large zone stopped every log](bug-hung-large-zone-stops-logs.md)
+- [A leader whose disk hangs shuts out a returning voter](bug-hung-leader-shuts-out-follower.md)
+- [A Java client that closed just after a refusal marked whole windows](bug-java-close-marks-windows.md)
+- [A range called windows expired that were kept](bug-kept-windows-called-expired.md)
+- [A `secrets` that was killed never made its other tokens](bug-killed-secrets-lacks-tokens.md)
+- [Without a quorum of voters, a result of over 3 MiB stops the stream](bug-large-result-needs-quorum.md)
+- [A drained fourth member was struck off before the other three were whole](bug-leaver-struck-off-early.md)
+- [A process that served no requests was listed among the sources that are behind](bug-links-make-source-live.md)
+- [`load --csv` misdated the first events of a large unsorted file](bug-load-unsorted-misdates.md)
+- [With a grace of over 7 s, one node's fault makes a result late](bug-long-grace-misses-deadline.md)
+- [After a stop of over six hours, a region that stayed away was not listed as silent](bug-long-stop-forgets-silent-region.md)
+- [A whole window can be marked after a fault is over](bug-marks-outlast-fault.md)
+- [An interrupted `migrate` waited for ever, since the others had left](bug-migrate-rerun-hangs.md)
+- [A missed timeline let wrong clocks move the time at once](bug-missed-timeline-trusts-clocks.md)
+- [A window lacked a third of a sender's numbered batches, and was not marked](bug-missing-batches-unmarked.md)
+- [While one node ran 0.4.0, a healthy cluster marked every window](bug-mixed-cluster-marks-windows.md)
+- [A standby took the log from a healthy owner, and the window's wait began anew](bug-move-restarts-wait.md)
+- [Node's `close`, used as a signal's listener, gave up after a millisecond](bug-node-close-takes-signal.md)
+- [During an upgrade, a nested pair counted twice if its outer span went through 0.4.0](bug-old-node-outer-span-doubles.md)
+- [Windows whose events a client had dropped in an outage passed for whole](bug-outage-overflow-unmarked.md)
+- [A valid event is refused if a field that should be ignored exceeds the JSON parser's limits](bug-parser-limits-in-ignored-fields.md)
+- [A paused storage node made its readers keep their reads](bug-paused-storage-keeps-reads.md)
+- [Python's `close()` in a signal handler could stall, and drop what was pending](bug-python-close-in-handler-stalls.md)
+- [A worker of `multiprocessing` lost its last events if its module used the client at import](bug-python-import-hides-worker.md)
+- [Many queries at once could stop a small node](bug-queries-stop-small-node.md)
+- [A query blamed shards for windows that expired while it ran](bug-query-blames-shards-for-expiry.md)
+- [While a node was down, sparse senders marked every window](bug-quiet-senders-mark-windows.md)
+- [A sender that sends rarely, or was idle, owed nothing](bug-rare-sender-forgotten.md)
+- [Events that were redated into a window hid what it lacked](bug-redated-events-hide-lack.md)
+- [`regions open` could retire a region that had just been registered](bug-regions-open-retires-new-region.md)
+- [A drill that was run twice stopped the real cluster](bug-repeated-drill-stops-cluster.md)
+- [`replay` failed at a cut-off node, although a good one was named](bug-replay-stays-with-cut-off-node.md)
+- [A report's CSV held senders' formulas and escape codes](bug-report-holds-formulas.md)
+- [A restarted node reread its store at only 64 MiB a second](bug-restart-rereads-slowly.md)
+- [A restore before `upgrade --finalize` stored summaries that 0.4.0 cannot read](bug-restore-ends-way-back.md)
+- [With two copies of three, five ways led past the guards against a resume](bug-resume-guards-had-gaps.md)
+- [An export that was refused, and retried in time, marked whole windows](bug-retried-export-marks-windows.md)
+- [A retry just before a takeover does not end a session's silence](bug-retrying-session-counts-as-silent.md)
+- [`/-/safe-to-stop` overlooked a voter that had never joined](bug-safe-despite-absent-voter.md)
+- [A saved batch can get 413 when it is retried in columns](bug-saved-retry-gets-413.md)
+- [A scrape with thousands of regions took a quarter of a small node's heap](bug-scrape-triples-page.md)
+- [A secured cluster's data and backups were open to all users of the machine](bug-secured-files-open-to-all.md)
+- [A slow link can stop a small node](bug-slow-link-stops-small-node.md)
+- [A publisher with a small heap never stored an hour of over 4 MiB](bug-small-publisher-holds-hour.md)
+- [A client calls a batch settled before its parts are saved](bug-split-batch-settled-early.md)
+- [A sender that had just surged owed only its average rate](bug-surge-owes-too-little.md)
+- [A missing batch of a timed session was not noticed](bug-timed-session-hides-hole.md)
 - [A restore that was aborted at once left a log without a writer](bug-aborted-restore-never-whole.md)
 - [A backup could not mend files whose windows the cluster still had](bug-backup-cannot-mend.md)
 - [A backup deleted summaries that its history never got](bug-backup-drops-kept-summaries.md)
@@ -191,7 +252,6 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [Results that were given up are published again if the time has gone back](bug-lost-results-and-time-set-back.md)
 - [A leap is lost with one of the two voters that knew of it](bug-last-witness-drops-leap.md)
 - [Storage believed metadata that had gone back in time](bug-second-line.md)
-- [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [Nested server spans in separate exports counted twice](bug-nested-spans-apart.md)
 - [Nested spans counted twice across a step of their host's clock](bug-nested-spans-clock-step.md)
 - [A host with a slow clock and no instance id lost every span](bug-slow-clock-without-a-source.md)
@@ -302,7 +362,6 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [`top` waited for ever for results that had expired](bug-feed-waits-for-expired-results.md)
 - [A first limit for "slow" named an ordinary source](bug-first-limit-blames-innocent.md)
 - [A new cluster marked its first windows as cut short](bug-first-windows-cut-short.md)
-- [A window closed unmarked while a node held the first batches of new senders](bug-new-senders-held-unseen.md)
 - [A voter that listed five voters in a cluster of three exited](bug-five-voters-listed-exits.md)
 - [A node on a flapping link was given logs back](bug-flapping-link.md)
 - [One source's large bodies starved light senders and results](bug-flood-of-large-bodies.md)
