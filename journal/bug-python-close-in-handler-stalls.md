@@ -6,4 +6,6 @@ A loop over `record` and `stats()` was closed from a handler of SIGALRM. One run
 
 The handler had interrupted its own thread inside the outbox's lock. `close` then waited for the sending thread, which needs that lock. It now waits on the lock's own condition, and that releases every hold of the thread. That costs nothing.
 
+A check of that fix found the same with the lock of the application's log. The sending thread now writes each warning through a thread of its own, and waits only 0.1 s for that.
+
 `test_close_in_a_signal_handler_does_not_hold_up_the_sending_thread` failed before.

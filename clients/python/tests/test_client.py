@@ -1,5 +1,6 @@
 """What is Python's own. The conformance suite tests all that needs a node."""
 
+import logging
 import socket
 import tempfile
 import threading
@@ -38,6 +39,7 @@ class ClientTest(unittest.TestCase):
     def test_close_in_a_signal_handler_does_not_hold_up_the_sending_thread(self):
         def save_all(sender):
             interrupted.wait()
+            sender.log.warn("is in trouble")
             sender.outbox.cut(0)
             sender.outbox.number(0)
             sender.outbox.settle(_wire.Answer(0, 200, "", "", "", [], 1, 0))
@@ -48,8 +50,9 @@ class ClientTest(unittest.TestCase):
         with mock.patch.object(_sender.Sender, "_connect", save_all):
             client = Client("api-17", self.url)
             client.record("acct", "eu", 1)
-            # As if the signal had come in the middle of stats().
-            with client._sender().outbox._changed:
+            # As if the signal had come in the middle of stats(), or of a line of the log.
+            with self.assertLogs("magpie_client"), client._sender().outbox._changed, logging.getLogger("magpie_client").handlers[0].lock:
+                logging.getLogger("magpie_client").warning("the application's line")
                 interrupted.set()
                 self.assertEqual(client.close(), Stats(saved=1))
 

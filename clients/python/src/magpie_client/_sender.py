@@ -7,7 +7,7 @@ import threading
 from . import _wire
 from ._clock import ClusterClock, now_ms
 from ._link import Link, Waiter
-from ._log import Log
+from ._log import SENDING_THREAD, Log
 from ._nodes import ClusterPin, Nodes
 from ._outbox import Batch, Outbox
 from ._settings import Settings
@@ -90,7 +90,7 @@ class Sender:
         elif self._starting.acquire(blocking=False):
             try:
                 self._waiter = Waiter()
-                threading.Thread(target=self._run, args=(self._waiter,), name="magpie-client", daemon=True).start()
+                threading.Thread(target=self._run, args=(self._waiter,), name=SENDING_THREAD, daemon=True).start()
             except (OSError, RuntimeError) as failure:
                 self._waiter = None
                 self._starting.release()
