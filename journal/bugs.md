@@ -1,7 +1,7 @@
 # The bugs of versions 0.3 and 0.4
 
 Most were found by checks from outside of the commits d1b29dd and 8b2b0f91. Each file tells how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it.
-Its section "Review", if it has one, tells what someone who did not write the fix did to break it. The fixes of 0.5 in the Java and Node clients, the servlet filter, the bridge, `migrate` and `give-up` have not yet been attacked on real processes, and neither have the second fixes of spans. [Earlier bugs](bugs-found.md) share one file.
+Its section "Review", if it has one, tells what someone who did not write the fix did to break it. [Earlier bugs](bugs-found.md) share one file.
 What is still broken is listed in [the README](../README.md#known-issues) if it can lose data or give a wrong answer, and otherwise in [the known issues](../docs/guide/known-issues.md).
 
 ## Open
@@ -10,15 +10,16 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [A window closed unmarked while a node held the first batches of new senders](bug-new-senders-held-unseen.md)
 - [A window does not wait for a batch at a paused node, if later ones have overtaken it](bug-overtaken-batches-not-awaited.md)
+- [A limit from quiet windows sticks while all busy ones are cut short](bug-quiet-start-limit-sticks.md)
 - [Some scenarios pass only with their own random numbers](bug-scenarios-depend-on-their-seed.md)
 - [A small node's limits add up to more than its heap](bug-small-limits-exceed-heap.md)
 - [A node with a small heap refuses ranges that others answer](bug-small-node-refuses-heavy-range.md)
+- [A window that lacks an irregular sender's burst is not marked](bug-uneven-bursts-unmarked.md)
 - [uvicorn's graceful stop loses a Python client's last events](bug-uvicorn-stop-loses-events.md)
 - [Two voters found holes in their logs after a plain restart](bug-voters-holes-when-starved.md)
 - [Some whole windows are still marked around a fault](bug-whole-windows-still-marked.md)
 - [`--since now` skips oddly dated records that come while the bridge starts](bug-bridge-since-now-gap.md)
 - [New spans and batches are refused if they look like forgotten retries](bug-late-new-data-refused.md)
-- [A slow source was no suspect in windows that were cut short](bug-slow-source-no-suspect.md)
 - [Python and Node date events too early after some suspends](bug-stopped-clock-dates-events-early.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
@@ -147,8 +148,10 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A scrape with thousands of regions took a quarter of a small node's heap](bug-scrape-triples-page.md)
 - [A secured cluster's data and backups were open to all users of the machine](bug-secured-files-open-to-all.md)
 - [A slow link can stop a small node](bug-slow-link-stops-small-node.md)
+- [A slow source was no suspect in windows that were cut short](bug-slow-source-no-suspect.md)
 - [A publisher with a small heap never stored an hour of over 4 MiB](bug-small-publisher-holds-hour.md)
 - [A client calls a batch settled before its parts are saved](bug-split-batch-settled-early.md)
+- [After traffic moved into a standby region, no slow server was named](bug-standby-region-hides-slow-sources.md)
 - [A sender that had just surged owed only its average rate](bug-surge-owes-too-little.md)
 - [A missing batch of a timed session was not noticed](bug-timed-session-hides-hole.md)
 - [A restore that was aborted at once left a log without a writer](bug-aborted-restore-never-whole.md)

@@ -41,6 +41,9 @@ final class RegionBaseline {
   /** A limit's usual share is stated anew once it is too high by this factor. */
   private static final double SHARE_SLACK = 1.1;
 
+  /** No name can triple such a share, so its limit would excuse every suspect. */
+  private static final double USELESS_SHARE = 1.0 / 3;
+
   private int windows;
   private long lastSeen;
   private Average events = Average.NONE;
@@ -95,6 +98,9 @@ final class RegionBaseline {
 
   /** Judges a whole window, and learns from it as far as it is usual. */
   void observe(Region region, Contribution root, Doubts doubts, ChangeList changes) {
+    if (isSettled() && isOutgrownBy(region.events()) && usualShare() > USELESS_SHARE) {
+      windows = 0;
+    }
     Verdict failing =
         judgeFailures(region, doubts.among(Kind.FAILED).inRegion(region.region()), changes);
     Verdict slow = judgeLatency(region, root, changes);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @SuppressWarnings("UnnecessaryLambda") // The incidents are combined as values.
 class BaselineTest {
@@ -238,6 +240,39 @@ class BaselineTest {
     assertThat(findingsIn(result)).containsExactly("slow s4");
     assertThat(limitIn(result))
         .isCloseTo(limitIn(settled().next(EVENTS, USUAL)), withinPercentage(25));
+  }
+
+  @Test
+  void aLimitFromHealthChecksDoesNotOutlastTheComingOfRealTraffic() {
+    Windows windows = new Windows(MIX, 1);
+    for (int i = 0; i < 24; i++) {
+      AtomicInteger checks = new AtomicInteger(3);
+      windows.next(
+          EVENTS,
+          r -> {
+            if (checks.getAndDecrement() > 0) {
+              r.region = 7;
+              r.latencyUs = 104;
+            }
+          });
+    }
+    Consumer<Request> moved = r -> r.region = r.source == 1 || r.source == 2 ? 7 : r.region;
+    windows.run(8, EVENTS, moved);
+
+    assertThat(findingsIn(windows.next(EVENTS, moved.andThen(SLOW_SERVER)))).contains("slow s4");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a region that is not settled learns from such windows",
+      withExceptions = AssertionError.class)
+  void aLimitFromQuietWholeWindowsDoesNotStickWhileBusyOnesAreCutShort() {
+    Windows windows = new Windows(MIX, 1);
+    windows.run(5, 30, r -> r.latencyUs = 104);
+    windows.beforeAssessment = BaselineTest::cutShort;
+    windows.run(9, EVENTS, USUAL);
+
+    assertThat(findingsIn(windows.next(EVENTS, SLOW_SERVER))).containsExactly("slow s4");
   }
 
   /** It has two fifths of the events of its region. */

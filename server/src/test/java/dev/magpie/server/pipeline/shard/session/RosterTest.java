@@ -153,6 +153,19 @@ class RosterTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "One event replaces the count of its last burst",
+      withExceptions = AssertionError.class)
+  void aClientWithAnEventBetweenItsBurstsOwesWhatItSentBefore() {
+    for (int i = 0; i < 4; i++) {
+      Batch batch = Batch.of(new BatchId("api", "s", i), eventsAt(i == 0 ? 1000 : 1, n -> 10 * n));
+      saveInSession(batch.withWatermark(LAYOUT.endOf(window)), 10_000);
+      seal();
+    }
+    assertThat(owed()).isBetween(500.0, 1000.0);
+  }
+
+  @Test
   void aTimedSessionOwesABatchThatLaterOnesHaveOvertaken() {
     for (int i = 0; i < 50; i++) {
       long fromMs = i % 10 * 1000L;
