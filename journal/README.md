@@ -65,8 +65,8 @@ Read these first:
 | [old-disk-storage](old-disk-storage.md) | What if a storage node returns with an old disk? | Believe its "no" only for ledgers made since it started. |
 | [four-copies](four-copies.md) † | What if a machine goes back with its memory, or two disks at once? | Four copies with receipts at three, entries chained by their checksums, and reads with proof. † Four machines now keep four too. |
 | [resumes-by-deployment](resumes-by-deployment.md) | Which deployments outvote a machine that goes back? | Four machines keep four copies, and five in three zones need all three. |
-- [Any node stops voters that were superseded](superseded-voters.md)
-- [The budgets of a node](memory-budgets.md): every queue and buffer, what bounds it, and why the sum does not fit a small node with all its roles.
+| [superseded-voters](superseded-voters.md) | Who stops voters that return from the past? | Any node that knows their successors. |
+| [memory-budgets](memory-budgets.md) | What bounds each queue and buffer? | Most have a budget. The sum does not fit a small node with all its roles. |
 | [suspected-storage-losses](suspected-storage-losses.md) | Which suspected losses in storage were real? | Four. The counts of shared files held. |
 | [former-members](former-members.md) | What if the metadata loses a segment whose members are down? | No entry counts in it until the members before it know of it. |
 | [old-disk-voters](old-disk-voters.md) | What if a voter does? | An election needs one more promise while a voter is unproven. |
@@ -204,3 +204,4 @@ Read these first:
 | [earlier-comparisons](earlier-comparisons.md) | How did the summaries compare before 0.4.0? | 68 ns an event, where DataSketches took 98 to 198. |
 | [review-of-0-4](review-of-0-4.md) | Are the last changes of 0.4.0 safe, and its tests as strict? | Reading found no loss. Nine scenarios or checks demand less. |
 | [review-of-replaced-tests-0-5](review-of-replaced-tests-0-5.md) | Are the tests that 0.5 replaced as strict as the old ones? | Most were. It names the others, and what was done about them. |
+| [review-of-tests-and-proofs-0-5](review-of-tests-and-proofs-0-5.md) | Are the later replaced tests as strict, and do the voters' proofs hold? | Eight checks had been eased, and were tightened again. Several proofs leave a fix to try. |

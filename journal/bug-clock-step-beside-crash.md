@@ -1,6 +1,6 @@
 # A step of one voter's clock just before another is lost stops the metadata
 
-Status: open for three voters. [Five](five-voters.md), now the default on five machines, go on.
+Status: open for three voters. [Five](five-voters.md), now the default on five machines, go on unless a zone with two of them is away too.
 
 ## How it showed
 

@@ -15,6 +15,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [A small node's limits add up to more than its heap](bug-small-limits-exceed-heap.md)
 - [A node with a small heap refuses ranges that others answer](bug-small-node-refuses-heavy-range.md)
 - [A window that lacks an irregular sender's burst is not marked](bug-uneven-bursts-unmarked.md)
+- [Three wrong answers on crowded processors are not traced](bug-untraced-wrong-answers.md)
 - [uvicorn's graceful stop loses a Python client's last events](bug-uvicorn-stop-loses-events.md)
 - [Two voters found holes in their logs after a plain restart](bug-voters-holes-when-starved.md)
 - [Some whole windows are still marked around a fault](bug-whole-windows-still-marked.md)

@@ -23,3 +23,15 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 ## The closing rule
 
 A reviewer found that a sender which trickles late events 52 s after an outage of 30 s can hold a window for 68 s, where the earlier rule allowed 8 s ([the review](review-of-the-closing-rule-tests.md)). That is within the stated five times an outage, but has no test.
+
+## Leads from the checks of 0.5
+
+None of these was fixed, and none has a test.
+
+- By reading, the chart's Service empties when the voters lose their quorum, since `/-/ready` needs it. The launcher's heap ignores a container's limit.
+- With one `quorum_port` blocked and the leader killed, the other two voters elected nobody until the leader returned.
+- One disk from a drill that replaced most voters stops the real cluster, until `latest-voters` is deleted.
+- `MagpiePartialResults` misses partial results from before a restarted node's first scrape.
+- A killed `secrets` left a lock that made the next run exit with 1, in 2 of 6 kills.
+- Small nodes refused batches of 5,000 events with 200 regions. Whether 0.4.0 does too is not known.
+- Results once stopped for 65 s after a clean restart, with `partial_after = "never"` on crowded processors.

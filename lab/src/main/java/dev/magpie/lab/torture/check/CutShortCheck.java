@@ -10,11 +10,15 @@ final class CutShortCheck {
   /** Twice the share that marks a window, since the cluster can only estimate it. */
   private static final double SHORT = 0.02;
 
+  /** Half that share. So few untimely events are no cause for a mark. */
+  private static final double WHOLE = 0.005;
+
   /** For so long after a fault, a sender that has ended may be taken to be backing off. */
   private static final long BACK_OFF_MS = 60_000;
 
   private final Findings findings;
   private final Map<Long, Long> lacks = new HashMap<>();
+  private final Map<Long, Long> untimely = new HashMap<>();
   private final Map<Long, Fact.Shown> results = new HashMap<>();
 
   CutShortCheck(Findings findings) {
@@ -23,6 +27,7 @@ final class CutShortCheck {
 
   void add(Fact.Redated redated) {
     lacks.merge(redated.window(), redated.events(), Long::sum);
+    untimely.merge(redated.window(), redated.untimely(), Long::sum);
   }
 
   void add(Fact.Read read) {
@@ -51,7 +56,8 @@ final class CutShortCheck {
       }
       findings.checked(Promise.MARKED, 1);
       long lack = lacks.getOrDefault(window.window(), 0L);
-      boolean isWhole = !lacks.containsKey(window.window());
+      boolean isWhole =
+          lack == 0 && untimely.getOrDefault(window.window(), 0L) <= WHOLE * result.events();
       boolean metAFault =
           timeline.faults().stream()
               .anyMatch(
