@@ -8,10 +8,14 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 - [A restore drill that leaves out storage nodes fences the real logs again and again](bug-drill-fences-real-logs.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
+- [One late span can mark a whole window of a healthy cluster](bug-late-span-marks-healthy-window.md)
 - [A window closed unmarked while a node held the first batches of new senders](bug-new-senders-held-unseen.md)
 - [A window does not wait for a batch at a paused node, if later ones have overtaken it](bug-overtaken-batches-not-awaited.md)
+- [The window in which a paused node returns lacks what its client dropped, and is not marked](bug-paused-node-overflow-unmarked.md)
+- [While a node is down, one punctual periodic job marks every window](bug-punctual-job-marks-windows.md)
 - [A limit from quiet windows sticks while all busy ones are cut short](bug-quiet-start-limit-sticks.md)
 - [Some scenarios pass only with their own random numbers](bug-scenarios-depend-on-their-seed.md)
+- [While one node is down, the loss of another leaves windows half empty and unmarked](bug-second-fault-spares-sparse-senders.md)
 - [A small node's limits add up to more than its heap](bug-small-limits-exceed-heap.md)
 - [A node with a small heap refuses ranges that others answer](bug-small-node-refuses-heavy-range.md)
 - [A window that lacks an irregular sender's burst is not marked](bug-uneven-bursts-unmarked.md)

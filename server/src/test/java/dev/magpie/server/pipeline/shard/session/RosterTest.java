@@ -312,6 +312,47 @@ class RosterTest {
     assertThat(owed()).isLessThan(10);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "In doubt, the gap within its burst stays its usual lag",
+      withExceptions = AssertionError.class)
+  void aJobThatMissesNoTurnOwesNothingInDoubt() {
+    for (int i = 0; i < 16; i++) {
+      for (int batch = 0; i % 4 == 0 && batch < 5; batch++) {
+        long fromMs = 200L * batch;
+        saveInSession(
+            new BatchId("job", "s", i / 4 * 5L + batch),
+            eventsAt(100, n -> fromMs + n),
+            fromMs + 200);
+      }
+      if (i >= 12) {
+        doubt();
+        assertThat(owed()).isZero();
+      }
+      seal();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Once heard in doubt, it is spared for good",
+      withExceptions = AssertionError.class)
+  void aSparseSenderThatASecondFaultSilencesOwes() {
+    for (int i = 0; i < 60; i++) {
+      long atMs = i % 5 * 2000L;
+      if (i < 50) {
+        saveInSession(new BatchId("api", "s", i), eventsAt(1, n -> atMs), atMs + 10);
+      }
+      if (i % 5 == 4) {
+        seal();
+      }
+      if (i >= 20) {
+        doubt();
+      }
+    }
+    assertThat(owed()).isPositive();
+  }
+
   private List<Event> eventsAt(int count, LongUnaryOperator sinceStartMs) {
     return LongStream.range(0, count)
         .mapToObj(
