@@ -98,6 +98,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [Three voters wait for a cut link after the third has restarted](bug-cut-link-after-restart.md)
 - [The dashboard denied findings that it had not read](bug-dashboard-denies-old-findings.md)
 - [The dashboard gave findings false figures and times](bug-dashboard-false-figures.md)
+- [After a node's pause, the dashboard could call every result delayed](bug-dashboard-forgets-time.md)
 - [The dashboard marked punctual windows as delayed](bug-dashboard-marks-punctual-windows.md)
 - [Short-lived workers use up their source's sessions](bug-departed-workers-lock-out-source.md)
 - [The documents disagreed, and a runbook could not be followed](bug-documents-disagreed.md)

@@ -412,6 +412,30 @@ class DashboardModulesIT {
         });
   }
 
+  /** The browser's clock is an hour fast, and a node that has just been paused states no time. */
+  @Test
+  void aPageKeepsTheClustersTimeIfItsNextStreamStatesNone() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const realGet = Headers.prototype.get;
+              test.timesAsked = 0;
+              Headers.prototype.get = function (name) {
+                if (name !== "Magpie-Time") return realGet.call(this, name);
+                return ++test.timesAsked === 1 ? "101600" : null;
+              };
+              test.cluster.nowMs = 3_701_600;
+              test.stayConnected();
+              """);
+          await(page, "test.live.latest", "100");
+          page.run("test.cluster.endStream()");
+          await(page, "test.timesAsked > 1", "true");
+          page.run("test.cluster.nowMs = 3_710_000");
+          await(page, "test.overdueMs()", "8000");
+        });
+  }
+
   @Test
   void aMachineThatHasSleptMarksOnlyTheFirstSecondsOfItsSleep() throws Exception {
     onAPage(

@@ -165,7 +165,7 @@ async function listen() {
     const response = await request(await streamPath(newSignal), newSignal);
     if (!live.settings) return;
     // The answer may have been under way for a while, so a small difference says nothing.
-    const aheadMs = Number(response.headers.get("Magpie-Time") ?? Date.now()) - Date.now();
+    const aheadMs = Number(response.headers.get("Magpie-Time") ?? nowMs()) - Date.now();
     skewMs = Math.abs(aheadMs) > 1_000 ? aheadMs : 0;
     settling = setTimeout(opened, CATCH_UP_MS);
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
