@@ -51,8 +51,9 @@ The end-to-end tests ran beside other clusters, at a load of over 100 on 32 core
 
 - `SpentReserveIT` failed with "storage is full". Its disks filled while it was still sending its first events, so most of those had expired before it spent the reserves, and too few were left to make room.
   Its set-up has little slack, and each further roll-over takes about 1 MB: in one run each, it ended with 31.8 MB free under 0.4.0 and 33.0 MB now, against a reserve of about 30. The test was wrong to let its own set-up race the retention.
-  It now loads with a retention of an hour, and so without roll-overs, and the nodes get the 20 s with the restart after the power cut. Its load, disks and assertions are the same.
-  That was only half of it: in the next full run, the disks were full 13 s into the load. A rerun on busy cores stopped at 27.5 MB free. The test deletes the ballast anyway, and now does so before the load's last quarter.
+  We tried loading with a retention of an hour, and so without roll-overs, and gave the nodes the 20 s with the restart after the power cut. Its load, disks and assertions are the same.
+  That was only half of it: in the next full run, the disks were full 13 s into the load. A rerun on busy cores stopped at 27.5 MB free. The test deletes the ballast anyway, and we let it do so before the load's last quarter.
+  A review found that this eased the test, so both changes are undone, and it is that of 0.4.0 again. It can still fail on a crowded machine. Why less room is left without roll-overs is not traced.
 - `DoubtfulSpansIT` assumed that one export lands in one window. A slow start made the groups redate it into two. It now has a grace of 10 s, with the same assertions.
 
 ## A restore that met a broken connection

@@ -115,4 +115,4 @@ Its first form passed all eleven cases of `TortureIT` once, and then failed two 
 - It called a marked window whole, since it left out the torture's odd senders. Those misdate, spoil and abandon batches on purpose, and the window had 4% fewer events than its neighbours.
   A window is now whole only if they had at most 0.5% of its events moved out of it. At first one such event excused a mark, which [a review](review-of-tests-and-proofs-0-5.md) found too weak.
 - It demanded a mark for events that broke their sender's own watermark. A window lacked 20% unmarked, while the load caught up at 820,000 events a second.
-  We take it that the load was recording late, but that record cannot show it. Such events are now counted apart, so another cause would fail the judge again.
+  We take it that the load was recording late, but that record cannot show it. We counted such events apart for a while. A review found that this eased the judge for a cause that was never shown, so they count again.

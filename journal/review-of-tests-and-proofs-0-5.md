@@ -51,3 +51,7 @@ What nodes without a vote have seen is ignored once a quorum plus one agrees. On
 `KeptProof` had one narrow hole, which is closed. It accepted a drill's files of an epoch that the voter had promised but never entered. No other loss was found: the synced position is noted before each acknowledgement, the log is written and synced again as it loads, and lapses still end the proof.
 
 No loss was found in `GuardedPeer.promiseFromAfar`. It promises only a higher epoch, on disk before anybody hears, and states its true position. The leader still needs a connected quorum to commit.
+
+## A second review
+
+Another reader found `ArchiveRig`, `FourCopiesFixture`, `TwoVersionsTest`, `BeginningTest` and `KafkaBridgeIT` as strict as before. Two checks had been eased, and both are restored: [the set-up of `SpentReserveIT`](chance-failures.md), and [the torture's judge](cut-short-by-one-rule.md#the-tortures-judge), which excused events behind a watermark.

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
  */
 @EndToEnd
 class SpentReserveIT {
-  private static final long HOUR_MS = 3_600_000;
+  private static final long RETENTION_MS = 20_000;
   // The reserve of these disks is about 30 MB.
   private static final int DISK_MB = 100;
   private static final long LEFT_BYTES = 5 << 20;
@@ -35,21 +35,13 @@ class SpentReserveIT {
 
   @Test
   void theLogsAreTakenOverAndServedUntilTheirEventsExpire() throws Exception {
-    try (Rig rig = new Rig(3, 16, HOUR_MS);
+    try (Rig rig = new Rig(3, 16, RETENTION_MS);
         LoopDisks disks = new LoopDisks(rig.cluster, DISK_MB, "storage")) {
       rig.cluster.start();
       for (int batch = 0; batch < BATCHES; batch++) {
         rig.save(rig.node(1), new BatchId("bulk-" + batch, "s", 0), events(2500));
-        // The load only just fits beside the ballast, which a node makes again while it has room.
-        if (batch >= BATCHES * 3 / 4) {
-          deleteBallast(rig);
-        }
       }
       long last = rig.receipts.lastWindow();
-      // From the next start on, so that no event has expired however long the load took.
-      for (LocalNode node : rig.cluster.nodes()) {
-        Rig.edit(node, toml -> toml.replace("\nretention = \"1h\"", "\nretention = \"20s\""));
-      }
       spendReserves(rig);
       disks.cutPower(rig.cluster.nodes());
       rig.cluster.start();
@@ -78,20 +70,15 @@ class SpentReserveIT {
         .toList();
   }
 
-  private static void deleteBallast(Rig rig) throws IOException {
+  /** The ballast goes too. */
+  private static void spendReserves(Rig rig) throws IOException {
     for (LocalNode node : rig.cluster.nodes()) {
-      try (Stream<Path> folders = Files.list(node.dataDir().resolve("storage"))) {
+      Path disk = node.dataDir().resolve("storage");
+      try (Stream<Path> folders = Files.list(disk)) {
         for (Path folder : folders.filter(Files::isDirectory).toList()) {
           Files.deleteIfExists(folder.resolve("ballast"));
         }
       }
-    }
-  }
-
-  private static void spendReserves(Rig rig) throws IOException {
-    deleteBallast(rig);
-    for (LocalNode node : rig.cluster.nodes()) {
-      Path disk = node.dataDir().resolve("storage");
       try (FileChannel spent = FileChannel.open(disk.resolve("spent"), CREATE, APPEND)) {
         for (long spare; (spare = disk.toFile().getUsableSpace() - LEFT_BYTES) > 0; ) {
           spent.write(ByteBuffer.allocate((int) Math.min(spare, 16 << 20)));

@@ -47,7 +47,7 @@ public sealed interface Fact {
   /**
    * Events of this window that count in another. More may follow.
    *
-   * @param untimely further ones, which were misdated on purpose or broke their sender's watermark
+   * @param untimely further ones, from the senders that misdate events on purpose
    */
   record Redated(long atMs, long window, long events, long untimely) implements Fact {}
 

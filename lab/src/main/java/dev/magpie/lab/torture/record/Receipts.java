@@ -73,12 +73,12 @@ public final class Receipts implements BatchListener {
       notebook.broken(Promise.SAME_RECEIPT, receipt + " does not fit " + batch.id());
     }
     Map<Place, Share> shares = new HashMap<>();
-    long timelyFromMs = missed.noteWatermark(batch);
+    boolean timely = !batch.id().source().startsWith(ODD_SOURCE);
     int rowStart = layout.rowStartOf(batch.id().source());
     for (Batch.Cursor event = batch.cursor(); event.next(); ) {
       Long movedTo = moved.isEmpty() ? null : moved.get(event.index());
       if (movedTo != null) {
-        missed.add(layout.windowOf(event.timeMs()), event.timeMs() >= timelyFromMs);
+        missed.add(layout.windowOf(event.timeMs()), timely);
       }
       int column = layout.columnOf(batch.bytes(), event.merchantOffset(), event.merchantLength());
       Place place =
