@@ -1,5 +1,6 @@
 package dev.magpie.server.pipeline.baseline;
 
+import com.google.common.collect.Maps;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Change;
@@ -68,7 +69,7 @@ public final class Baseline {
       WindowResult result, Contribution root, SuspectSummary summary, Doubts doubts) {
     List<Suspect> suspects =
         Suspects.of(result, root, summary, doubts, limits.orFixed(fixedMs), layout);
-    if (result.complete() && !result.cutShort()) {
+    if (isWhole(result)) {
       skippedFrom.ifPresent(from -> skip(from, result.window()));
       observe(result, root, doubts);
     } else {
@@ -76,7 +77,7 @@ public final class Baseline {
       result.regions().forEach(region -> baselineOf(region).observePart(region, result.window()));
     }
     forgetSurplusRegions();
-    planLimits(result);
+    planLimits(result, root);
     return result.with(
         result.regions().stream().map(region -> withLimit(region, summary)).toList(),
         suspects,
@@ -154,7 +155,12 @@ public final class Baseline {
         .forEach(regions::remove);
   }
 
-  private void planLimits(WindowResult result) {
+  private static boolean isWhole(WindowResult result) {
+    return result.complete() && !result.cutShort();
+  }
+
+  private void planLimits(WindowResult result, Contribution root) {
+    Map<String, Region> seen = Maps.uniqueIndex(result.regions(), Region::region);
     long from = result.window() + SlowLimits.LEAD_WINDOWS;
     Map<String, Step> further = new HashMap<>();
     regions.forEach(
@@ -162,7 +168,12 @@ public final class Baseline {
           Step last = limits.stepOf(name, from);
           Long fixedUs = SlowLimits.fixedUs(fixedMs, name);
           if (fixedUs == null) {
-            further.compute(name, (same, none) -> region.nextLimit(last, from));
+            further.compute(
+                name,
+                (same, none) ->
+                    isWhole(result)
+                        ? region.nextLimit(last, from)
+                        : region.nextLimitAfterPart(last, from, seen.get(name), root));
           } else if (last == null || last.slowUs() != fixedUs) {
             further.put(name, new Step(from, fixedUs, 0));
           }

@@ -209,6 +209,24 @@ final class RegionBaseline {
         : null;
   }
 
+  /**
+   * The same after a window that was not whole. That teaches a settled region nothing, but lends it
+   * a limit until the next whole one, if the learnt one is of no use for so many more events.
+   */
+  @Nullable Step nextLimitAfterPart(
+      @Nullable Step last, long fromWindow, @Nullable Region part, Contribution root) {
+    if (!isSettled() || last == null) {
+      return nextLimit(last, fromWindow);
+    }
+    if (part != null
+        && isOutgrownBy(part.events())
+        && root.latenciesOf(part.region()).countAbove(last.slowUs()).lower()
+            > USELESS_SHARE * (double) part.events()) {
+      return new Step(fromWindow, part.percentiles().get(P99).valueUs(), 1);
+    }
+    return last.usualShare() >= 1 ? null : nextLimit(last, fromWindow);
+  }
+
   void writeTo(ByteSink out) {
     out.unsigned(windows).signed(lastSeen);
     events.writeTo(out);

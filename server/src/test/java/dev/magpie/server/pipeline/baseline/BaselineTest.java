@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @SuppressWarnings("UnnecessaryLambda") // The incidents are combined as values.
 class BaselineTest {
@@ -263,9 +262,6 @@ class BaselineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a region that is not settled learns from such windows",
-      withExceptions = AssertionError.class)
   void aLimitFromQuietWholeWindowsDoesNotStickWhileBusyOnesAreCutShort() {
     Windows windows = new Windows(MIX, 1);
     windows.run(5, 30, r -> r.latencyUs = 104);
@@ -273,6 +269,32 @@ class BaselineTest {
     windows.run(9, EVENTS, USUAL);
 
     assertThat(findingsIn(windows.next(EVENTS, SLOW_SERVER))).containsExactly("slow s4");
+  }
+
+  @Test
+  void aSlowServerDoesNotRaiseALimitThatWasTakenFromAWindowThatWasCutShort() {
+    Windows windows = new Windows(MIX, 1);
+    windows.run(5, 300, r -> r.latencyUs = 104);
+    windows.beforeAssessment = BaselineTest::cutShort;
+    windows.run(9, EVENTS, USUAL);
+    windows.run(9, EVENTS, SLOW_SERVER);
+
+    assertThat(findingsIn(windows.next(EVENTS, SLOW_SERVER))).containsExactly("slow s4");
+  }
+
+  @Test
+  void aSlowBacklogThatIsCutShortDoesNotBecomeTheUsualLatency() {
+    Windows windows = new Windows(MIX, 1);
+    windows.run(8, 300, r -> r.latencyUs = 104);
+    Long usualUs = windows.next(300, r -> r.latencyUs = 104).regions().get(0).slowUs();
+    windows.beforeAssessment = BaselineTest::cutShort;
+    windows.run(2, EVENTS, USUAL);
+    windows.beforeAssessment = result -> result;
+    windows.run(3, 300, r -> r.latencyUs = 104);
+
+    assertThat(windows.next(300, r -> r.latencyUs = 104).regions().get(0).slowUs())
+        .isNotNull()
+        .isEqualTo(usualUs);
   }
 
   /** It has two fifths of the events of its region. */
