@@ -12,7 +12,8 @@ The voters have the same files and read the same clocks as after a real outage o
 
 **Senders have a say in the mark.** A window that closes early loses its events to a later one, and gets redated ones instead. So the publisher sets `cut_short` (`EarlyWindows`):
 
-- while half of the clocks that it hears are over a second behind the time, if the window is empty or 1% of it is redated;
+- while any clock that it hears is over a second behind the time, if 1% of the window is redated;
+- while half of them are, also if the window is empty;
 - for ten minutes after a start or a leap, if all of the window's events are redated.
 
 The skipped windows were marked already, as those of an outage. In the simulation the marks ended about a minute after the start, while windows still came a minute early.
@@ -33,8 +34,12 @@ A start of all can take half a second longer if a machine without a voter is sil
 
 The machines then read what they would after a longer outage with the other clocks slow, and there they must go on. If all voters' clocks are fast and stay so, the time also leaps to them after five minutes.
 
-Such a window lacks the mark only while most voters' clocks are still wrong: if it is empty, holds an event dated within it, or comes over ten minutes after the start. The cluster then sees what it would if its time were right and the senders were late or idle. `redated_events` shows it.
-A reviewer noted that this proves nothing where one clock is right. Letting the earliest clock win is possible, and would let one slow clock hold the start back.
+While one voter's clock is right, such a window lacks the mark only if it is empty, or its senders go by the cluster's time and so lose nothing. While all are wrong, it also does if it holds an event dated within it, or comes over ten minutes after the start. The cluster then sees what it would if its time were right and the senders were late or idle. `redated_events` shows it.
+
+A reviewer noted that the first rule ignored a single right clock. With two fast clocks of three, the simulation then published windows a minute early and unmarked from the tenth minute on. `earlyWindowsStayMarkedForAsLongAsOneClockIsRight` failed for that, and now one clock and the senders together are enough.
+So while one voter's clock is slow, windows that are 1% redated are marked too.
+
+The start itself still does not follow the earliest clock. Two fast clocks and one slow clock give the same readings, and the second is one fault where the first is two. A start behind would last, since the time leaps only when all voters agree.
 
 ## Test
 

@@ -38,6 +38,15 @@ class EarlyWindowScenariosTest {
   }
 
   @Test
+  void earlyWindowsStayMarkedForAsLongAsOneClockIsRight() {
+    Simulation world = restartedWithWrongClocks(3, List.of(0, 1), ERROR_MS);
+
+    world.scheduler.runFor(13 * 60_000);
+
+    assertEarlyWindowsAreMarked(world);
+  }
+
+  @Test
   void earlyWindowsAreMarkedAfterOneOfTwoClockSourcesRanFast() {
     Simulation world = settled(3);
     world.hosts.get(2).crash();

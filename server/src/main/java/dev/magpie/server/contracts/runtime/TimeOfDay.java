@@ -10,9 +10,9 @@ public interface TimeOfDay {
     return false;
   }
 
-  /** Whether half of the clocks that this node hears, or more, have not come that far. */
-  default boolean mayBeAhead() {
-    return false;
+  /** The share of the clocks that this node hears which have not come that far. */
+  default double shareOfClocksBehind() {
+    return 0;
   }
 
   /** The time to which it was last set on the clocks' word alone, at a start or in a leap. */

@@ -235,9 +235,13 @@ public final class ClusterClock implements TimeOfDay {
   }
 
   @Override
-  public boolean mayBeAhead() {
-    return poller.last().lowerMedianOfAllClocks().stream()
-        .anyMatch(clock -> time.aheadMs(clock) < -TOLERANCE_MS);
+  public double shareOfClocksBehind() {
+    return poller
+        .last()
+        .allClocks()
+        .map(clock -> time.aheadMs(clock) < -TOLERANCE_MS ? 1 : 0)
+        .average()
+        .orElse(0);
   }
 
   @Override

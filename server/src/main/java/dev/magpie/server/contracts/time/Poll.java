@@ -143,8 +143,8 @@ record Poll(List<Reply> replies, int voters, @Nullable Reply tieBreaker) {
   }
 
   /** With that of the tie-breaker. */
-  OptionalLong lowerMedianOfAllClocks() {
-    return medianClockWith(Stream.ofNullable(tieBreaker).toList());
+  LongStream allClocks() {
+    return Stream.concat(replies.stream(), Stream.ofNullable(tieBreaker)).mapToLong(Reply::clock);
   }
 
   OptionalLong medianClockWith(List<Reply> others) {

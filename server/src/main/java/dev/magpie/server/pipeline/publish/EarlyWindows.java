@@ -14,11 +14,17 @@ final class EarlyWindows {
   private EarlyWindows() {}
 
   static WindowCounts mark(Context context, long window, long events, WindowCounts counts) {
-    boolean mayBeEarly =
-        context.clock().mayBeAhead()
-            ? 100 * counts.redated() >= events
-            : followsATrustedStep(context, window) && events > 0 && counts.redated() >= events;
-    return mayBeEarly ? counts.asCutShort() : counts;
+    return mayBeEarly(context, window, events, counts.redated()) ? counts.asCutShort() : counts;
+  }
+
+  private static boolean mayBeEarly(Context context, long window, long events, long redated) {
+    double behind = context.clock().shareOfClocksBehind();
+    if (events == 0) {
+      return behind >= 0.5;
+    }
+    return behind > 0
+        ? 100 * redated >= events
+        : redated >= events && followsATrustedStep(context, window);
   }
 
   /** The clocks that set the time after an outage, or in a leap, are no witnesses for it. */
