@@ -7,6 +7,8 @@ const RENEW_MS = 600_000;
 const RENEW_ROUGH_MS = 20_000;
 const RENEW_WRONG_MS = 2_000;
 const TOLERANCE_MS = 100;
+// Drift and slews are corrected before they reach this.
+const NOTABLE_MS = 500;
 
 export const nowMs = () => Math.floor(performance.now());
 
@@ -19,6 +21,11 @@ export class ClusterClock {
   #systemOffsetMs = systemOffsetMs();
   #heardAtMs;
   #renewAtMs;
+  /**
+   * Each receipt that showed the offset to be too small: when it came, and the least offset since then.
+   * @type {[number, number][]}
+   */
+  #proofs = [];
 
   /**
    * A node read `timeMs` between the two other times.
@@ -48,6 +55,12 @@ export class ClusterClock {
    */
   check(timeMs, askedAtMs, heardAtMs) {
     if (!fits(this.offsetMs, timeMs - heardAtMs, timeMs - askedAtMs)) this.#renewAtMs = this.#heardAtMs + RENEW_WRONG_MS;
+    if (timeMs - heardAtMs > this.#leastOffsetMs(heardAtMs) + TOLERANCE_MS) this.#proofs.push([heardAtMs, timeMs - heardAtMs]);
+  }
+
+  /** @param {number} atMs */
+  #leastOffsetMs(atMs) {
+    return this.#proofs.reduce((least, [sinceMs, offsetMs]) => (sinceMs <= atMs ? offsetMs : least), this.offsetMs);
   }
 
   /** Clocks drift. And if the two have moved apart, the monotonic one may have stood still with the machine. */
@@ -60,15 +73,20 @@ export class ClusterClock {
    * The system's clock says when it may have stood still, and the two greetings say for how long at most.
    * @param {Event[]} buffer
    * @param {ClusterClock | undefined} former
+   * @returns {number} by how much the events since the former greeting may yet be dated too early, or 0
    */
   adopt(buffer, former) {
-    if (former && Math.max(Math.abs(this.offsetMs - former.offsetMs), Math.abs(this.#systemOffsetMs - former.#systemOffsetMs)) <= TOLERANCE_MS) return;
+    if (former && Math.max(Math.abs(this.offsetMs - former.offsetMs), Math.abs(this.#systemOffsetMs - former.#systemOffsetMs)) <= TOLERANCE_MS) return 0;
     const base = former ?? this;
+    let doubtMs = this.offsetMs - base.offsetMs - Math.max(0, this.#systemOffsetMs - base.#systemOffsetMs);
     for (const event of buffer) {
       let stepMs = event.systemMs - event.recordedMs - base.#systemOffsetMs;
       if (Math.abs(stepMs) <= TOLERANCE_MS || (former && stepMs < 0)) stepMs = 0;
-      event.recordedMs += Math.min(0, base.offsetMs + stepMs - this.offsetMs);
+      const offsetMs = Math.max(base.offsetMs + stepMs, former ? former.#leastOffsetMs(event.recordedMs) : -Infinity);
+      event.recordedMs += Math.min(0, offsetMs - this.offsetMs);
       event.systemMs = event.recordedMs + this.#systemOffsetMs;
+      doubtMs = Math.max(doubtMs, -stepMs);
     }
+    return doubtMs > NOTABLE_MS ? doubtMs : 0;
   }
 }

@@ -149,7 +149,8 @@ export class Sender {
     this.#heard();
     if (this.#link) return;
     this.#link = link;
-    link.clock.adopt(this.#outbox.buffer, this.#lastClock);
+    const doubtMs = link.clock.adopt(this.#outbox.buffer, this.#lastClock);
+    if (doubtMs > 0) this.#settings.warn("may have dated events too early", `by up to ${doubtMs} ms, since the host's clock stood still or was set`);
     this.#lastClock = link.clock;
     this.#advancedAtMs = this.#cutAtMs = nowMs();
     if (this.#outbox.sent.size === 0) this.#troubleSinceMs = undefined;

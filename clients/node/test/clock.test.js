@@ -28,3 +28,25 @@ test("a wrong clock that is slewed is not followed", () => {
     if (clock.isStale()) clock = new ClusterClock(clusterMs, hostMs, hostMs, clock);
   }
 });
+
+// Both clocks stand still for a minute at 100 ms. A receipt comes at 200 ms, and a greeting at 2 s.
+function datesAroundASuspend(timesMs) {
+  const before = new ClusterClock(0, 0, 0);
+  before.check(60_200, 200, 200);
+  const buffer = timesMs.map((timeMs) => ({ recordedMs: timeMs, systemMs: timeMs }));
+  const after = new ClusterClock(62_000, 2000, 2000, before);
+  const doubtMs = after.adopt(buffer, before);
+  return [buffer.map((event) => event.recordedMs + after.offsetMs), doubtMs];
+}
+
+test("events after a receipt are dated by it though both clocks stood still", () => {
+  assert.deepEqual(datesAroundASuspend([300, 1900])[0], [60_300, 61_900]);
+});
+
+test("the doubt about earlier ones is stated", () => {
+  assert.deepEqual(datesAroundASuspend([50]), [[50], 60_000]);
+});
+
+test("a step before the first greeting is stated as doubt", () => {
+  assert.equal(new ClusterClock(0, 0, 0).adopt([{ recordedMs: 0, systemMs: -60_000 }]), 60_000);
+});

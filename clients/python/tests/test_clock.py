@@ -28,6 +28,29 @@ class ClockTest(unittest.TestCase):
     def test_a_right_clock_that_is_slewed_is_not_followed(self):
         self.assertLess(self.worst_error_ms_in_slew(0), 500)
 
+    def test_events_after_a_receipt_are_dated_by_it_though_both_clocks_stood_still(self):
+        self.assertEqual(self.dates_around_a_suspend([300, 1900])[0], [60_300, 61_900])
+
+    def test_the_doubt_about_earlier_ones_is_stated(self):
+        self.assertEqual(self.dates_around_a_suspend([50]), ([50], 60_000))
+
+    # journal/bug-stopped-clock-dates-events-early.md
+    @unittest.expectedFailure
+    def test_an_event_between_the_resume_and_that_receipt_is_dated_rightly(self):
+        self.assertEqual(self.dates_around_a_suspend([150])[0], [60_150])
+
+    def test_a_step_before_the_first_greeting_is_stated_as_doubt(self):
+        self.assertEqual(ClusterClock(0, 0, 0, None).adopt([(0, None, b"m", b"eu", 1, False, -60_000)], None), 60_000)
+
+    def dates_around_a_suspend(self, times_ms):
+        """Both clocks stand still for a minute at 100 ms. A receipt comes at 200 ms, and a greeting at 2 s."""
+        before = ClusterClock(0, 0, 0, None)
+        before.check(60_200, 200, 200)
+        buffer = [(time_ms, None, b"m", b"eu", 1, False, time_ms) for time_ms in times_ms]
+        after = ClusterClock(62_000, 2000, 2000, before)
+        doubt_ms = after.adopt(buffer, before)
+        return [event[0] + after.offset_ms for event in buffer], doubt_ms
+
     def worst_error_ms_in_slew(self, behind_ms):
         clock, worst_ms = ClusterClock(behind_ms, 0, 0, None), 0
         for second in range(120):

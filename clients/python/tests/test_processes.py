@@ -48,8 +48,9 @@ class ProcessesTest(unittest.TestCase):
     def test_a_worker_closes_a_client_that_its_module_used_at_import(self):
         self.assert_closes_once_with_all_events("used_at_import")
 
-    # journal/bug-uvicorn-stop-loses-events.md
-    @unittest.expectedFailure
+    def test_a_signal_that_the_process_outlives_leaves_the_client_open(self):
+        self.assert_closes_once_with_all_events("outlives_signals")
+
     def test_a_server_that_ends_by_its_signal_closes_the_client(self):
         self.assertEqual(self.output_of([WORKERS], "spawn", "ends_by_signal"), ["3"])
 

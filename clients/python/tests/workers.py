@@ -44,6 +44,17 @@ def ends_by_signal():
     signal.raise_signal(signal.SIGTERM)
 
 
+def outlives_signals():
+    record()
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    signal.raise_signal(signal.SIGTERM)
+    record()
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    signal.raise_signal(signal.SIGTERM)
+    record()
+
+
 def thread_goes_on():
     record()
     threading.Thread(target=record_late, args=(2,)).start()

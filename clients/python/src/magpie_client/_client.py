@@ -10,6 +10,7 @@ from ._nodes import ClusterPin
 from ._outbox import Stats
 from ._sender import Sender
 from ._settings import Credentials, FilePath, Settings, parse_url
+from ._signals import before_own_signal
 from ._wire import LATENCY_LIMIT_US, MAX_NAME_BYTES, TIME_LIMIT_MS
 from ._worker import at_worker_exit
 
@@ -178,5 +179,6 @@ def _forget_inherited_senders() -> None:
 
 
 atexit.register(_close_all)
+before_own_signal(_close_all)
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_forget_inherited_senders)

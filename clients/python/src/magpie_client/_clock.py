@@ -8,6 +8,8 @@ _RENEW_MS = 600_000
 _RENEW_ROUGH_MS = 20_000
 _RENEW_WRONG_MS = 2_000
 _TOLERANCE_MS = 100
+# Drift and slews are corrected before they reach this.
+_NOTABLE_MS = 500
 
 
 def now_ms() -> int:
@@ -36,28 +38,40 @@ class ClusterClock:
         self.offset_ms: int = min(max(best_ms, least_ms), most_ms)
         rough = abs(self.offset_ms - self._system_offset_ms) > _TOLERANCE_MS and most_ms - least_ms > _TOLERANCE_MS
         self._heard_at_ms = heard_at_ms
+        # Each receipt that showed the offset to be too small: when it came, and the least offset since then.
+        self._proofs: list[tuple[int, int]] = []
         self._renew_at_ms = heard_at_ms + (_RENEW_ROUGH_MS if rough else _RENEW_MS)
 
     def check(self, time_ms: int, asked_at_ms: int, heard_at_ms: int) -> None:
         """Takes the time of a receipt. A slew moves both of the host's clocks alike, so only this shows it."""
         if not _fits(self.offset_ms, time_ms - heard_at_ms, time_ms - asked_at_ms):
             self._renew_at_ms = self._heard_at_ms + _RENEW_WRONG_MS
+        if time_ms - heard_at_ms > self._least_offset_ms(heard_at_ms) + _TOLERANCE_MS:
+            self._proofs.append((heard_at_ms, time_ms - heard_at_ms))
+
+    def _least_offset_ms(self, at_ms: int) -> int:
+        return max([self.offset_ms, *(offset_ms for since_ms, offset_ms in self._proofs if since_ms <= at_ms)])
 
     def is_stale(self) -> bool:
         """Clocks drift. And if the two have moved apart, the monotonic one may have stood still with the machine."""
         return now_ms() >= self._renew_at_ms or abs(_system_offset_ms() - self._system_offset_ms) > _TOLERANCE_MS
 
-    def adopt(self, buffer: list[Event], former: "ClusterClock | None") -> None:
+    def adopt(self, buffer: list[Event], former: "ClusterClock | None") -> int:
         """Rewrites the events' monotonic times as if that clock had never stood still, so that this offset dates them.
 
         The system's clock says when it may have stood still, and the two greetings say for how long at most.
+        Returns by how much the events since the former greeting may yet be dated too early, or 0.
         """
         if former and max(abs(self.offset_ms - former.offset_ms), abs(self._system_offset_ms - former._system_offset_ms)) <= _TOLERANCE_MS:
-            return
+            return 0
         base = former or self
+        doubt_ms = self.offset_ms - base.offset_ms - max(0, self._system_offset_ms - base._system_offset_ms)
         for index, event in enumerate(buffer[:]):
             step_ms = event[6] - event[0] - base._system_offset_ms
             if abs(step_ms) <= _TOLERANCE_MS or (former and step_ms < 0):
                 step_ms = 0
-            recorded_ms = event[0] + min(0, base.offset_ms + step_ms - self.offset_ms)
+            offset_ms = max(base.offset_ms + step_ms, base._least_offset_ms(event[0])) if former else base.offset_ms + step_ms
+            recorded_ms = event[0] + min(0, offset_ms - self.offset_ms)
             buffer[index] = (recorded_ms, *event[1:6], recorded_ms + self._system_offset_ms)
+            doubt_ms = max(doubt_ms, -step_ms)
+        return doubt_ms if doubt_ms > _NOTABLE_MS else 0

@@ -128,7 +128,8 @@ class Sender:
             self._connect_timeout_ms = min(2 * self._connect_timeout_ms, _MAX_CONNECT_TIMEOUT_MS)
             raise
         self._pin.check(self._link.greeting)
-        self._link.clock.adopt(self.outbox.buffer, self._last_clock)
+        if doubt_ms := self._link.clock.adopt(self.outbox.buffer, self._last_clock):
+            self.log.warn("may have dated events too early: by up to %d ms, since the host's clock stood still or was set", doubt_ms)
         self._last_clock = self._link.clock
         self._nodes.greeted(self._link.greeting.nodes)
         self._advanced_at_ms = self._cut_at_ms = now_ms()
