@@ -32,7 +32,7 @@ One more request for each partition at a group's first start. After a slow start
 ## What remains
 
 Kafka cannot say where a partition ended at an earlier time, except by timestamps. So a record that comes before Kafka's first answer, and is dated outside that span, is taken for history. A topic with `LogAppendTime` has none such, if the clocks agree.
-Behind a record that is dated ahead, up to two seconds count as part of starting.
+[A later fix](bug-bridge-since-now-gap.md) narrowed this, and ended the rule of two seconds.
 
 ## Test
 

@@ -28,10 +28,20 @@ The same check saw a node refuse a third of 256 claims that came at once. They n
 
 A new group's first batch needs a quorum of voters. Whoever deletes a group on purpose must reset its offsets, or take another name. The metadata holds up to 32,768 notes of about 80 bytes, and the token with the most makes room.
 
+## Offsets that go back
+
+Kafka can also lose only its latest commits, as in an unclean election. The older mark looked right, and its records were sent again under new numbers.
+
+Each batch follows the commit that names it, so the cluster never has a later sequence than a true mark. A bridge that inherits a mark now asks `POST /v1/sessions` how far the session has come, and leaves the mark unchanged until it knows.
+If the cluster is further, the bridge commits the same mark once more, since a paused bridge may have been replaced. It then stops, and names the offset and the time of the last batch. So does each later start, until the offset is reset.
+It cannot go on by itself, because the cluster knows no offsets. The cost is one request for each partition at each rebalance, which needs the owners of the source's groups.
+
 ## What remains
 
-Offsets that Kafka sets back to older ones look right, as does an operator's reset to a point that was already read. A cluster of 0.4.0, or a proxy that hides the route, keeps no notes; the bridge then warns.
+An operator's reset is an order, and is obeyed also where it reads records again. The cluster cannot speak for a session that it has forgotten altogether.
+A cluster of 0.4.0, or a proxy that hides the routes, can answer neither question, and the second needs format 10. The bridge then warns.
 
 ## Test
 
 `DeliveryTest.aNewBridgeDoesNotReadAgainAfterTheOffsetsWereLost` replaces an expected failure that had no cluster. `KafkaBridgeIT.aNewGroupSkipsItsHistoryAndReadsAnAddedPartitionAtOnce` deletes a group in a real broker. It had asserted that the next bridge reads the records again. `FeedsTest` has the bound.
+`DeliveryTest.aBridgeStopsIfKafkaHasGoneBackToAnOlderMark` failed before. `KafkaBridgeIT.aBridgeStopsAtOffsetsThatHaveGoneBackUntilTheyAreReset` puts an older mark back in a real broker.

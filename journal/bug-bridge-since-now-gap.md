@@ -1,9 +1,29 @@
 # `--since now` skips oddly dated records that come while the bridge starts
 
-Status: open. Found while [a wider gap](bug-bridge-late-ends-skip-records.md) was fixed.
+Status: partly fixed. Found while [a wider gap](bug-bridge-late-ends-skip-records.md) was fixed.
 
-Kafka cannot say where a partition ended when the bridge started. So for records that came before Kafka's first answer, a group's first bridge goes by their timestamps. It takes one for history if that lies before the start, or well after the answer. Behind a record that is dated ahead, it can skip up to two seconds.
+Kafka cannot say where a partition ended when the bridge started. So for records that came before Kafka's first answer, a group's first bridge goes by their timestamps. It took each for history whose timestamp lay before the start, or well after the answer. Behind a record that was dated ahead, it skipped up to two seconds of rightly dated ones.
 
-A topic with `LogAppendTime` avoids this, if the clocks agree. The other entry lists the options that were turned down.
+## Fix
 
-`BeginningTest.aRecordWithAnOldDateThatCameAfterTheStartIsRead` is expected to fail.
+`StartByTime` also goes by the order of the log.
+
+- If no record is dated ahead, the partition is read whole from its first record that is dated after the start. So it is by a second bridge that starts with `--since now` too.
+- Otherwise some clock is fast, and such a record may be old. Each is then judged by its timestamp, however soon Kafka answered.
+- The first bridge looks back by at most 1,000 records for each millisecond that the answer took, so one odd record does not make it read a long history.
+- It logs from which offset each partition is read whole, and that only timestamps decided below that.
+
+## Cost
+
+One more request for each partition. Behind a record that is dated ahead, about a million records may be read and dropped, which was not timed.
+If the only record that was dated ahead happens to name the moment of the start, up to as many records of history count.
+
+## What remains
+
+Take a record with an old date that is the first after the start. Had it come just before the start, Kafka would give the same answers to every question, and it would be history. So no bridge can treat both rightly.
+Beside a clock that is ahead, that holds for each oddly dated record before Kafka's answer. A topic with `LogAppendTime` has none, if the clocks agree.
+
+## Test
+
+In `BeginningTest`, `aRecordWithAnOldDateThatCameAfterTheStartIsRead`, `aRecordThatIsDatedAheadHidesNothingThatCameBeforePromptEnds` and `itDoesNotMakeTheBridgeReadALongHistory` failed before.
+`aRecordWithAnOldDateThatIsTheFirstAfterTheStartIsRead` is expected to fail.

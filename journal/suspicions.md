@@ -17,7 +17,6 @@ Those who tried to break Magpie and [the fixes](bugs.md) noted these by reading,
 
 - What a node [passes on for others](bug-bad-link-stops-forwarding.md) is bounded for each connection, but has no share of its heap.
 - A group that refuses its senders for lack of memory counts as [quiet at a clean stop](bug-stop-lets-sender-hold-window.md), so its next owner may wait less for their backlog.
-- The bridge looks for further nodes only when it starts, as `top` [once did](bug-top-listens-to-one-node.md).
 - Nodes of 0.2 that still run can write their presence into a new cluster's metadata at the same addresses, which a tester saw. They might write a manifest too. That was [tested and closed](bug-old-nodes-write-into-new-cluster.md).
 
 ## The closing rule

@@ -6,9 +6,7 @@ import dev.magpie.bridge.Counts;
 import dev.magpie.bridge.EventFormat;
 import dev.magpie.bridge.KafkaBridge;
 import dev.magpie.cli.options.UrlOption;
-import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Json;
-import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TextFiles;
 import java.io.IOException;
 import java.io.StringReader;
@@ -157,20 +155,11 @@ final class BridgeCommand {
           };
       Runtime.getRuntime().addShutdownHook(new Thread(stop));
       try {
-        bridge.run(this::nodes, this::print);
+        bridge.run(cluster::discoverIngest, this::print);
       } finally {
         ended.complete(true);
       }
       return 0;
-    }
-
-    /** A token that may only send cannot ask for the other nodes, and the cluster may be down. */
-    private ClusterApi nodes() {
-      try {
-        return cluster.discoverIngest();
-      } catch (IOException | Refusal e) {
-        return cluster.named();
-      }
     }
 
     private void print(Counts counts) {

@@ -30,8 +30,8 @@ public final class UrlOption {
     return ClusterApi.discover(urls, "api");
   }
 
-  /** Likewise, with others that take events. */
-  public ClusterApi discoverIngest() throws IOException {
-    return ClusterApi.discover(urls, "ingest");
+  /** Likewise, with others that take events. The cluster may be down, or not tell this token. */
+  public ClusterApi discoverIngest() {
+    return ClusterApi.discoverIfPossible(urls, "ingest");
   }
 }

@@ -384,6 +384,36 @@ class KafkaBridgeIT {
     assertSavedOnce();
   }
 
+  @Test
+  void aBridgeStopsAtOffsetsThatHaveGoneBackUntilTheyAreReset() throws Exception {
+    broker.createTopic(TOPIC, 1, Map.of());
+    Process bridge = bridge();
+    produce("a", 20);
+    awaitCounts(new Counts(20, 0, 0));
+    JsonNode older = mark();
+    produce("b", 10);
+    awaitCounts(new Counts(30, 0, 0));
+    bridge.destroy();
+    bridge.waitFor();
+
+    commit(older);
+    for (int start = 0; start < 2; start++) {
+      Cli run = Cli.run(arguments());
+      assertThat(run.exit()).as(run.err()).isOne();
+      assertThat(run.err()).contains("Kafka has gone back to offset 20 of requests-0");
+      awaitMembers(0);
+    }
+
+    broker
+        .admin
+        .alterConsumerGroupOffsets(group, Map.of(FIRST, new OffsetAndMetadata(30)))
+        .all()
+        .get();
+    produce("c", 5);
+    bridge();
+    eventually(this::assertSavedOnce);
+  }
+
   private void saveFarLaterBatch() throws Exception {
     List<Event> later = Stream.generate(this::nextEvent).limit(200).toList();
     long farLater = System.currentTimeMillis() + 3_600_000;

@@ -92,6 +92,7 @@ class OpenApiIT {
     String feed = "/v1/feeds?source=a&feed=f&reader=";
     eventually(() -> assertThat(caller.call(200, "POST", feed + "one", "")).contains("true"));
     eventually(() -> assertThat(caller.call(200, "POST", feed + "two", "")).contains("false"));
+    eventually(() -> caller.call(200, "POST", "/v1/sessions?source=a&session=s", ""));
     String unnamedSpan = "{\"resourceSpans\":[{\"scopeSpans\":[{\"spans\":[{\"kind\":2}]}]}]}";
     assertThat(caller.call(200, "POST", "/v1/traces", unnamedSpan)).contains("rejectedSpans");
     caller.call(400, "POST", "/v1/traces", "[");

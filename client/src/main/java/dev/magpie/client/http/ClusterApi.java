@@ -4,6 +4,7 @@ import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Headers;
 import dev.magpie.protocol.Refusal;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -31,7 +32,12 @@ public final class ClusterApi {
   private static final long PATIENCE_MS = 30_000;
   // A node hears of a handover within moments, unless it is cut off from the voters.
   private static final int ROUNDS_FOR_A_LAGGARD = 10;
+  // Each search has a node ask all the others, so it is frequent only while one node is known.
+  private static final long URGENT_SEARCH_MS = 2_000;
+  private static final long SEARCH_MS = 30_000;
+  private static final long RARE_SEARCH_MS = 300_000;
 
+  private final List<URI> given;
   // The node that failed last is at the end.
   private final List<NodeApi> nodes;
   private final int silenceMs;
@@ -50,6 +56,7 @@ public final class ClusterApi {
   }
 
   private ClusterApi(List<URI> urls, int silenceMs, long patienceMs, @Nullable String soughtRole) {
+    given = List.copyOf(urls);
     nodes = new ArrayList<>(urls.stream().map(url -> new NodeApi(url, silenceMs, pin)).toList());
     this.silenceMs = silenceMs;
     this.patienceMs = patienceMs;
@@ -61,32 +68,57 @@ public final class ClusterApi {
    * the cluster has the same id, and lists the real nodes that it left out as down.
    */
   public static ClusterApi discover(List<URI> urls, String role) throws IOException {
-    ClusterApi cluster =
-        new ClusterApi(urls.stream().distinct().toList(), SILENCE_MS, PATIENCE_MS, role);
+    ClusterApi cluster = seeking(urls, role);
     cluster.addThoseWith(role);
     return cluster;
   }
 
+  /** Likewise, but only the given nodes while none of them tells of others. */
+  public static ClusterApi discoverIfPossible(List<URI> urls, String role) {
+    ClusterApi cluster = seeking(urls, role);
+    cluster.search(role);
+    return cluster;
+  }
+
+  private static ClusterApi seeking(List<URI> urls, String role) {
+    return new ClusterApi(urls.stream().distinct().toList(), SILENCE_MS, PATIENCE_MS, role);
+  }
+
   /**
-   * Repeats the search of {@link #discover}, since a node lists no others until it has joined, and
-   * others may have been down. Does nothing if this was made from given nodes alone, or has enough.
+   * Repeats the search of {@link #discover} until the thread is interrupted, since nodes join,
+   * return and are replaced. It cannot wait for a failure, when no known node may be left to ask.
+   * Returns at once if this was made from given nodes alone.
    */
-  void discoverMore() throws IOException {
-    if (soughtRole != null && hasRoom()) {
-      addThoseWith(soughtRole);
+  public void keepDiscovering(Runnable afterEach) {
+    try {
+      for (boolean mayAsk = true; soughtRole != null; afterEach.run()) {
+        long usualMs = urls().size() == 1 ? URGENT_SEARCH_MS : SEARCH_MS;
+        Thread.sleep(mayAsk && hasRoom() ? usualMs : RARE_SEARCH_MS);
+        mayAsk = search(soughtRole);
+      }
+    } catch (InterruptedException ended) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** False if the question itself is refused, as it is to a token that may only send. */
+  private boolean search(String role) {
+    try {
+      addThoseWith(role);
+      return true;
+    } catch (IOException | UncheckedIOException | Refusal unanswered) {
+      return !(unanswered instanceof Refusal);
     }
   }
 
   private void addThoseWith(String role) throws IOException {
-    for (ClusterStatus.Node node : readOnce(NodeApi::status).nodes()) {
+    List<ClusterStatus.Node> members = readOnce(NodeApi::status).nodes();
+    List<URI> listed = members.stream().map(node -> URI.create(node.url())).toList();
+    for (ClusterStatus.Node node : members) {
       if (node.has(role) && node.up()) {
-        add(URI.create(node.url()));
+        add(URI.create(node.url()), listed);
       }
     }
-  }
-
-  boolean seeksMore() {
-    return soughtRole != null && hasRoom();
   }
 
   /** Null until a node has named its cluster. */
@@ -166,7 +198,10 @@ public final class ClusterApi {
     return nodes.size() < MAX_NODES;
   }
 
-  private synchronized void add(URI url) {
+  private synchronized void add(URI url, List<URI> members) {
+    if (!hasRoom() && !urls().contains(url)) {
+      nodes.removeIf(node -> !given.contains(node.url()) && !members.contains(node.url()));
+    }
     if (hasRoom() && !urls().contains(url)) {
       nodes.add(new NodeApi(url, silenceMs, pin));
     }

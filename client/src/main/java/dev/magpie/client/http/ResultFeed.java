@@ -4,7 +4,6 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +28,6 @@ public final class ResultFeed implements AutoCloseable {
   }
 
   private static final int RECONNECT_MS = 200;
-  // Each search has a node ask all the others, so it is frequent only while one node is known.
-  private static final long URGENT_SEARCH_MS = 2_000;
-  private static final long SEARCH_MS = 30_000;
   private static final int MAX_UNREAD = 4096;
 
   private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>(MAX_UNREAD);
@@ -44,9 +40,7 @@ public final class ResultFeed implements AutoCloseable {
   private ResultFeed(ClusterApi cluster, @Nullable Long lastWindow) {
     this.lastWindow = lastWindow;
     listenToAll(cluster);
-    if (cluster.seeksMore()) {
-      startOnce("results-discovery", () -> keepDiscovering(cluster));
-    }
+    startOnce("results-discovery", () -> cluster.keepDiscovering(() -> listenToAll(cluster)));
   }
 
   /** Begins with what the nodes send to a new reader. */
@@ -102,23 +96,6 @@ public final class ResultFeed implements AutoCloseable {
         threads.put(name, thread);
         thread.start();
       }
-    }
-  }
-
-  /** It cannot wait until results are overdue, since no known node may be left to ask by then. */
-  private void keepDiscovering(ClusterApi cluster) {
-    try {
-      do {
-        Thread.sleep(cluster.urls().size() == 1 ? URGENT_SEARCH_MS : SEARCH_MS);
-        try {
-          cluster.discoverMore();
-        } catch (IOException | UncheckedIOException | Refusal unanswered) {
-          // The listeners report such trouble, and the next search may succeed.
-        }
-        listenToAll(cluster);
-      } while (cluster.seeksMore());
-    } catch (InterruptedException ended) {
-      Thread.currentThread().interrupt();
     }
   }
 

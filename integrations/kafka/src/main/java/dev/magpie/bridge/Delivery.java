@@ -1,5 +1,6 @@
 package dev.magpie.bridge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,6 +12,7 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Withdrawal;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -45,6 +47,8 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
     }
   }
 
+  record Progress(long nextSequence) {}
+
   /**
    * Throws if the plan is a first one, but the group has read the topic or the partition before.
    */
@@ -63,6 +67,24 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
               plan);
           return new byte[0];
         });
+  }
+
+  /** One more than the last sequence that the cluster has of the mark's session, or 0. */
+  long nextSequenceOf(TopicPartition partition, Mark mark) throws InterruptedException {
+    String source = sourceOf(partition);
+    String path =
+        "/v1/sessions?source=%s&session=%s"
+            .formatted(source, URLEncoder.encode(mark.session(), UTF_8));
+    try {
+      byte[] answer = post(path, source, new byte[0], json -> json.has("next_sequence"));
+      return Json.read(answer, Progress.class).nextSequence();
+    } catch (Refusal refusal) {
+      LOG.warn(
+          "The offset of {} is believed without the cluster's word: {}",
+          partition,
+          refusal.getMessage());
+      return 0;
+    }
   }
 
   /** Tries until there is an answer. */
@@ -171,17 +193,21 @@ record Delivery(ClusterApi cluster, ClusterTime clock, DeadLetters deadLetters, 
   /** A proxy may answer 200 by itself, so only an answer whose field "saved" fits counts. */
   private byte[] post(String path, Body body, Predicate<JsonNode> fits)
       throws InterruptedException {
-    byte[] json = Json.toBytes(body);
+    return post(path, body.source, Json.toBytes(body), answer -> fits.test(answer.path("saved")));
+  }
+
+  private byte[] post(String path, String source, byte[] json, Predicate<JsonNode> fits)
+      throws InterruptedException {
     ClusterApi.Read<byte[]> request =
         ClusterApi.hurried(
             node -> {
               byte[] answer = node.send("POST", path, json);
-              if (!fits.test(Json.MAPPER.readTree(answer).path("saved"))) {
+              if (!fits.test(Json.MAPPER.readTree(answer))) {
                 throw new IOException(node.url() + " gave an answer that is no receipt");
               }
               return answer;
             });
-    return untilAnswered(body.source, () -> cluster.readOnce(request));
+    return untilAnswered(source, () -> cluster.readOnce(request));
   }
 
   private interface Question {

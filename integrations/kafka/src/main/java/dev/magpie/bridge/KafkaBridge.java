@@ -126,6 +126,7 @@ public final class KafkaBridge {
       throws InterruptedException {
     ExecutorService senders = Executors.newCachedThreadPool();
     try (DeadLetters deadLetters = new DeadLetters(settings)) {
+      senders.execute(() -> cluster.keepDiscovering(() -> {}));
       ClusterTime clock = new ClusterTime(cluster);
       Delivery delivery =
           new Delivery(cluster, clock, deadLetters, new FeedClaims(cluster, settings.group()));

@@ -34,6 +34,9 @@ final class Lane {
   /** Roughly what the objects around a record's bytes, or a header's, take. */
   private static final int OVERHEAD_BYTES = 200;
 
+  /** By more, no bridge numbers a plan ahead of the cluster's time or of its last plan. */
+  private static final long AHEAD_MS = 60_000;
+
   private enum State {
     READY,
     COMMITTING,
@@ -51,7 +54,9 @@ final class Lane {
   private long position;
   private Mark mark;
   private boolean markCommitted;
-  private boolean stuck;
+  private boolean awaitsCheck;
+  // Why the bridge must stop, once a commit has proved that the partition is still its own.
+  private @Nullable String obstacle;
   private State state = State.READY;
 
   Lane(TopicPartition partition, Mark mark, InDoubt inDoubt, Map<String, String> fields) {
@@ -109,6 +114,33 @@ final class Lane {
                 .formatted(advice, mark.offset(), Instant.ofEpochMilli(mark.sequence())));
   }
 
+  /** For a mark that Kafka has stored. It stays as it is until {@link #check}. */
+  void awaitCheck() {
+    awaitsCheck = true;
+  }
+
+  /** A commit that was made before the cluster's answer proves no title for the time of that. */
+  boolean mayCheck() {
+    return state == State.READY;
+  }
+
+  /**
+   * Takes how far the cluster has seen the session come. Each batch follows its commit, so one
+   * beyond the mark shows that Kafka has lost a commit. One that no bridge can have numbered puts
+   * the next plan in doubt instead.
+   */
+  void check(long nextSequence, long nowMs) {
+    awaitsCheck = false;
+    if (nextSequence > mark.sequence() + (mark.hasPlan() ? 1 : 0)
+        && nextSequence <= Math.max(nowMs, mark.sequence()) + AHEAD_MS) {
+      obstacle =
+          ("Kafka has gone back to offset %s of %s, but later records were sent, the last at %s."
+                  + " Stop all bridges, and reset the group's offset to where it should go on."
+                  + " `magpie replay` shows what is saved")
+              .formatted(mark.offset(), partition, Instant.ofEpochMilli(nextSequence - 1));
+    }
+  }
+
   /** The memory that its records take. */
   long heldBytes() {
     return heldBytes;
@@ -130,7 +162,11 @@ final class Lane {
     if (state != State.READY || position < mark.end()) {
       return null;
     }
-    if (mark.hasPlan()) {
+    if (obstacle != null || awaitsCheck) {
+      if (obstacle == null && (markCommitted || mark.hasPlan())) {
+        return null;
+      }
+    } else if (mark.hasPlan()) {
       while (!buffer.isEmpty() && buffer.getFirst().offset() < mark.end()) {
         takeRecord();
       }
@@ -158,10 +194,8 @@ final class Lane {
 
   /** Notes that Kafka took the mark, and returns the batch that may now be sent, if any. */
   @Nullable List<ConsumerRecord<byte[], byte[]>> committed() {
-    if (stuck) {
-      throw new IllegalStateException(
-          "%s. `magpie replay` shows which. Then start once with --in-doubt %s=skip if they are, or with --in-doubt %s=resend if they are not"
-              .formatted(doubt(), partition.partition(), partition.partition()));
+    if (obstacle != null) {
+      throw new IllegalStateException(obstacle);
     }
     markCommitted = true;
     state = mark.hasPlan() ? State.SENDING : State.READY;
@@ -184,7 +218,9 @@ final class Lane {
         bufferBytes += bytesOf(buffer.getFirst());
       }
     } else if (inDoubt == InDoubt.STOP) {
-      stuck = true;
+      obstacle =
+          "%s. `magpie replay` shows which. Then start once with --in-doubt %s=skip if they are, or with --in-doubt %s=resend if they are not"
+              .formatted(doubt(), partition.partition(), partition.partition());
     } else {
       LOG.warn("{}; as told, {}", doubt(), inDoubt == InDoubt.SKIP ? "skipping" : "resending");
       mark = mark.renamed(nowMs);

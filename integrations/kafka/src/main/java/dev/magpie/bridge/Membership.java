@@ -1,6 +1,7 @@
 package dev.magpie.bridge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
@@ -19,7 +20,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -56,9 +56,6 @@ final class Membership implements AutoCloseable {
   private static final Duration IDLE_POLL = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  /** End offsets that come so soon are part of starting. */
-  private static final long PROMPT_MS = 2_000;
-
   /** See {@link TopicLookup#idReadBy}. */
   interface TopicId {
     String lookUp() throws InterruptedException;
@@ -75,6 +72,7 @@ final class Membership implements AutoCloseable {
   private final ExecutorService senders;
   private final Map<TopicPartition, Lane> lanes = new HashMap<>();
   private final Map<Lane, Future<PlanOutcome>> sending = new HashMap<>();
+  private final Map<Lane, Future<Long>> nextSequences = new HashMap<>();
   private final Queue<Commit> answeredCommits = new ArrayDeque<>();
   private final Set<TopicPartition> unopened = new HashSet<>();
   // Their marks are committed.
@@ -251,13 +249,19 @@ final class Membership implements AutoCloseable {
       }
       mark = mark.withBeginning(own).withTopicId(id);
       consumer.seek(partition, mark.position());
-      lanes.put(
-          partition,
+      Lane lane =
           new Lane(
               partition,
               mark,
               settings.inDoubtFor(partition.partition()),
-              settings.format().pointers()));
+              settings.format().pointers());
+      lanes.put(partition, lane);
+      if (stored != null && !stored.metadata().isEmpty()) {
+        Mark inherited = mark;
+        lane.awaitCheck();
+        nextSequences.put(
+            lane, senders.submit(() -> delivery.nextSequenceOf(partition, inherited)));
+      }
     }
     LOG.info("Feeding {}", unopened.stream().map(TopicPartition::toString).sorted().toList());
     unopened.clear();
@@ -322,31 +326,11 @@ final class Membership implements AutoCloseable {
       return Mark.startingAt(
           requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition)));
     }
-    boolean ours = Objects.equals(settings.sinceMs(), beginning.timeMs());
-    return firstMarkByTime(partition, beginning, ours ? memory.endAtStart(partition, id) : null);
-  }
-
-  /** Kafka tells a partition's end after the group has begun, so new records can lie below it. */
-  private Mark firstMarkByTime(
-      TopicPartition partition, Beginning beginning, @Nullable ListOffsetsResultInfo endAtStart)
-      throws InterruptedException {
-    // In this order, so that a record that comes in between is not passed over.
-    ListOffsetsResultInfo end = endAtStart == null ? log.endOf(partition) : endAtStart;
-    ListOffsetsResultInfo first = log.firstSince(partition, beginning.timeMs());
-    boolean readsBelowEnd = first.offset() >= 0 && first.offset() < end.offset();
-    long aheadMs = 0;
-    if (endAtStart != null) {
-      // The second delay is slack for the producers' clocks.
-      aheadMs = beginning.timeMs() + 2 * memory.endsDelayMs();
-      // Only reading all the history behind a record that is dated ahead would find new ones.
-      readsBelowEnd &= first.timestamp() < aheadMs || memory.endsDelayMs() > PROMPT_MS;
-    }
-    Mark mark =
-        readsBelowEnd
-            ? Mark.startingAt(first.offset())
-                .withBeginning(beginning.withHistory(end.offset(), aheadMs))
-            : Mark.startingAt(end.offset());
-    return end.leaderEpoch().map(mark::withLeaderEpoch).orElse(mark);
+    return new StartByTime(log, partition, beginning)
+        .firstMark(
+            memory.endAtStart(partition, id),
+            requireNonNullElse(settings.sinceMs(), 0L),
+            memory.endsDelayMs());
   }
 
   private void sendCommitted() {
@@ -405,14 +389,21 @@ final class Membership implements AutoCloseable {
       Future<PlanOutcome> outcome = sending.get(lane);
       if (outcome != null && outcome.isDone()) {
         sending.remove(lane);
-        try {
-          lane.delivered(outcome.get(), delivery.clock().nowMs());
-        } catch (ExecutionException e) {
-          throw e.getCause() instanceof RuntimeException known
-              ? known
-              : new IllegalStateException(e);
-        }
+        lane.delivered(resultOf(outcome), delivery.clock().nowMs());
       }
+      Future<Long> nextSequence = nextSequences.get(lane);
+      if (nextSequence != null && nextSequence.isDone() && lane.mayCheck()) {
+        nextSequences.remove(lane);
+        lane.check(resultOf(nextSequence), delivery.clock().nowMs());
+      }
+    }
+  }
+
+  private static <T> T resultOf(Future<T> done) throws InterruptedException {
+    try {
+      return done.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException known ? known : new IllegalStateException(e);
     }
   }
 
@@ -436,6 +427,8 @@ final class Membership implements AutoCloseable {
   private void dropLanes() {
     sending.values().forEach(outcome -> outcome.cancel(true));
     sending.clear();
+    nextSequences.values().forEach(answer -> answer.cancel(true));
+    nextSequences.clear();
     lanes.clear();
     unsent.clear();
     ofGroup = null;

@@ -399,9 +399,6 @@ class BeginningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Below the first end that Kafka names, only its date tells a record from history",
-      withExceptions = AssertionError.class)
   void aRecordWithAnOldDateThatCameAfterTheStartIsRead() throws Exception {
     // The bridge started at offset 100, and Kafka answered at offset 900.
     memory = new TopicMemory("first", Map.of(FIRST, TimedLog.endAt(900)), 800);
@@ -409,6 +406,30 @@ class BeginningTest {
 
     Beginning noted = requireNonNull(Mark.of(requireNonNull(offsets.get(FIRST))).beginning());
     assertThat(List.of(dated(500, 99))).noneMatch(noted::passesOver);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells it from the history's last record",
+      withExceptions = AssertionError.class)
+  void aRecordWithAnOldDateThatIsTheFirstAfterTheStartIsRead() throws Exception {
+    // The bridge started at offset 99.
+    memory = new TopicMemory("first", Map.of(FIRST, TimedLog.endAt(900)), 800);
+    assertThat(beginningOf(FIRST, 100L)).isEqualTo(99);
+  }
+
+  @Test
+  void aRecordThatIsDatedAheadHidesNothingThatCameBeforePromptEnds() throws Exception {
+    log = new TimedLog(3_600_000);
+    memory = new TopicMemory("first", Map.of(FIRST, TimedLog.endAt(900)), 800);
+    assertThat(beginningOf(FIRST, 100L)).isZero();
+  }
+
+  @Test
+  void itDoesNotMakeTheBridgeReadALongHistory() throws Exception {
+    log = new TimedLog(3_600_000);
+    memory = new TopicMemory("first", Map.of(FIRST, TimedLog.endAt(1_000_000_000)), 800);
+    assertThat(beginningOf(FIRST, 100L)).isBetween(990_000_000L, 999_200_000L);
   }
 
   @Test

@@ -74,6 +74,9 @@ class DeliveryTest {
   private final Map<String, String> readers = new ConcurrentHashMap<>();
   private final Queue<Integer> claimStatuses = new ConcurrentLinkedQueue<>();
   private Function<URI, ClusterApi> connector = url -> new ClusterApi(List.of(url));
+  // By session. A node tells them only if it is new enough.
+  private final Map<String, Long> nextSequences = new ConcurrentHashMap<>();
+  private volatile boolean tellsSequences;
   private volatile long generation;
   private volatile long clusterAheadMs;
   // Whether it cannot tell of an old batch, as a cluster cannot that has seen many sessions.
@@ -210,6 +213,32 @@ class DeliveryTest {
 
     runBridge(Map.of(PARTITION, new OffsetAndMetadata(1)), hasReadAll);
     assertThat(savedRegions).containsExactly("eu", "us", "us");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBridgeStopsIfKafkaHasGoneBackToAnOlderMark(boolean withPlan) throws Exception {
+    tellsSequences = true;
+    Mark first = Mark.startingAt(0);
+    Mark older = withPlan ? first.planning(1, System.currentTimeMillis() - 1000) : first;
+    Map<TopicPartition, OffsetAndMetadata> stored = Map.of(PARTITION, older.toCommit(null));
+    runBridge(stored, mark -> mark.offset() == 2);
+
+    // A commit that moved the mark would hide the loss from the next bridge.
+    assertThatThrownBy(() -> runBridge(stored, mark -> Mark.of(mark).sequence() > older.sequence()))
+        .hasMessageContaining("Kafka has gone back to offset 0 of t-0");
+    assertThat(savedRegions).containsExactly("eu", "us");
+  }
+
+  @Test
+  void aPlanThatIsTheSessionsLastBatchIsNoOlderMark() throws Exception {
+    tellsSequences = true;
+    Mark plan = Mark.startingAt(0).planning(2, System.currentTimeMillis());
+    nextSequences.put(plan.session(), plan.sequence() + 1);
+
+    OffsetAndMetadata left =
+        runBridge(Map.of(PARTITION, plan.toCommit(null)), mark -> mark.offset() == 2);
+    assertThat(Mark.of(left).counts()).isEqualTo(new Counts(2, 0, 0));
   }
 
   @Test
@@ -352,6 +381,12 @@ class DeliveryTest {
       send(request, requireNonNullElse(claimStatuses.poll(), 200), "{\"first\": " + first + "}");
       return;
     }
+    if (path.equals("/v1/sessions")) {
+      String session = request.getRequestURI().getQuery().split("&session=", 2)[1];
+      long next = nextSequences.getOrDefault(session, 0L);
+      send(request, tellsSequences ? 200 : 404, "{\"next_sequence\": " + next + "}");
+      return;
+    }
     JsonNode batch = Json.MAPPER.readTree(request.getRequestBody());
     List<String> regions = batch.findValuesAsText("region");
     List<String> barred = regions.stream().filter(region -> region.startsWith("typo")).toList();
@@ -381,6 +416,7 @@ class DeliveryTest {
           "{\"field\": \"region\", \"detail\": \"region names would take too much\"}");
     } else {
       savedRegions.addAll(regions);
+      nextSequences.put(batch.path("session").asText(), batch.path("sequence").asLong() + 1);
       send(request, 200, "{\"saved\": " + regions.size() + "}");
     }
   }

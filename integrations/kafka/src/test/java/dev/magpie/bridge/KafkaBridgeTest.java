@@ -1,18 +1,27 @@
 package dev.magpie.bridge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.magpie.bridge.BridgeSettings.InDoubt;
 import dev.magpie.client.http.ClusterApi;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +42,43 @@ class KafkaBridgeTest {
           .isInstanceOf(InterruptedException.class);
     } finally {
       Thread.interrupted();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aRunningBridgeFindsANodeThatIsListedOnlyLater() throws Exception {
+    AtomicReference<String> listed = new AtomicReference<>("");
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        request -> {
+          request.sendResponseHeaders(200, 0);
+          request.getResponseBody().write(("{\"nodes\": [" + listed + "]}").getBytes(UTF_8));
+          request.close();
+        });
+    node.start();
+    KafkaBridge bridge = bridgeWith(Map.of("bootstrap.servers", UNRESOLVABLE));
+    ExecutorService thread = Executors.newSingleThreadExecutor();
+    try {
+      URI given = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+      ClusterApi nodes = ClusterApi.discover(List.of(given), "ingest");
+      listed.set("{\"url\": \"http://127.0.0.1:1\", \"up\": true, \"roles\": [\"ingest\"]}");
+      Future<?> running =
+          thread.submit(
+              () -> {
+                bridge.keepJoining(nodes, new TopicMemory(), counts -> {});
+                return true;
+              });
+      while (nodes.urls().size() == 1 && !running.isDone()) {
+        Thread.sleep(20);
+      }
+      assertThat(nodes.urls()).contains(URI.create("http://127.0.0.1:1"));
+    } finally {
+      bridge.stop();
+      thread.shutdownNow();
+      node.stop(0);
     }
   }
 

@@ -96,6 +96,9 @@ public interface Backend {
   /** Ends a batch's chance of being saved, and tells which of its events already are. */
   CompletableFuture<Withdrawal> withdraw(Batch batch);
 
+  /** One more than the highest sequence that the session is known to have used, or 0. */
+  CompletableFuture<Long> nextSequenceOf(String source, String session);
+
   /**
    * Withdraws a batch that is too large to read, by its {@linkplain Batch.Head#standIn stand-in}.
    * Fails with 413 if no try of it is saved.

@@ -108,6 +108,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public CompletableFuture<Long> nextSequenceOf(String source, String session) {
+    return coreAs(Role.INGEST).ingest().nextSequenceOf(source, session);
+  }
+
+  @Override
   public Feeds feeds() {
     return parts().core().feeds();
   }

@@ -116,6 +116,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   }
 
   @Override
+  public CompletableFuture<Long> nextSequenceOf(String source, String session) {
+    throw Refusal.unavailable("this backend keeps no sessions");
+  }
+
+  @Override
   public Feeds feeds() {
     throw Refusal.unavailable("this backend notes no feeds");
   }

@@ -135,6 +135,7 @@ class SecuredApiTest extends ServedApi {
     "POST /v1/events, ingest",
     "POST /v1/withdrawals, ingest",
     "POST /v1/feeds, ingest",
+    "POST /v1/sessions, ingest",
     "POST /v1/traces, ingest",
     "PUT /v1/regions, admin",
     "POST /v1/nodes/n2/give-up, admin",

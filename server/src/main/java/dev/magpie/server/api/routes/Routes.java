@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /** What each HTTP method and path does. */
 public final class Routes {
@@ -84,6 +83,7 @@ public final class Routes {
         (request, none) ->
             request.flag("time_only") ? tellTime(request) : withdraw.handle(request, none));
     router.ingest("/v1/feeds", (request, none) -> claimFeed(request));
+    router.ingest("/v1/sessions", (request, none) -> tellNextSequence(request));
     router.ingest(Traces.PATH, (request, none) -> traces.export(request));
   }
 
@@ -173,15 +173,30 @@ public final class Routes {
   }
 
   private CompletableFuture<Response> claimFeed(Request request) {
-    UnaryOperator<String> name =
-        key -> Names.check(key, requireNonNullElse(request.parameter(key), ""));
-    String source = name.apply("source");
-    request.grant().checkSource(source);
+    String source = sourceOf(request);
     return json(
         backend
             .feeds()
-            .claim(source, name.apply("feed"), name.apply("reader"), request.grant().token())
+            .claim(
+                source, nameIn(request, "feed"), nameIn(request, "reader"), request.grant().token())
             .thenApply(first -> Map.of("first", first)));
+  }
+
+  private CompletableFuture<Response> tellNextSequence(Request request) {
+    return json(
+        backend
+            .nextSequenceOf(sourceOf(request), nameIn(request, "session"))
+            .thenApply(next -> Map.of("next_sequence", next)));
+  }
+
+  private static String sourceOf(Request request) {
+    String source = nameIn(request, "source");
+    request.grant().checkSource(source);
+    return source;
+  }
+
+  private static String nameIn(Request request, String key) {
+    return Names.check(key, requireNonNullElse(request.parameter(key), ""));
   }
 
   private CompletableFuture<Response> replaceRegions(Request request) {

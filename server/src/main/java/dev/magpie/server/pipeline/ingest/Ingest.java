@@ -83,6 +83,10 @@ public final class Ingest {
     return held;
   }
 
+  public CompletableFuture<Long> nextSequenceOf(String source, String session) {
+    return new SessionLookup(context, routes).nextSequenceOf(source, session);
+  }
+
   /** Gives the receipt once every event is durable, or fails with a {@link Refusal}. */
   public CompletableFuture<Receipt> save(Batch sent) {
     Batch batch = withSecretDigest(sent);

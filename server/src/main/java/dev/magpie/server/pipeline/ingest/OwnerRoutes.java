@@ -56,6 +56,10 @@ final class OwnerRoutes {
   @Peers.Named("ingest.relay-saved-query")
   record RelaySavedQuery(Groups.SavedQuery query) implements Peers.Request<Groups.Saved> {}
 
+  @Peers.Named("ingest.relay-sequence-query")
+  record RelaySequenceQuery(Groups.SequenceQuery query)
+      implements Peers.Request<Groups.NextSequence> {}
+
   @Peers.Named("ingest.relay-arbitrate")
   record RelayArbitrate(Arbitrate request) implements Peers.BulkyRequest<Arbitrate.Outcome> {}
 
@@ -83,6 +87,7 @@ final class OwnerRoutes {
     peers.serve(RelayLimitQuery.class, relay -> passOn(relay.query().group(), relay.query()));
     peers.serve(RelayArbitrate.class, relay -> passOn(relay.request().group(), relay.request()));
     peers.serve(RelayReport.class, relay -> passOn(relay.report().group(), relay.report()));
+    peers.serve(RelaySequenceQuery.class, relay -> passOn(relay.query().group(), relay.query()));
     peers.serve(RelaySavedQuery.class, relay -> passOn(relay.query().group(), relay.query()));
   }
 
@@ -96,6 +101,10 @@ final class OwnerRoutes {
 
   CompletableFuture<Groups.Saved> ask(Groups.SavedQuery query, long timeoutMs) {
     return ask(query.group(), query, new RelaySavedQuery(query), timeoutMs);
+  }
+
+  CompletableFuture<Groups.NextSequence> ask(Groups.SequenceQuery query, long timeoutMs) {
+    return ask(query.group(), query, new RelaySequenceQuery(query), timeoutMs);
   }
 
   CompletableFuture<Arbitrate.Outcome> ask(Arbitrate request, long timeoutMs) {

@@ -226,6 +226,16 @@ final class GroupOwner {
         });
   }
 
+  /** Fails if a later owner may have saved more. */
+  CompletableFuture<Groups.NextSequence> nextSequence(Groups.SequenceQuery query) {
+    return whenServing(
+        savedQuestions,
+        group -> {
+          long next = group.state.sessions().nextSequenceOf(query.source(), query.session());
+          return confirmOwnership().thenApply(confirmed -> new Groups.NextSequence(next));
+        });
+  }
+
   private CompletableFuture<Boolean> confirm(boolean saved) {
     return saved
         ? whenDurable().thenApply(durable -> true)

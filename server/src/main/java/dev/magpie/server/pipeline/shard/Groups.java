@@ -52,6 +52,13 @@ public final class Groups {
 
   public record Saved(boolean saved) {}
 
+  /** Asks an owner how far a session has come in its group. Since format 10. */
+  @Peers.Named("shard.sequence-query")
+  public record SequenceQuery(int group, String source, String session)
+      implements Peers.Request<NextSequence> {}
+
+  public record NextSequence(long sequence) {}
+
   /** Asks an owner how much memory its group has for one batch. */
   @Peers.Named("shard.limit-query")
   public record LimitQuery(int group) implements Peers.Request<Limit> {}
@@ -142,6 +149,8 @@ public final class Groups {
           Batch batch = request.batch();
           return withRoom(request.group(), batch, (owner, roomBytes) -> owner.arbitrate(batch));
         });
+    peers.serve(
+        SequenceQuery.class, query -> ask(query.group(), owner -> owner.nextSequence(query)));
     peers.serve(LimitQuery.class, query -> ask(query.group(), GroupOwner::limit));
     peers.serve(ExtendAttributes.class, wish -> ask(wish.group(), owner -> owner.extend(wish)));
     peers.serve(

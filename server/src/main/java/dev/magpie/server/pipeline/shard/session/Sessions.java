@@ -154,6 +154,12 @@ public final class Sessions {
     return datings.get(session.datingAt(place));
   }
 
+  /** One more than the highest sequence that the session is known to have used, or 0. */
+  public long nextSequenceOf(String source, String name) {
+    Session session = sessions.get(new Key(source, name));
+    return session == null ? tombstones.floorOf(source, name) : session.highest() + 1;
+  }
+
   private long forgottenBelowMs(BatchId id) {
     return Math.max(tombstones.forgottenBelowMs(id.source()), retired.forgottenBelowMs(id));
   }
