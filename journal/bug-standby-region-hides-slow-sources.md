@@ -6,7 +6,6 @@ A region had three fast health checks in each of 24 windows, and then real traff
 
 The real traffic began `region_slow`, which freezes the region's limit for six hours. A limit from three events is so rough that over half of ordinary events may exceed it. So any source could have owed its slow events to that region.
 
-A region now begins afresh if its traffic outgrows a limit that over a third of ordinary events may exceed. The price is that such a region is not listed as slow when it grows and slows down at once, and gets no change for three windows.
-The 6,000 seeds of ordinary traffic were not run again for this.
+The first fix let a region begin afresh if its traffic outgrew a limit that over a third of ordinary events may exceed. That [hid its incidents](bug-quiet-region-learns-incident.md). Now the busy window lends it a limit, and its baseline stays.
 
 `BaselineTest.aLimitFromHealthChecksDoesNotOutlastTheComingOfRealTraffic` failed before.

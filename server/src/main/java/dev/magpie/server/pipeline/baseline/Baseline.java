@@ -171,9 +171,7 @@ public final class Baseline {
             further.compute(
                 name,
                 (same, none) ->
-                    isWhole(result)
-                        ? region.nextLimit(last, from)
-                        : region.nextLimitAfterPart(last, from, seen.get(name), root));
+                    region.nextLimit(last, from, seen.get(name), root, isWhole(result)));
           } else if (last == null || last.slowUs() != fixedUs) {
             further.put(name, new Step(from, fixedUs, 0));
           }

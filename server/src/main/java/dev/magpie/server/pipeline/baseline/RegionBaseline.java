@@ -35,6 +35,9 @@ final class RegionBaseline {
 
   private static final int MANY_MORE = 4;
 
+  /** A window counts for at most so many usual ones, so that no burst takes the average over. */
+  private static final double MAX_WEIGHT = 2;
+
   /** A limit stays while it is this near the usual p99, so a group that misses news seldom errs. */
   private static final double LIMIT_SLACK = 0.05;
 
@@ -98,17 +101,12 @@ final class RegionBaseline {
 
   /** Judges a whole window, and learns from it as far as it is usual. */
   void observe(Region region, Contribution root, Doubts doubts, ChangeList changes) {
-    if (isSettled() && isOutgrownBy(region.events()) && usualShare() > USELESS_SHARE) {
-      windows = 0;
-    }
     Verdict failing =
         judgeFailures(region, doubts.among(Kind.FAILED).inRegion(region.region()), changes);
     Verdict slow = judgeLatency(region, root, changes);
     double count = (double) region.events();
     if (failing != Verdict.CHANGED) {
-      failedShare =
-          (failing == Verdict.ACCEPTED ? Average.NONE : failedShare)
-              .plusShare((double) region.failedEvents(), count);
+      learnFailures(region, failing == Verdict.ACCEPTED ? Average.NONE : failedShare);
     }
     if (slow == Verdict.ACCEPTED || windows == 0) {
       forgetLatency();
@@ -123,17 +121,31 @@ final class RegionBaseline {
     lastSeen = root.window();
   }
 
+  /** For how many events this window counts in that average. */
+  private double weightOf(Region region, Average average) {
+    double count = (double) region.events();
+    return isSettled() && average.weight() > 0
+        ? Math.min(count, Math.max(1, MAX_WEIGHT * events.value()))
+        : count;
+  }
+
+  private void learnFailures(Region region, Average before) {
+    double count = weightOf(region, before);
+    failedShare = before.plusShare(count * region.failedEvents() / region.events(), count);
+  }
+
   private void forgetLatency() {
     p99 = Average.NONE;
     sample = Average.NONE;
   }
 
   private void learnLatency(Region region) {
-    if (isOutgrownBy(region.events())) {
+    double nowUs = (double) region.percentiles().get(P99).valueUs();
+    // The p99 of small windows errs low, so only a higher one shows a settled average to be wrong.
+    if (isOutgrownBy(region.events()) && (!isSettled() || nowUs > p99.value())) {
       forgetLatency();
     }
-    double count = (double) region.events();
-    double nowUs = (double) region.percentiles().get(P99).valueUs();
+    double count = weightOf(region, p99);
     p99 = isSettled() ? p99.plusCapped(nowUs, count, noiseUs(count)) : p99.plus(nowUs, count);
     sample = sample.plus(count, count);
   }
@@ -197,8 +209,34 @@ final class RegionBaseline {
     return windows >= ChangeList.MIN_WINDOWS;
   }
 
-  /** The limit from this window on, or null if the last one is still good. */
-  @Nullable Step nextLimit(@Nullable Step last, long fromWindow) {
+  /**
+   * The limit from this window on, or null if the last one is still good. A window that teaches a
+   * settled region nothing still lends it a limit, if the learnt one is of no use for so many more
+   * events. Such a limit claims no usual share.
+   */
+  @Nullable Step nextLimit(
+      @Nullable Step last,
+      long fromWindow,
+      @Nullable Region now,
+      Contribution root,
+      boolean whole) {
+    if (!isSettled() || last == null) {
+      return learntLimit(last, fromWindow);
+    }
+    boolean mayLend =
+        now != null && isOutgrownBy(now.events()) && (!whole || usualShare() > USELESS_SHARE);
+    if (now != null && mayLend && isUseless(last, now, root)) {
+      return new Step(fromWindow, now.percentiles().get(P99).valueUs(), 1);
+    }
+    return last.usualShare() >= 1 && (mayLend || !whole) ? null : learntLimit(last, fromWindow);
+  }
+
+  private static boolean isUseless(Step limit, Region region, Contribution root) {
+    return (double) root.latenciesOf(region.region()).countAbove(limit.slowUs()).lower()
+        > USELESS_SHARE * (double) region.events();
+  }
+
+  private @Nullable Step learntLimit(@Nullable Step last, long fromWindow) {
     long usualUs = Math.round((double) p99.value());
     float share = (float) usualShare();
     if (last == null || Math.abs(last.slowUs() - usualUs) > LIMIT_SLACK * (double) usualUs) {
@@ -207,24 +245,6 @@ final class RegionBaseline {
     return last.usualShare() > SHARE_SLACK * share
         ? new Step(fromWindow, last.slowUs(), share)
         : null;
-  }
-
-  /**
-   * The same after a window that was not whole. That teaches a settled region nothing, but lends it
-   * a limit until the next whole one, if the learnt one is of no use for so many more events.
-   */
-  @Nullable Step nextLimitAfterPart(
-      @Nullable Step last, long fromWindow, @Nullable Region part, Contribution root) {
-    if (!isSettled() || last == null) {
-      return nextLimit(last, fromWindow);
-    }
-    if (part != null
-        && isOutgrownBy(part.events())
-        && root.latenciesOf(part.region()).countAbove(last.slowUs()).lower()
-            > USELESS_SHARE * (double) part.events()) {
-      return new Step(fromWindow, part.percentiles().get(P99).valueUs(), 1);
-    }
-    return last.usualShare() >= 1 ? null : nextLimit(last, fromWindow);
   }
 
   void writeTo(ByteSink out) {

@@ -24,6 +24,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -295,6 +296,40 @@ class BaselineTest {
     assertThat(windows.next(300, r -> r.latencyUs = 104).regions().get(0).slowUs())
         .isNotNull()
         .isEqualTo(usualUs);
+  }
+
+  @Test
+  void aStormInAQuietRegionStaysAChange() {
+    Windows windows = new Windows(new Mix(1, 1, 1, 0, 0), 1);
+    windows.run(100, 3, USUAL);
+    Consumer<Request> storm =
+        r -> {
+          r.failed = true;
+          r.latencyUs += 3_000_000;
+        };
+
+    assertThat(windows.run(12, 300, storm))
+        .extracting(BaselineTest::findingsIn)
+        .containsOnly(List.of("region_failing r0", "region_slow r0"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 10000, 1", "500, 10000, 1", "500, 10000, 6", "1200, 300000, 1"})
+  void ordinaryTrafficIsNoChangeAfterABurstOfFastRequests(int usual, int burst, int length) {
+    Windows windows = new Windows(new Mix(5, 1, 1, 0, 0), 1);
+    windows.run(90, usual, USUAL);
+    windows.run(length, burst, r -> r.latencyUs = 104);
+
+    assertThat(windows.run(24, usual, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
+  }
+
+  @Test
+  void ordinaryFailuresAreNoChangeAfterABurstWithoutAny() {
+    Windows windows = new Windows(new Mix(5, 1, 1, 0, 0.05), 1);
+    windows.run(90, 1200, USUAL);
+    windows.next(300_000, r -> r.failed = false);
+
+    assertThat(windows.run(24, 1200, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
   }
 
   /** It has two fifths of the events of its region. */
