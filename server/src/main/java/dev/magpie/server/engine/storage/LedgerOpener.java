@@ -53,14 +53,14 @@ final class LedgerOpener {
     int copies = settings.copies();
     int quorum = quorumOf(copies);
     boolean resize = ledger.members().size() != copies || ledger.quorum() != quorum;
-    if (!resize && ledger.fitMembers() == copies) {
+    if (!resize && ledger.ensemble().fitMembers() == copies) {
       return health.canSpread(ledger.members());
     }
     List<Health.State> best = health.choose(copies).stream().map(health::of).toList();
     long fit = best.stream().filter(Health.State::isFit).count();
     return ledger.hasRestartedMember()
-        || ledger.liveMembers() < ledger.quorum()
-        || fit > ledger.fitMembers()
+        || ledger.ensemble().liveMembers() < ledger.quorum()
+        || fit > ledger.ensemble().fitMembers()
         || (resize && fit >= quorum);
   }
 
@@ -84,7 +84,7 @@ final class LedgerOpener {
     ledger.tick();
     // The marker may show that members are slow. Waiting for them would hold up a better choice.
     if (loop.nowMs() > deadlineMs
-        || (ledger.fitMembers() < ledger.quorum() && canImprove(ledger))) {
+        || (ledger.ensemble().fitMembers() < ledger.quorum() && canImprove(ledger))) {
       ledger
           .opened()
           .completeExceptionally(

@@ -42,80 +42,27 @@ final class LedgerWriter {
   // How much that is durable already is kept for a member that has not got it yet.
   private static final int LAG_BYTES = 8 << 20;
   private static final int LAG_ENTRIES = 10_000;
-  // Counted in ticks, so that a pause of this process is not blamed on the bookies.
-  private static final int SLOW_TICKS = 4;
-  private static final long TRIAL_PAUSE_MS = 1000;
   // A little longer than standbys bear a stall that most owners share.
   private static final long SLOW_SPELL_MS = 15_000;
-
-  /** One member's copy. It has synced all entries below {@code synced}. */
-  private static final class Copy {
-    final String node;
-    final Health.State health;
-    // It is sent an entry only once a member that comes first has synced it.
-    final boolean comesSecond;
-    final Set<Long> syncedOutOfOrder = new HashSet<>();
-    long synced;
-    long next;
-    // It has been sent no entry from this one on. A trial may send it the marker at any time.
-    long sentBelow = 1;
-    int entriesInFlight;
-    long bytesInFlight;
-    boolean failed;
-    // It may have turned away any entry below this.
-    long failedBelow;
-    boolean dropped;
-    // Up to this time, it has never been silent for long.
-    long inTouchMs;
-    // The marker has stood in for the entries below these: it was sent to it, and was synced.
-    long standInSent;
-    long standInSynced;
-    // Another member had kept pace with the entries below this, so many ticks ago.
-    long target;
-    int ticksBehind;
-    // For how long it has had entries in flight without a break.
-    int ticksAwaited;
-    boolean onTrial;
-    // Its last trial failed, and it is not known to have synced anything since.
-    boolean failedTrial;
-
-    Copy(String node, Health.State health, boolean comesSecond) {
-      this.node = node;
-      this.health = health;
-      this.comesSecond = comesSecond;
-    }
-
-    /** How far it would have got, had no entry been held back from it. */
-    long pace() {
-      return Math.max(synced, standInSynced);
-    }
-
-    boolean isLive() {
-      return !dropped && health.isUp();
-    }
-  }
 
   private final long ledger;
   private final Bookies bookies;
   private final Health health;
   private final Loop loop;
   private final List<Copy> copies;
+  private final Ensemble ensemble;
+  private final PaceWatch pace;
   private final List<String> members;
   private final int quorum;
   // Two quorums may share only a resumed machine, so a member that may have missed news is dropped.
   private final boolean wary;
   private final long createdMs;
   private final TreeMap<Long, LedgerEntry> kept = new TreeMap<>();
-  // When each entry was added that no member has answered for yet.
-  private final TreeMap<Long, Long> unansweredSinceMs = new TreeMap<>();
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
   // Each completes once so many entries are durable.
   private final TreeMap<Long, CompletableFuture<Void>> flushes = new TreeMap<>();
-  private final LedgerEntry marker;
-  private long triedMs = Long.MIN_VALUE / 2;
   private Runnable onChange = () -> {};
   private long added;
-  private long addedAtLastTick;
   // A member that comes first has synced the entries below this. The marker needs none.
   private long syncedElsewhere = 1;
   private LedgerEntry last;
@@ -156,9 +103,11 @@ final class LedgerWriter {
     this.wary = quorum == 2 && members.size() == 3 && fleet.takesAnnouncements();
     this.members = List.copyOf(members);
     this.quorum = quorum;
-    this.alwaysSpent = isSpent();
+    this.ensemble = new Ensemble(copies, quorum);
+    this.alwaysSpent = ensemble.isSpent();
     byte[] name = log.getBytes(UTF_8);
-    this.marker = LedgerEntry.of(ledger, 0, -1, name.length, name);
+    LedgerEntry marker = LedgerEntry.of(ledger, 0, -1, name.length, name);
+    this.pace = new PaceWatch(ensemble, copy -> send(copy, marker), loop);
     this.last = marker;
     add(marker);
   }
@@ -169,6 +118,14 @@ final class LedgerWriter {
 
   List<String> members() {
     return members;
+  }
+
+  Ensemble ensemble() {
+    return ensemble;
+  }
+
+  PaceWatch pace() {
+    return pace;
   }
 
   int quorum() {
@@ -188,11 +145,6 @@ final class LedgerWriter {
   /** What a segment that ends with the durable entries is closed with. */
   @Nullable Integer digest() {
     return Segment.hasSpare(copies.size()) ? durableChecksum : null;
-  }
-
-  /** Whether enough members are up to be told that the log goes on elsewhere. */
-  boolean canBeLeft() {
-    return count(copy -> !copy.health.isUp()) <= 1;
   }
 
   /** Completes when the marker is durable. */
@@ -245,8 +197,8 @@ final class LedgerWriter {
     Predicate<Copy> isLeftOut =
         copy ->
             copy.health.isUp()
-                && (!isFed(copy) || copy.sentBelow < durable || copy.synced < copy.failedBelow);
-    if (wary && durable > durableAtLastNotice && count(isLeftOut) > 0) {
+                && (!ensemble.isFed(copy) || copy.sentBelow < durable || copy.synced < copy.failedBelow);
+    if (wary && durable > durableAtLastNotice && ensemble.count(isLeftOut) > 0) {
       durableAtLastNotice = durable;
       rollOvers++;
       copies.stream()
@@ -283,87 +235,18 @@ final class LedgerWriter {
    * a ledger is closed at once, and its successor only if it has had a spell of room.
    */
   boolean isDue(long maxBytes, Duration maxAge) {
-    boolean isOld = isSpent() ? !alwaysSpent : loop.nowMs() - createdMs >= ageLimitMs(maxAge);
+    boolean isOld = ensemble.isSpent() ? !alwaysSpent : loop.nowMs() - createdMs >= ageLimitMs(maxAge);
     return added > 1 && (last.ledgerBytes() >= maxBytes || isOld);
   }
 
   /** A roll-over makes pending entries wait again, so it gives a spell of delays time to pass. */
   private long ageLimitMs(Duration maxAge) {
-    boolean allAreSlow = unansweredMs() >= SLOW_TICKS * Writers.TICK_MS;
-    return maxAge.toMillis() + (allAreSlow ? SLOW_SPELL_MS : 0);
+    return maxAge.toMillis() + (pace.allAreSlow() ? SLOW_SPELL_MS : 0);
   }
 
   /** A member that has restarted cannot vouch for this ledger in a recovery. */
   boolean hasRestartedMember() {
     return copies.stream().anyMatch(copy -> copy.health.refuses(ledger));
-  }
-
-  /** How long even the quickest member has taken so far over the oldest entry. */
-  long unansweredMs() {
-    return unansweredSinceMs.isEmpty()
-        ? 0
-        : loop.nowMs() - unansweredSinceMs.firstEntry().getValue();
-  }
-
-  int liveMembers() {
-    return count(Copy::isLive);
-  }
-
-  boolean reachesQuorum() {
-    return count(copy -> copy.isLive() && !copy.health.isStuck()) >= quorum;
-  }
-
-  /** Sends the marker again to members that have synced nothing lately. It changes no copy. */
-  void tryDisks() {
-    if (loop.nowMs() - triedMs < TRIAL_PAUSE_MS) {
-      return;
-    }
-    triedMs = loop.nowMs();
-    for (Copy copy : copies) {
-      if (copy.health.hasSyncedWithin(TRIAL_PAUSE_MS / 2)) {
-        copy.failedTrial = false;
-      } else if (isFed(copy) && !copy.onTrial) {
-        copy.onTrial = true;
-        send(copy, marker).thenAccept(answer -> loop.execute(() -> tried(copy, answer)));
-      }
-    }
-  }
-
-  private void tried(Copy copy, Added answer) {
-    copy.onTrial = false;
-    copy.failedTrial = answer != Added.SYNCED;
-    if (answer == Added.SYNCED) {
-      copy.health.noteSynced();
-    }
-  }
-
-  boolean awaitsTrial() {
-    return count(copy -> copy.isLive() && !copy.onTrial && !copy.failedTrial) < quorum;
-  }
-
-  int fitMembers() {
-    return count(copy -> !copy.dropped && copy.health.isFit());
-  }
-
-  /** The members that new entries are sent to. */
-  int reachedMembers() {
-    return count(this::isFed);
-  }
-
-  boolean hasRoom() {
-    return count(copy -> copy.isLive() && copy.health.isFull()) == 0 || hasRoomyQuorum();
-  }
-
-  boolean isSpent() {
-    return count(copy -> copy.isLive() && copy.health.isSpent()) > 0 && !hasUnspentQuorum();
-  }
-
-  /** The largest entry for which a quorum has room. */
-  long fittingBytes() {
-    long[] sizes = new long[copies.size()];
-    Arrays.setAll(sizes, i -> copies.get(i).isLive() ? copies.get(i).health.fittingBytes() : 0);
-    Arrays.sort(sizes);
-    return sizes[sizes.length - quorum];
   }
 
   /**
@@ -433,22 +316,19 @@ final class LedgerWriter {
   }
 
   private void add(LedgerEntry entry) {
-    kept.put(added, entry);
-    unansweredSinceMs.put(added++, loop.nowMs());
+    kept.put(added++, entry);
+    pace.noteAdded();
     copies.forEach(this::feed);
   }
 
   /** Sends again what has failed, and notes who is slow. */
   void tick() {
-    alwaysSpent &= isSpent();
-    if (added > addedAtLastTick || count(copy -> copy.ticksAwaited > 0) > 0) {
+    alwaysSpent &= ensemble.isSpent();
+    if (pace.hasTraffic()) {
       health.noteTraffic();
     }
     for (Copy copy : copies) {
-      checkPace(copy);
-      copy.ticksAwaited = copy.entriesInFlight == 0 && !copy.onTrial ? 0 : copy.ticksAwaited + 1;
-      // One that is down is known to be so, and need not prove anything when it is back.
-      copy.health.noteAwaited(copy.isLive() ? copy.ticksAwaited * Writers.TICK_MS : 0);
+      pace.tick(copy);
       health.use(copy.node);
       copy.dropped |= copy.health.refuses(ledger);
       // One that has taken nothing of the ledger cannot tell for how long it was out of touch.
@@ -458,69 +338,9 @@ final class LedgerWriter {
         copy.next = copy.synced;
       }
       feed(copy);
-      sendStandIn(copy);
+      pace.sendStandIn(copy, syncedElsewhere);
     }
-    addedAtLastTick = added;
-  }
-
-  /**
-   * Two slow members show only beside a fast one. So while they hold entries back from the third,
-   * that one syncs the marker again in their place, which changes no copy.
-   */
-  private void sendStandIn(Copy copy) {
-    if (!copy.comesSecond
-        || Math.max(syncedElsewhere, copy.standInSent) >= addedAtLastTick
-        || !isFed(copy)) {
-      return;
-    }
-    long upTo = added;
-    copy.standInSent = upTo;
-    send(copy, marker).thenAccept(answer -> loop.execute(() -> stoodIn(copy, upTo, answer)));
-  }
-
-  private void stoodIn(Copy copy, long upTo, Added answer) {
-    if (answer == Added.SYNCED) {
-      copy.health.noteSynced();
-      copy.standInSynced = Math.max(copy.standInSynced, upTo);
-      unansweredSinceMs.headMap(upTo).clear();
-    }
-  }
-
-  /**
-   * A member is slow only beside a faster one, so a delay that all share is blamed on none. One
-   * that answers no probe either has another fault than its disk. One whose appends fail counts as
-   * slow only if no receipt can do without it.
-   */
-  private void checkPace(Copy copy) {
-    if (copy.pace() >= copy.target || (copy.failed && quorum < copies.size()) || !isFed(copy)) {
-      for (Copy other : copies) {
-        copy.target = Math.max(copy.target, other.pace());
-      }
-      copy.ticksBehind = 0;
-    } else if (++copy.ticksBehind >= SLOW_TICKS && copy.health.hasJustAnswered()) {
-      copy.health.markSlow();
-    }
-    if (copy.onTrial
-        && copy.ticksAwaited >= SLOW_TICKS
-        && copy.health.hasJustAnswered()
-        && count(other -> isFed(other) && !other.onTrial) > 0) {
-      copy.health.markSlow();
-    }
-  }
-
-  private boolean hasRoomyQuorum() {
-    return count(copy -> copy.isLive() && !copy.health.isFull()) >= quorum;
-  }
-
-  private boolean hasUnspentQuorum() {
-    return count(copy -> copy.isLive() && !copy.health.isSpent()) >= quorum;
-  }
-
-  /** A member keeps its reserve, or the last of it, while the others can do without it. */
-  private boolean isFed(Copy copy) {
-    return copy.isLive()
-        && !(copy.health.isFull() && hasRoomyQuorum())
-        && !(copy.health.isSpent() && hasUnspentQuorum());
+    pace.endTick();
   }
 
   /**
@@ -542,7 +362,7 @@ final class LedgerWriter {
         && copy.entriesInFlight < IN_FLIGHT_ENTRIES
         && !copy.failed
         && !fenced
-        && isFed(copy)) {
+        && ensemble.isFed(copy)) {
       long id = copy.next++;
       // Only what failed is sent again. A full disk would store the rest anew at each try.
       if (id < copy.synced || copy.syncedOutOfOrder.contains(id)) {
@@ -561,7 +381,7 @@ final class LedgerWriter {
 
   private void answered(Copy copy, long id, int size, int countedRollOvers, Added answer) {
     if (answer != Added.FAILED) {
-      unansweredSinceMs.headMap(id, true).clear();
+      pace.noteAnswered(id);
     }
     copy.entriesInFlight--;
     copy.bytesInFlight -= size;
@@ -587,7 +407,7 @@ final class LedgerWriter {
     }
     verify(copy.synced <= copy.sentBelow, "a member has synced what it was never sent");
     long before = durable;
-    while (count(c -> c.synced > durable) >= quorum) {
+    while (ensemble.count(c -> c.synced > durable) >= quorum) {
       durableChecksum = requireNonNull(kept.get(durable++)).checksum();
     }
     if (!copy.comesSecond) {
@@ -610,7 +430,7 @@ final class LedgerWriter {
     long needed = durable;
     for (Copy copy : copies) {
       if (!copy.dropped && copy.synced < durable && isTooFarBehind(copy)) {
-        if (isFed(copy)) {
+        if (ensemble.isFed(copy)) {
           copy.health.markSlow();
         }
         copy.dropped = true;
@@ -623,15 +443,7 @@ final class LedgerWriter {
   private boolean isTooFarBehind(Copy copy) {
     long from = requireNonNull(kept.get(copy.synced)).ledgerBytes();
     long to = requireNonNull(kept.get(durable - 1)).ledgerBytes();
-    return to - from > (isFed(copy) ? LAG_BYTES : LAG_BYTES / 4)
+    return to - from > (ensemble.isFed(copy) ? LAG_BYTES : LAG_BYTES / 4)
         || durable - copy.synced > LAG_ENTRIES;
-  }
-
-  private int count(Predicate<Copy> test) {
-    int count = 0;
-    for (Copy copy : copies) {
-      count += test.test(copy) ? 1 : 0;
-    }
-    return count;
   }
 }

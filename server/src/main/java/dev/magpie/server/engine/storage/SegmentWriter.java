@@ -114,10 +114,10 @@ final class SegmentWriter implements LogWriter {
     this.maxAge = shared.settings().segmentAge().apply(log);
     this.current = new Open(segment, ledger);
     this.mark = new DurableMark(segment.ledger(), start, segment.ledger());
-    this.hasRoom = ledger.hasRoom();
-    this.spent = ledger.isSpent();
-    this.fittingBytes = ledger.fittingBytes();
-    this.copies = ledger.reachedMembers();
+    this.hasRoom = ledger.ensemble().hasRoom();
+    this.spent = ledger.ensemble().isSpent();
+    this.fittingBytes = ledger.ensemble().fittingBytes();
+    this.copies = ledger.ensemble().reachedMembers();
     this.tailDelivered = deliverTail(continued);
     ledger.onChange(this::report);
     shared.writers().add(this);
@@ -335,26 +335,26 @@ final class SegmentWriter implements LogWriter {
     LedgerWriter ledger = current.ledger();
     ledger.tick();
     ledger.announceWithheldEntries();
-    awaitsTrial = ledger.awaitsTrial();
+    awaitsTrial = ledger.pace().awaitsTrial();
     if (trialWanted) {
       trialWanted = false;
-      ledger.tryDisks();
+      ledger.pace().tryDisks();
     }
-    unansweredMs = ledger.unansweredMs();
+    unansweredMs = ledger.pace().unansweredMs();
     if (next != null) {
       next.ledger().tick();
     }
-    hasRoom = ledger.hasRoom();
-    spent = ledger.isSpent();
-    fittingBytes = ledger.fittingBytes();
-    copies = ledger.reachedMembers();
-    reachesQuorum = ledger.reachesQuorum();
+    hasRoom = ledger.ensemble().hasRoom();
+    spent = ledger.ensemble().isSpent();
+    fittingBytes = ledger.ensemble().fittingBytes();
+    copies = ledger.ensemble().reachedMembers();
+    reachesQuorum = ledger.ensemble().reachesQuorum();
     if (!pending.isEmpty() && ++ticksWithoutProgress > STUCK_TICKS) {
       fail("is waiting for storage node " + String.join(" or ", new TreeSet<>(awaited())));
     } else if (!rolling
         && ++ticksSinceRoll >= TICKS_BETWEEN_ROLLS
         && tailDelivered.isDone()
-        && (ledger.canBeLeft() || !shared.fleet().takesAnnouncements())
+        && (ledger.ensemble().canBeLeft() || !shared.fleet().takesAnnouncements())
         && (ledger.isDue(shared.settings().segmentBytes(), maxAge)
             || shared.opener().canImprove(ledger))) {
       rolling = true;
