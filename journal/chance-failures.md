@@ -31,7 +31,7 @@ five threads, 63 of 3,013 reserved ranges were then "in use". The probe now only
 ## What is left
 
 `FailoverIT`, `LogWritingTest`, `ElasticIT` and `TortureIT` hold a failover to a time, and should fail on a machine that stalls for seconds.
-`SpentReserveIT` needs its bulk load to end within its retention of 20 s. That took about 8 s in two full runs, but the test failed twice on cores with 17 runnable threads each. On such cores `Rig.awaitWhole` also once waited in vain for even shares, which nobody has traced.
+`SpentReserveIT` needs its bulk load to end within its retention of 20 s. That took about 8 s in two full runs, but the test failed twice on cores with 17 runnable threads each. The disks had [stopped the load too early](bug-room-above-the-reserve-refused.md). On such cores `Rig.awaitWhole` also once waited in vain for even shares, which nobody has traced.
 
 ## A seed that blamed a node for the simulation's own fault
 
@@ -53,7 +53,7 @@ The end-to-end tests ran beside other clusters, at a load of over 100 on 32 core
   Its set-up has little slack, and each further roll-over takes about 1 MB: in one run each, it ended with 31.8 MB free under 0.4.0 and 33.0 MB now, against a reserve of about 30. The test was wrong to let its own set-up race the retention.
   We tried loading with a retention of an hour, and so without roll-overs, and gave the nodes the 20 s with the restart after the power cut. Its load, disks and assertions are the same.
   That was only half of it: in the next full run, the disks were full 13 s into the load. A rerun on busy cores stopped at 27.5 MB free. The test deletes the ballast anyway, and we let it do so before the load's last quarter.
-  A review found that this eased the test, so both changes are undone, and it is that of 0.4.0 again. It can still fail on a crowded machine. Why less room is left without roll-overs is not traced.
+  A review found that this eased the test, so both changes are undone, and it is that of 0.4.0 again. The cause was [in the product](bug-room-above-the-reserve-refused.md).
 - `DoubtfulSpansIT` assumed that one export lands in one window. A slow start made the groups redate it into two. It now has a grace of 10 s, with the same assertions.
 
 ## A restore that met a broken connection

@@ -1,5 +1,7 @@
 package dev.magpie.server.engine.storage.bookie;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -24,10 +27,11 @@ import java.util.stream.Stream;
  * A storage node's folder, and the room that is left in it. Thread-safe.
  *
  * <p>Below the <em>reserve</em> the node says that it has no room, and only seals and results still
- * come. Below half of it the disk is <em>nearly full</em>: it deletes a ballast file, and large
- * checkpoints wait. Below a quarter, it takes only what keeps the logs served. Events expire only
- * while their log is served, so that is what brings the space back. With a few megabytes left the
- * disk is <em>spent</em>, and the logs' owners ration even their seals and results.
+ * come. A ballast file is part of that reserve. With less than half of it free the disk is
+ * <em>nearly full</em>: it deletes the ballast, and large checkpoints wait. Below a quarter, it
+ * takes only what keeps the logs served. Events expire only while their log is served, so that is
+ * what brings the space back. With a few megabytes left the disk is <em>spent</em>, and the logs'
+ * owners ration even their seals and results.
  */
 public final class Disk implements AutoCloseable {
   private static final long MB = 1 << 20;
@@ -42,8 +46,10 @@ public final class Disk implements AutoCloseable {
   // Well below the ballast, or a disk that another program has filled would be spent at once.
   private static final long MOST_LAST_BYTES = 12 * MB;
   private static final int FAILED_READS_ARE_DAMAGE = 5;
+  private static final long LITTLE_ROOM_NANOS = SECONDS.toNanos(20);
 
   private final Path folder;
+  private final File fileSystem;
   private final long maxStoredBytes;
   private final long totalBytes;
   private final long reserveBytes;
@@ -53,12 +59,22 @@ public final class Disk implements AutoCloseable {
   private final AtomicLong storedBytes = new AtomicLong();
   private final Set<Long> discarded = ConcurrentHashMap.newKeySet();
   private volatile long files;
+  private volatile long inBallastBytes;
+  private volatile long fullAtNanos;
   private volatile boolean hasRoom = true;
   private volatile boolean spent;
   private volatile boolean hasLostSegments;
 
   /** The cluster's id is in the folder's name, where damage to a file's bytes cannot change it. */
   Disk(Path directory, String clusterId, long maxStoredBytes) throws IOException {
+    this(directory, clusterId, maxStoredBytes, Path::toFile);
+  }
+
+  /**
+   * @param fileSystemOf gives what tells a folder's total and usable space
+   */
+  Disk(Path directory, String clusterId, long maxStoredBytes, Function<Path, File> fileSystemOf)
+      throws IOException {
     this.folder = directory.resolve(PREFIX + clusterId);
     this.maxStoredBytes = maxStoredBytes;
     Files.createDirectories(directory);
@@ -72,7 +88,8 @@ public final class Disk implements AutoCloseable {
       }
     }
     Files.createDirectories(folder);
-    this.totalBytes = folder.toFile().getTotalSpace();
+    this.fileSystem = fileSystemOf.apply(folder);
+    this.totalBytes = fileSystem.getTotalSpace();
     this.reserveBytes = reserveOf(totalBytes);
     this.lock = lock(folder.resolve("lock"));
     measure();
@@ -203,7 +220,8 @@ public final class Disk implements AutoCloseable {
   }
 
   long roomBytes() {
-    long room = Math.min(freeBytes.get() - reserveBytes, maxStoredBytes - storedBytes());
+    long room =
+        Math.min(freeBytes.get() + inBallastBytes - reserveBytes, maxStoredBytes - storedBytes());
     return hasRoom ? Math.max(0, room) : 0;
   }
 
@@ -268,13 +286,22 @@ public final class Disk implements AutoCloseable {
   }
 
   void measureFree() {
-    long free = folder.toFile().getUsableSpace();
+    measureFree(System.nanoTime());
+  }
+
+  void measureFree(long nowNanos) {
+    long free = fileSystem.getUsableSpace();
     freeBytes.set(free);
-    // Room returns a little later than it went, so that the answer does not flap.
-    hasRoom =
-        hasRoom
-            ? free > reserveBytes && storedBytes() < maxStoredBytes
-            : free > reserveBytes * 9 / 8 && storedBytes() < maxStoredBytes / 10 * 9;
+    inBallastBytes = ballast().toFile().length();
+    long unused = free + inBallastBytes;
+    if (unused <= reserveBytes || storedBytes() >= maxStoredBytes) {
+      hasRoom = false;
+      fullAtNanos = nowNanos;
+    } else if ((unused > reserveBytes * 9 / 8 && storedBytes() < maxStoredBytes / 10 * 9)
+        // Little room counts only once it has lasted, so that the answer does not flap.
+        || nowNanos - fullAtNanos >= LITTLE_ROOM_NANOS) {
+      hasRoom = true;
+    }
     spent = free < (spent ? spentBelow() * 9 / 8 : spentBelow());
   }
 
@@ -299,10 +326,14 @@ public final class Disk implements AutoCloseable {
     return Math.min(reserveBytes / 2, 32 * MB);
   }
 
+  private Path ballast() {
+    return folder.resolve("ballast");
+  }
+
   void tendBallast() throws IOException {
-    Path ballast = folder.resolve("ballast");
+    Path ballast = ballast();
     long bytes = ballastBytes();
-    long free = folder.toFile().getUsableSpace();
+    long free = fileSystem.getUsableSpace();
     if (free < reserveBytes / 2) {
       Files.deleteIfExists(ballast);
     } else if (free > reserveBytes * 5 / 4 + bytes && ballast.toFile().length() < bytes) {
