@@ -1,6 +1,6 @@
 # A node that was refused had already changed its folder
 
-Status: partly fixed. An outside test of the operator's tools found both cases by reading.
+Status: fixed. An outside test of the operator's tools found both cases by reading.
 
 ## How it showed
 
@@ -14,10 +14,9 @@ Both checks were made only in joining, which needs a quorum of running voters.
 
 The folder's owner is checked before anything starts. A voter of 0.3.0 also reads the cluster's definition from its own files first. That costs one more load of the database, once.
 
-## What remains
-
-A node without a vote has no definition, and still converts its folder first. It starts once its settings are corrected. To wait for upgraded voters before converting is untried, and this case has no test.
+A node without a vote has no definition of its own. It now reads the voters' before it marks its folder, and so waits until they serve, as it did a moment later anyway.
+Voters that have yet to get their metadata from `magpie migrate` hold none, and nothing is compared then.
 
 ## Test
 
-`UpgradeIT.aVoterThatIsRefusedKeepsItsFormat`.
+`UpgradeIT.aVoterThatIsRefusedKeepsItsFormat` and `soDoesANodeWithoutAVote`.

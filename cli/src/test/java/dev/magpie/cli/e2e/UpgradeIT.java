@@ -32,9 +32,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -147,6 +149,32 @@ class UpgradeIT {
       eventually(() -> assertThat(node.isRunning()).isFalse());
       assertThat(node.logTail(20)).contains(reason);
       assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(8);
+    }
+  }
+
+  /** The folders of 0.3.0 are all voters', so this node gets only the mark of that release. */
+  @Test
+  void soDoesANodeWithoutAVote() throws Exception {
+    try (Rig rig = Rig.withOneVoter(2, 16)) {
+      rig.cluster.start();
+      LocalNode node = rig.node(2);
+      node.kill();
+      String names = Identity.of(node.dataDir()).orElseThrow().clusterId() + " n2@format-8";
+      CRC32C checksum = new CRC32C();
+      checksum.update(names.getBytes(UTF_8));
+      Files.writeString(
+          node.dataDir().resolve("identity"), "%s %x\n".formatted(names, checksum.getValue()));
+      Rig.edit(node, toml -> toml.replace("window = \"1s", "window = \"2s"));
+
+      node.start();
+
+      eventually(() -> assertThat(node.isRunning()).isFalse());
+      assertThat(node.logTail(20)).contains("window");
+      assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(8);
+
+      Rig.edit(node, toml -> toml.replace("window = \"2s", "window = \"1s"));
+      node.start();
+      eventually(() -> assertThat(node.api().status().ready()).isTrue());
     }
   }
 

@@ -99,6 +99,7 @@ public final class Node implements AutoCloseable {
           .filter(UpgradeFromFormat8::appliesTo)
           .isPresent()) {
         StoppedVoter.checkSettings(config, seating);
+        UpgradeFromFormat8.checkSettingsOfNonVoter(config, seating.holders());
       }
       new UpgradeFromFormat8(peers).raiseFolder(config, seating.holders());
       Identity.of(config.dataDir()).ifPresent(folder -> peers.speak(folder::format));

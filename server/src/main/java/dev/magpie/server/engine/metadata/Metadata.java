@@ -195,6 +195,18 @@ public final class Metadata implements AutoCloseable {
     ClusterDefinition.read(definition).admit(config.settings(), StorageKind.of(config));
   }
 
+  /** The same for the definition that these voters hold, if any. It waits until they serve. */
+  static void checkSettingsAt(List<Endpoint> voters, NodeConfig config)
+      throws JoinRefused, InterruptedException {
+    try (StoreSession session = new StoreSession(config, () -> voters)) {
+      Store store = new Store(session);
+      Document stored = persist(() -> store.readLatest(DEFINITION).get());
+      if (stored.exists()) {
+        checkSettings(config, stored.bytes());
+      }
+    }
+  }
+
   public String clusterId() {
     return definition.clusterId();
   }

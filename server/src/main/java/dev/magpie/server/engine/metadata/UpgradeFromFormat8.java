@@ -7,6 +7,7 @@ import dev.magpie.protocol.Version;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.Documents.Document;
+import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.NoAnswer;
@@ -64,6 +65,19 @@ public final class UpgradeFromFormat8 {
   }
 
   /**
+   * Throws if the cluster would refuse a node without a vote for its fixed settings. Its folder
+   * does not hold those, so this waits until the voters serve.
+   */
+  public static void checkSettingsOfNonVoter(NodeConfig config, List<Endpoint> seated)
+      throws JoinRefused, InterruptedException {
+    Map<String, Endpoint> voters = votersOf(config, seated);
+    if (!config.has(Role.VOTER) && !voters.containsKey(config.id())) {
+      LOG.info("The upgrade waits for the voters to serve. This node's data is still untouched");
+      Metadata.checkSettingsAt(List.copyOf(voters.values()), config);
+    }
+  }
+
+  /**
    * Marks a folder of format 8 as one of 9, which 0.3.0 refuses. Call it with the folder locked,
    * before anything else in it is written. While it waits, the node can still go back.
    *
@@ -78,10 +92,7 @@ public final class UpgradeFromFormat8 {
     if (old == null || !appliesTo(old.format())) {
       return;
     }
-    // In a copy of the cluster, only the configuration has the copy's addresses.
-    Map<String, Endpoint> voters = new TreeMap<>();
-    Stream.concat(seated.stream(), config.voters().stream())
-        .forEach(voter -> voters.put(voter.id(), voter));
+    Map<String, Endpoint> voters = votersOf(config, seated);
     Map<String, Found> found = new HashMap<>();
     while (true) {
       found.putAll(lookAt(voters.values()));
@@ -132,6 +143,14 @@ public final class UpgradeFromFormat8 {
       }
     }
     return definition;
+  }
+
+  private static Map<String, Endpoint> votersOf(NodeConfig config, List<Endpoint> seated) {
+    // In a copy of the cluster, only the configuration has the copy's addresses.
+    Map<String, Endpoint> voters = new TreeMap<>();
+    Stream.concat(seated.stream(), config.voters().stream())
+        .forEach(voter -> voters.put(voter.id(), voter));
+    return voters;
   }
 
   private static boolean mostAreUpgraded(List<Endpoint> voters, Map<String, Found> found) {
