@@ -1,6 +1,6 @@
 # A new cluster kept three copies until enough of its machines had joined
 
-Status: fixed for clusters from `setup` and `cluster start`. Found by an outside test of the operator's tools.
+Status: partly fixed. It remains only for files that are written by hand. Found by an outside test of the operator's tools.
 
 ## How it showed
 
@@ -26,9 +26,12 @@ If only some of five do, they are listed too. We had left them out, and a tester
 | A key with the number of machines | 0.4.0 refuses unknown keys, so a node could not go back. A number also cannot say who is missing. |
 | Receipts at all three until the fourth has come | A new cluster of three would look the same. |
 
+The chart writes that file too, if it has three voters and more replicas. It cannot know their zones, which count once they have joined.
+
 ## What remains
 
-Files that are written by hand or by the chart list only the voters. Four machines of which the one without a vote has never started then cannot be told from three.
+Files that are written by hand list only the voters. Take three such nodes, whose operator means to start a fourth, and three whose operator does not. Their files, disks and messages are the same, and the latter must give receipts.
+So no fix exists, short of a file that names the fourth. Meanwhile a receipt [waits for all three](spare-copy.md) while they keep pace.
 
 ## Cost
 
@@ -38,3 +41,6 @@ A listed machine that never comes must be drained and removed before `/-/safe-to
 
 `FourCopiesIT.aNewClusterKeepsFourCopiesThoughOneOfItsMachinesIsDown` had been expected to fail. `aListedMachineThatNeverComesCanBeDrainedAndRemoved` has the way out, and `soItDoesIfThatMachineIsOneOfFiveVotersOfWhichFourStore` the tester's case.
 That tester's script now sees four copies too.
+
+`scripts/check-chart` failed without the chart's list. Three real nodes with that list kept four copies, and the fourth joined later under another address. No Kubernetes ran them.
+`FourCopiesIT.soItDoesIfNoFileListsThatMachine` shows what remains, and is expected to fail.

@@ -5,3 +5,17 @@ metadata:
   labels: {{- include "magpie.labels" . | nindent 4 }}
 data:
   node.toml: | {{- include "magpie.config" . | nindent 4 }}
+  {{- if and (eq (int .Values.voters) 3) (gt (int .Values.replicas) 3) }}
+  {{- /* Three voters would otherwise begin as a cluster of three, with fewer copies. */}}
+  {{- $members := list }}
+  {{- range untilStep 3 (int .Values.replicas) 1 }}
+  {{- $id := printf "%s-%d" $.Release.Name . }}
+  {{- $host := printf "%s.%s" $id (include "magpie.domain" $) }}
+  {{- $members = append $members (dict
+        "id" $id "machine" $id "roles" (list "STORAGE") "availability" "READY" "small" false
+        "url" (printf "https://%s:7401" $host)
+        "peer_address" (printf "%s:7501" $host)
+        "storage_address" (printf "%s:7601" $host)) }}
+  {{- end }}
+  first-members.json: {{ toJson $members | quote }}
+  {{- end }}

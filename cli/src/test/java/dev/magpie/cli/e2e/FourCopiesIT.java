@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterStatus;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five nodes with the default settings need no operator where three do. */
 @EndToEnd
@@ -76,6 +77,23 @@ final class FourCopiesIT {
       rig.node(4).start();
       rig.awaitWhole();
       rig.audit();
+    }
+  }
+
+  /** Nobody has written the fourth machine's roles down when the first three start. */
+  @Test
+  @ExpectedToFail(
+      value = "the three nodes that run are as in a cluster of three",
+      withExceptions = AssertionError.class)
+  void soItDoesIfNoFileListsThatMachine() throws Exception {
+    try (Rig rig = new Rig(4, 16)) {
+      Rig.edit(rig.node(4), toml -> toml.replace("\"storage\", ", ""));
+      for (int node = 1; node <= 3; node++) {
+        rig.node(node).start();
+      }
+      rig.save(rig.node(1), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
+
+      assertThat(rig.node(1).api().status().copies()).isEqualTo(4);
     }
   }
 
