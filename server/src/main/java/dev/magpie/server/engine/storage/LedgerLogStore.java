@@ -380,6 +380,13 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     return shared.settings().copies();
   }
 
+  /** Whether a new segment outvotes a resumed machine, whichever others are down. */
+  public boolean alwaysOutvotesAResume() {
+    return Segment.hasSpare(copies())
+        || (shared.settings().allThreeNow().getAsBoolean()
+            && !health.couldLoseAllButTwoWithAZone());
+  }
+
   public Health health() {
     return health;
   }

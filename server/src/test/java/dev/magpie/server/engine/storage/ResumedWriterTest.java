@@ -512,6 +512,27 @@ class ResumedWriterTest extends OldMetadataFixture {
   }
 
   @Test
+  void itSaysThatItWaitsForTheVoters() throws Exception {
+    startFourAnd(0, "e");
+    cutCOffFromABAnd("e");
+    keepFromTheMetadataForLong("c");
+
+    await(() -> cluster.node("c").storage().waitingFor().toString().contains("reaches the voters"));
+  }
+
+  @Test
+  void withFourCopiesItNeedsNeitherTheVotersNorHalfOfTheMachines() throws Exception {
+    cluster.copies(() -> 4, () -> false);
+    startFourAnd(0, "e");
+    Client client = cluster.client();
+    long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
+    cutCOffFromABAnd("e");
+    keepFromTheMetadataForLong("c");
+
+    assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.SYNCED);
+  }
+
+  @Test
   void aMemberOnEitherSideOfAnEvenSplitTakesNoMoreOfItsLedger() throws Exception {
     assertThatCIsOutOfTouchBesideDAlone(0);
   }

@@ -43,6 +43,7 @@ public final class StorageNode implements AutoCloseable {
   private final CountDownLatch closing = new CountDownLatch(1);
   private volatile @Nullable Repair repair;
   private volatile String problem = "is starting";
+  private volatile boolean outOfTouch;
   private long marksDue;
   // When it last probed all bookies in vain. That is too costly to repeat at once.
   private long missedAllNanos = System.nanoTime();
@@ -116,6 +117,9 @@ public final class StorageNode implements AutoCloseable {
   public List<String> waitingFor() {
     Repair running = repair;
     List<String> reasons = new ArrayList<>(running == null ? List.of(problem) : running.problems());
+    if (outOfTouch) {
+      reasons.add("was out of touch for long, and takes no entries until it reaches the voters");
+    }
     if (disk.hasLostSegments()) {
       reasons.add(
           "holds a segment with acknowledged entries that its log has gone on without"
@@ -250,10 +254,13 @@ public final class StorageNode implements AutoCloseable {
 
   private void keepContact(Contact contact) {
     try {
-      if (contact.isLost()) {
+      outOfTouch = contact.isLost();
+      if (outOfTouch) {
         contact.regain(fleet.ids().boundary().get());
+        outOfTouch = false;
         LOG.info("Storage was out of touch, so it takes appends only for new segments");
-      } else if (contact.isFading() && (reachesMetadata() || reachesHalfOfTheMachines())) {
+      } else if (contact.isFading()
+          && (store.alwaysOutvotesAResume() || reachesMetadata() || reachesHalfOfTheMachines())) {
         contact.note();
       }
     } catch (ExecutionException e) {

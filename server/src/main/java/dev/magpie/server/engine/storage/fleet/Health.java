@@ -349,6 +349,22 @@ public final class Health {
             == 2;
   }
 
+  /** Whether the loss of one zone could leave only two machines. */
+  public boolean couldLoseAllButTwoWithAZone() {
+    List<Site> staying = sites.stream().filter(site -> !site.draining()).toList();
+    return staying.stream()
+        .map(Site::zone)
+        .distinct()
+        .anyMatch(
+            zone ->
+                staying.stream()
+                        .filter(site -> !Objects.equals(site.zone(), zone))
+                        .map(Site::machine)
+                        .distinct()
+                        .count()
+                    <= 2);
+  }
+
   private long zonesOf(List<String> members) {
     return sites.stream()
         .filter(site -> members.contains(site.node()) && of(site.node()).isFit())
