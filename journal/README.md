@@ -65,6 +65,7 @@ Read these first:
 | [old-disk-storage](old-disk-storage.md) | What if a storage node returns with an old disk? | Believe its "no" only for ledgers made since it started. |
 | [four-copies](four-copies.md) † | What if a machine goes back with its memory, or two disks at once? | Four copies with receipts at three, entries chained by their checksums, and reads with proof. † Four machines now keep four too. |
 | [resumes-by-deployment](resumes-by-deployment.md) | Which deployments outvote a machine that goes back? | Four machines keep four copies, and five in three zones need all three. |
+| [spare-copy](spare-copy.md) | When must two bad disks lose an entry? | Only if the other machines are away. A receipt now waits for a last member that keeps pace, or for a fifth machine. |
 | [superseded-voters](superseded-voters.md) | Who stops voters that return from the past? | Any node that knows their successors. |
 | [memory-budgets](memory-budgets.md) | What bounds each queue and buffer? | Most have a budget. The sum does not fit a small node with all its roles. |
 | [suspected-storage-losses](suspected-storage-losses.md) | Which suspected losses in storage were real? | Four. The counts of shared files held. |

@@ -1,6 +1,6 @@
-# A restore drill that leaves out storage nodes fences the real logs again and again
+# A restore drill that leaves out storage nodes fenced the real logs again and again
 
-Status: open. Found by an outside test of drills. 0.4.0 does it too.
+Status: fixed. Found by an outside test of drills. 0.4.0 does it too.
 
 ## How it showed
 
@@ -14,8 +14,16 @@ A bookie checks whom a request is for, but not who sends it.
 
 ## Fix
 
-None was tried. A bookie could refuse callers that are no members at their address, as the peer port does. Requests would have to name their sender, and a node that has just joined must still be served.
+A node already knew such bookies as strangers, by marks that its metadata lacks, but heeded that only for appends. Now fences, questions for tails and write-backs all pass through `OwnBookies`.
+It sends them only to a bookie whose mark the metadata has shown. Unlike an append, they are not let pass while the metadata is silent. To the drill, the real nodes are simply down.
+
+We did not have bookies check their callers. That needs a new field in each request, and a node that has just joined would be refused. So a drill that runs 0.4.0 still disturbs the real cluster.
+
+## Cost
+
+A probe and a read of the metadata before the first fence to a run that has not been checked yet. That is rare, except above 32 nodes.
 
 ## Test
 
-It has none.
+`LiveCopyTest.aDrillNeitherListsNorFencesTheSegmentsOfNodesThatItLeftOut` and `norDoesItFenceOneThatWasOpenWhenTheCopyWasMade` both failed before.
+Beside five real nodes, a drill of their three voters stopped real writers 158 times in 70 s before the fix, and never after it.

@@ -1,6 +1,6 @@
 # Two disks that go back together lose events without a sign
 
-Status: fixed where a receipt takes three copies, which is [now the default on most clusters of four or more machines](resumes-by-deployment.md); open where it takes two.
+Status: partly fixed. Two bad disks alone now lose nothing. It also takes one more machine at fault among three, two among four, and three among five or more. [No protocol does better](spare-copy.md#the-bound) on three, four or five.
 
 Found by the authors, who had described it as a limit. The checks from outside of commit d1b29dd counted it as a bug.
 
@@ -77,4 +77,4 @@ So the loss is silent only if neither a mark nor the next owner knows of the ent
 They are a choice, but no other time would end the loss. In one run, all power fails and d never returns. In another, a, b and d have synced an entry that c has not, all power fails, the disks of a and b go back, and d returns just after whatever time was chosen.
 The three that answer hold the same bytes in both. To wait for ever needs an operator after a plain power cut, which four copies exist to avoid. Two bad disks are beyond the faults that Magpie promises to bear, and that power cut is not.
 
-To close it, four machines must have each entry: receipts at all four, or at four of five copies. The first lets any slow disk delay every receipt, and the second needs a quarter more disk and a vote among five. Neither was built.
+So four machines must know of each entry. [They now do](spare-copy.md), unless too many were down or slow when it was written. Only then do the five seconds still matter.

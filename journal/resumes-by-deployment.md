@@ -93,7 +93,7 @@ Each case needs a second machine that has missed the entries, and a third that h
 | | No mark that the voters still have shows the entries. | Not on three machines: the two that answer look as after a plain crash. |
 | Three zones, two of them with one machine | The same, but only for what is written while the large zone is away. | No. The two must go on alone, and so must the large zone with either of them. |
 | Four machines | They have three voters, so a resume can still [lose metadata](bug-reverted-machine-stays-proven.md). | Storage cannot. |
-| Four copies | Two bad disks, and a fourth member that is silent for five seconds. | See [that entry](bug-two-bad-disks.md#the-five-seconds). |
+| Four copies | Two bad disks and a fourth member that is silent for five seconds, if the entry was written while the third was away, and no fifth machine can tell of it. | [Not on four or five machines](spare-copy.md#the-bound). |
 
 ## Review
 

@@ -1,31 +1,13 @@
 package dev.magpie.server.engine.storage;
 
-import static com.google.common.base.Verify.verify;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import dev.magpie.server.contracts.log.LogException;
-import dev.magpie.server.contracts.runtime.Futures;
-import dev.magpie.server.contracts.runtime.Loop;
-import dev.magpie.server.engine.storage.fleet.Bookies;
-import dev.magpie.server.engine.storage.fleet.Bookies.Added;
-import dev.magpie.server.engine.storage.fleet.Fleet;
 import dev.magpie.server.engine.storage.fleet.Health;
-import dev.magpie.server.engine.storage.fleet.LedgerEntry;
-import dev.magpie.server.engine.storage.manifest.Segment;
-import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** One member's copy of a ledger, as its writer knows it. It has synced all entries below {@code synced}. */
+/**
+ * One member's copy of a ledger, as its writer knows it. It has synced all entries below {@code
+ * synced}.
+ */
 final class Copy {
   final String node;
   final Health.State health;
@@ -71,4 +53,3 @@ final class Copy {
     return !dropped && health.isUp();
   }
 }
-

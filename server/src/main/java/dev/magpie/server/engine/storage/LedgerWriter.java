@@ -14,8 +14,6 @@ import dev.magpie.server.engine.storage.fleet.Health;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
 import dev.magpie.server.engine.storage.manifest.Segment;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +50,7 @@ final class LedgerWriter {
   private final List<Copy> copies;
   private final Ensemble ensemble;
   private final PaceWatch pace;
+  private final @Nullable SpareCopy spare;
   private final List<String> members;
   private final int quorum;
   // Two quorums may share only a resumed machine, so a member that may have missed news is dropped.
@@ -108,6 +107,11 @@ final class LedgerWriter {
     byte[] name = log.getBytes(UTF_8);
     LedgerEntry marker = LedgerEntry.of(ledger, 0, -1, name.length, name);
     this.pace = new PaceWatch(ensemble, copy -> send(copy, marker), loop);
+    this.spare =
+        fleet.takesAnnouncements()
+            ? new SpareCopy(
+                ensemble, id -> requireNonNull(kept.get(id)), fleet, health, loop, this::advance)
+            : null;
     this.last = marker;
     add(marker);
   }
@@ -197,7 +201,9 @@ final class LedgerWriter {
     Predicate<Copy> isLeftOut =
         copy ->
             copy.health.isUp()
-                && (!ensemble.isFed(copy) || copy.sentBelow < durable || copy.synced < copy.failedBelow);
+                && (!ensemble.isFed(copy)
+                    || copy.sentBelow < durable
+                    || copy.synced < copy.failedBelow);
     if (wary && durable > durableAtLastNotice && ensemble.count(isLeftOut) > 0) {
       durableAtLastNotice = durable;
       rollOvers++;
@@ -235,7 +241,8 @@ final class LedgerWriter {
    * a ledger is closed at once, and its successor only if it has had a spell of room.
    */
   boolean isDue(long maxBytes, Duration maxAge) {
-    boolean isOld = ensemble.isSpent() ? !alwaysSpent : loop.nowMs() - createdMs >= ageLimitMs(maxAge);
+    boolean isOld =
+        ensemble.isSpent() ? !alwaysSpent : loop.nowMs() - createdMs >= ageLimitMs(maxAge);
     return added > 1 && (last.ledgerBytes() >= maxBytes || isOld);
   }
 
@@ -341,6 +348,12 @@ final class LedgerWriter {
       pace.sendStandIn(copy, syncedElsewhere);
     }
     pace.endTick();
+    if (spare != null) {
+      spare.tick();
+      if (ensemble.onQuorum() > durable) {
+        advance();
+      }
+    }
   }
 
   /**
@@ -406,12 +419,17 @@ final class LedgerWriter {
       }
     }
     verify(copy.synced <= copy.sentBelow, "a member has synced what it was never sent");
-    long before = durable;
-    while (ensemble.count(c -> c.synced > durable) >= quorum) {
-      durableChecksum = requireNonNull(kept.get(durable++)).checksum();
-    }
     if (!copy.comesSecond) {
       syncedElsewhere = Math.max(syncedElsewhere, copy.synced);
+    }
+    advance();
+  }
+
+  private void advance() {
+    long before = durable;
+    while (ensemble.count(c -> c.synced > durable) >= quorum
+        && (spare == null || spare.releases(durable))) {
+      durableChecksum = requireNonNull(kept.get(durable++)).checksum();
     }
     forget();
     copies.forEach(this::feed);

@@ -1,33 +1,16 @@
 package dev.magpie.server.engine.storage;
 
-import static com.google.common.base.Verify.verify;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import dev.magpie.server.contracts.log.LogException;
-import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
-import dev.magpie.server.engine.storage.fleet.Bookies;
 import dev.magpie.server.engine.storage.fleet.Bookies.Added;
-import dev.magpie.server.engine.storage.fleet.Fleet;
 import dev.magpie.server.engine.storage.fleet.Health;
-import dev.magpie.server.engine.storage.fleet.LedgerEntry;
-import dev.magpie.server.engine.storage.manifest.Segment;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-
 import java.util.function.Function;
 
-/** Times a ledger's members, and tells {@link Health} which are slow or stuck. Confined to the store's loop. */
+/**
+ * Times a ledger's members, and tells {@link Health} which are slow or stuck. Confined to the
+ * store's loop.
+ */
 final class PaceWatch {
   // Counted in ticks, so that a pause of this process is not blamed on the bookies.
   private static final int SLOW_TICKS = 4;
@@ -107,7 +90,8 @@ final class PaceWatch {
   }
 
   boolean awaitsTrial() {
-    return ensemble.count(copy -> copy.isLive() && !copy.onTrial && !copy.failedTrial) < ensemble.quorum();
+    return ensemble.count(copy -> copy.isLive() && !copy.onTrial && !copy.failedTrial)
+        < ensemble.quorum();
   }
 
   /**
@@ -139,7 +123,9 @@ final class PaceWatch {
    * slow only if no receipt can do without it.
    */
   private void checkPace(Copy copy) {
-    if (copy.pace() >= copy.target || (copy.failed && ensemble.quorum() < ensemble.copies().size()) || !ensemble.isFed(copy)) {
+    if (copy.pace() >= copy.target
+        || (copy.failed && ensemble.quorum() < ensemble.copies().size())
+        || !ensemble.isFed(copy)) {
       for (Copy other : ensemble.copies()) {
         copy.target = Math.max(copy.target, other.pace());
       }
@@ -154,5 +140,4 @@ final class PaceWatch {
       copy.health.markSlow();
     }
   }
-
 }

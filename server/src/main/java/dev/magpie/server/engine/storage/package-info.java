@@ -4,6 +4,7 @@
  *
  * <p>Begin with {@link LedgerLogStore}. An entry goes through a {@link SegmentWriter} to a {@link
  * LedgerWriter}, over {@code fleet} to each copy's {@code bookie}; {@code manifest} records where
- * it went.
+ * it went. Beside the ledger's writer, {@link Ensemble} says what its members can do, {@link
+ * PaceWatch} which are slow, and {@link SpareCopy} whom a receipt awaits beyond the quorum.
  */
 package dev.magpie.server.engine.storage;

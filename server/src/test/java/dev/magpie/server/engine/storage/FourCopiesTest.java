@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.engine.storage.StorageCluster.Client;
+import dev.magpie.server.engine.storage.fleet.Bookies;
+import dev.magpie.server.engine.storage.fleet.OwnFleet;
 import dev.magpie.server.engine.storage.manifest.Histories;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,6 +85,48 @@ class FourCopiesTest extends FourCopiesFixture {
         .hasMessageContaining("waiting for storage node d,");
     cluster.start("d");
     assertTheLogGoesOnWithAllThatWasAcknowledged();
+  }
+
+  @Test
+  void aFifthMachineHasTheFourthAwaitedBeyondItsTimeBesideTwoOldDisks() throws Exception {
+    acknowledgeMoreWithoutCBesideEAndStopAll();
+    cluster.node("a").rollBack();
+    cluster.node("b").rollBack();
+    cluster.start("a", "b", "c", "e");
+    Client next = cluster.client();
+
+    for (int tries = 0; tries < 5; tries++) {
+      assertThatThrownBy(next.store.takeOver(LOG, 2)::join)
+          .hasMessageContaining("waiting for storage node");
+    }
+    cluster.start("d");
+    assertTheLogGoesOnWithAllThatWasAcknowledged();
+  }
+
+  @Test
+  void itMakesNobodyWaitBesideOneOldDisk() throws Exception {
+    acknowledgeMoreWithoutCBesideEAndStopAll();
+    cluster.node("a").rollBack();
+    cluster.start("a", "b", "c", "e");
+
+    assertTheLogGoesOnWithAllThatWasAcknowledged();
+  }
+
+  /** On a crowded machine e may be too slow for an entry, and is then done without for a while. */
+  private void acknowledgeMoreWithoutCBesideEAndStopAll() throws Exception {
+    own.documents.out = false;
+    cluster.start("e");
+    await(() -> own.store.health().of("e").isFit());
+    Bookies bookies = own.store.fleet().bookies();
+    await(() -> bookies.fenceAndRead("e", OwnFleet.TAILS_LEDGER, 0).join().entry() != null);
+    own.documents.out = true;
+    acknowledgeTenWithoutC();
+    for (int tries = 0;
+        tries < 2000 && bookies.extent("e", LOG, ledger()).join().entries() <= written.end();
+        tries++) {
+      written.append(writer, 1);
+    }
+    cluster.stop("a", "b", "d", "e");
   }
 
   @Test

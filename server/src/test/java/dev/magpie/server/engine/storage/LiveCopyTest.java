@@ -4,6 +4,7 @@ import static dev.magpie.server.FreePorts.freePort;
 import static dev.magpie.server.engine.storage.StorageCluster.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.LiveFolders;
 import dev.magpie.server.contracts.log.LogWriter;
@@ -76,6 +77,54 @@ class LiveCopyTest extends StorageFixture {
       assertThat(ManifestTail.parse(requireNonNull(tail.entry()).payload()).open().ledger())
           .isEqualTo(real);
     }
+  }
+
+  /** The real b and c both know a segment that the drill's metadata lacks. */
+  @Test
+  void aDrillNeitherListsNorFencesTheSegmentsOfNodesThatItLeftOut() throws Exception {
+    cluster.start(ALL);
+    try (Client client = cluster.client();
+        StorageCluster drill = new StorageCluster(folder.resolve("drill"))) {
+      LogWriter writer = writeToThree(client, 2);
+      written.append(writer, 5);
+
+      Client rehearser = rehearseWithoutBAndC(drill);
+
+      written.append(writer, 5);
+      assertThat(rehearser.manifest(LOG).openLedger()).isLessThan(writer.mark().writer());
+    }
+  }
+
+  @Test
+  void norDoesItFenceOneThatWasOpenWhenTheCopyWasMade() throws Exception {
+    cluster.start(ALL);
+    try (Client client = cluster.client();
+        StorageCluster drill = new StorageCluster(folder.resolve("drill"))) {
+      LogWriter writer = writeToThree(client, 2);
+      written.append(writer, 5);
+      copied.putBack(metadata.backUp());
+      for (String node : ALL) {
+        int marks = new Histories(copied).read(node, true).join().version();
+        await(() -> new Histories(metadata).read(node, true).join().version() >= marks + 2);
+      }
+
+      rehearseWithoutBAndC(drill);
+
+      written.append(writer, 5);
+    }
+  }
+
+  private Client rehearseWithoutBAndC(StorageCluster drill) throws Exception {
+    drill.copyOfMetadata = copied;
+    drill.add(ALL);
+    drill.node("b").port = cluster.node("b").port;
+    drill.node("c").port = cluster.node("c").port;
+    drill.start("a");
+    Client rehearser = drill.client();
+    for (int tries = 0; tries < 2; tries++) {
+      assertThatThrownBy(rehearser.store.takeOver(LOG, 3)::join).hasMessageContaining(LOG);
+    }
+    return rehearser;
   }
 
   @Test

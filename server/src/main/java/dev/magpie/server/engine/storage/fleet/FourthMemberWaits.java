@@ -34,6 +34,11 @@ public final class FourthMemberWaits {
       this.inherited = byLog.remove(log);
     }
 
+    /** False if {@link #hasHadItsTime} will be. */
+    boolean mayEndTheWait() {
+      return inherited != null && beganMs - inherited.sinceMs() >= GRACE_MS;
+    }
+
     /**
      * Whether the silent member was asked after its time was up.
      *
@@ -46,7 +51,7 @@ public final class FourthMemberWaits {
               ? inherited
               : new Wait(absence, othersAnsweredMs);
       byLog.put(log, wait);
-      return beganMs - wait.sinceMs() >= GRACE_MS;
+      return wait.equals(inherited) && mayEndTheWait();
     }
   }
 

@@ -44,13 +44,13 @@ public final class OwnFleet implements Fleet {
   private static final int TOMBSTONES_AT_ONCE = 64;
 
   private static final long TELLING_MS = 2000;
+  private static final long WITNESSES_MS = 2000;
 
   private record Sites(ClusterView view, List<Site> sites) {}
 
   private final String self;
   private final String clusterId;
   private final Supplier<ClusterView> views;
-  private final Bookies bookies;
   private final LedgerIds ids;
   private final WriteOffs writeOffs;
   private final Loop loop;
@@ -58,6 +58,7 @@ public final class OwnFleet implements Fleet {
   private volatile @Nullable Sites lastSites;
   private volatile @Nullable Witnesses witnesses;
   private volatile @Nullable Strangers strangers;
+  private volatile Bookies bookies;
 
   public OwnFleet(
       String self,
@@ -82,7 +83,9 @@ public final class OwnFleet implements Fleet {
    */
   public OwnFleet heeding(Histories histories) {
     witnesses = new Witnesses(this, histories);
-    strangers = new Strangers(histories, loop);
+    Strangers heeded = new Strangers(histories, loop);
+    strangers = heeded;
+    bookies = new OwnBookies(bookies, heeded);
     return this;
   }
 
@@ -222,12 +225,38 @@ public final class OwnFleet implements Fleet {
     CompletableFuture<End> recovered =
         open == null
             ? tails.awaitEnoughMachines().thenApply(heard -> End.at(0))
-            : recover(open, attempt, tails::weigh);
+            : hearWitnesses(log, open, health, attempt)
+                .thenCompose(heard -> recover(open, attempt, tails::weigh));
     CompletableFuture<End> end =
         recovered.thenCompose(found -> finishTelling(log, manifest).thenApply(told -> found));
     // Also after a failure: the ledger of a segment that stayed empty may be deleted by now.
     return end.handle((found, failure) -> tails.checkManifest())
         .thenCompose(checked -> checked.thenCompose(current -> end));
+  }
+
+  /**
+   * Before a takeover does without a fourth member that alone may have the last entries, it asks
+   * the nodes outside the segment. They are sent an entry only once three members have synced it.
+   */
+  private CompletableFuture<Void> hearWitnesses(
+      String log, Segment open, Health health, Attempt attempt) {
+    if (!attempt.mayEndTheWait()) {
+      return completedFuture(null);
+    }
+    long ledger = open.ledger();
+    List<CompletableFuture<Void>> asked = new ArrayList<>();
+    for (Site site : sites()) {
+      if (!open.members().contains(site.node())) {
+        health.use(site.node());
+        asked.add(
+            bookies
+                .extent(site.node(), log, ledger)
+                .thenApply(extent -> open.indexOf(Math.max(1, extent.entries())))
+                .thenAccept(end -> hear(new DurableMark(ledger, end, ledger)))
+                .exceptionally(silent -> null));
+      }
+    }
+    return Futures.doneOrAfter(Futures.all(asked), loop, WITNESSES_MS);
   }
 
   /** The next manifest forgets who has yet to hear of this one's open segment. */

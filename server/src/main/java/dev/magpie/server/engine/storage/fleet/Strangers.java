@@ -10,11 +10,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells this cluster's bookies from those of a copy that runs beside it, with the same cluster id
  * and node ids. A stranger reports marks that this metadata does not have. Each run is checked
- * until it has passed once, and is let pass while the metadata is out of reach. Thread-safe.
+ * until it has passed once, and is let pass while the metadata is out of reach, except by {@link
+ * OwnBookies}. Thread-safe.
  */
 final class Strangers {
   private static final long PATIENCE_MS = 500;
@@ -38,8 +40,9 @@ final class Strangers {
       this.firstCheck = Futures.after(loop, PATIENCE_MS);
     }
 
-    void judge(boolean recorded) {
+    boolean judge(boolean recorded) {
       verdict = recorded ? Verdict.OURS : Verdict.STRANGER;
+      return recorded;
     }
 
     boolean passes() {
@@ -58,15 +61,9 @@ final class Strangers {
 
   /** Whether the bookie that has just reported this mark may be used. */
   CompletableFuture<Boolean> admit(String node, Mark mark) {
-    Run run =
-        runs.compute(
-            node,
-            (id, old) ->
-                old != null && old.token == mark.token() ? old : new Run(mark.token(), loop));
+    Run run = runOf(node, mark);
     if (run.verdict != Verdict.OURS && run.checking.compareAndSet(false, true)) {
-      isRecorded(node, mark, false)
-          .thenCompose(yes -> yes ? completedFuture(true) : isRecorded(node, mark, true))
-          .thenAccept(run::judge)
+      prove(node, mark)
           .whenComplete(
               (judged, unreachable) -> {
                 run.firstCheck.complete(null);
@@ -80,6 +77,29 @@ final class Strangers {
   boolean hasPassed(String node) {
     Run run = runs.get(node);
     return run != null && run.passes();
+  }
+
+  /** Whether the metadata has shown the node's last known run to be this cluster's. */
+  boolean isOurs(String node) {
+    Run run = runs.get(node);
+    return run != null && run.verdict == Verdict.OURS;
+  }
+
+  /** Like {@link #admit}, but it fails while the metadata is out of reach. */
+  CompletableFuture<Boolean> prove(String node, @Nullable Mark mark) {
+    if (mark == null) {
+      return completedFuture(false);
+    }
+    Run run = runOf(node, mark);
+    return isRecorded(node, mark, false)
+        .thenCompose(yes -> yes ? completedFuture(true) : isRecorded(node, mark, true))
+        .thenApply(run::judge);
+  }
+
+  private Run runOf(String node, Mark mark) {
+    return runs.compute(
+        node,
+        (id, old) -> old != null && old.token == mark.token() ? old : new Run(mark.token(), loop));
   }
 
   private CompletableFuture<Boolean> isRecorded(String node, Mark mark, boolean latest) {
