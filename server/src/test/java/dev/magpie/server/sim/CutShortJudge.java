@@ -1,11 +1,17 @@
 package dev.magpie.server.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Holds {@code cut_short} against what the senders really had. Its only excuses come from the
@@ -28,13 +34,16 @@ final class CutShortJudge {
 
   private final Simulation world;
   private final Layout layout;
-  private final List<SteadySender> senders;
+  private final Map<String, List<Event>> recorded;
+  private final int first;
   private final RangeSet<Long> excused = TreeRangeSet.create();
 
-  CutShortJudge(Simulation world, List<SteadySender> senders) {
+  /** For the windows from now on. The senders go on adding to their lists, by source. */
+  CutShortJudge(Simulation world, Map<String, List<Event>> recorded) {
     this.world = world;
     this.layout = world.plan.layout();
-    this.senders = senders;
+    this.recorded = recorded;
+    this.first = world.model.published().size();
   }
 
   /** Whole windows that are open in the coming time may be marked. */
@@ -43,7 +52,23 @@ final class CutShortJudge {
     excused.add(Range.closed(nowMs, nowMs + ms));
   }
 
-  Verdict judge(Model.Published published) {
+  /** Returns how many windows got each verdict. */
+  Map<Verdict, Integer> demandTrueMarks(Object run) {
+    Map<Verdict, Integer> counts = new EnumMap<>(Verdict.class);
+    List<String> wrong = new ArrayList<>();
+    List<Model.Published> all = world.model.published();
+    for (Model.Published one : all.subList(first, all.size())) {
+      Verdict verdict = judge(one);
+      counts.merge(verdict, 1, Integer::sum);
+      if (verdict == Verdict.MISSED || verdict == Verdict.FALSE_MARK) {
+        wrong.add("%s: %s lacks %.1f%%".formatted(verdict, one, 100 * lackOf(one.result())));
+      }
+    }
+    assertThat(wrong).as("%s: %s", run, counts).isEmpty();
+    return counts;
+  }
+
+  private Verdict judge(Model.Published published) {
     WindowResult result = published.result();
     double lack = lackOf(result);
     if (lack > SHORT) {
@@ -65,11 +90,11 @@ final class CutShortJudge {
   double lackOf(WindowResult result) {
     List<Integer> missing = result.missingShards();
     long own = 0;
-    for (SteadySender sender : senders) {
+    for (Map.Entry<String, List<Event>> sender : recorded.entrySet()) {
       own +=
-          sender.recorded.stream()
+          sender.getValue().stream()
               .filter(event -> layout.windowOf(event.timeMs()) == result.window())
-              .filter(event -> !missing.contains(layout.shardOf(sender.name, event.merchant())))
+              .filter(event -> !missing.contains(layout.shardOf(sender.getKey(), event.merchant())))
               .count();
     }
     return own == 0 ? 0 : 1 - (double) (result.events() - result.redatedEvents()) / own;

@@ -1,13 +1,12 @@
 package dev.magpie.server.sim;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.sim.CutShortJudge.Verdict;
 import dev.magpie.server.sim.SteadySender.Habits;
-import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -109,12 +108,13 @@ class ShortWindowScenariosTest {
     world.hosts.forEach(world::start);
     world.demandRecovery();
     world.calls.mute();
-    int first = world.model.published().size();
     List<SteadySender> senders =
         IntStream.range(0, run.senders)
             .mapToObj(index -> new SteadySender(world, index, run.habits))
             .toList();
-    CutShortJudge judge = new CutShortJudge(world, senders);
+    CutShortJudge judge =
+        new CutShortJudge(
+            world, senders.stream().collect(toMap(one -> one.name, one -> one.recorded)));
     scheduler.runFor(2 * run.windowMs);
     scheduler.runFor(Math.floorMod(-run.leadMs - scheduler.timeOfDayMs(), run.windowMs));
     strike(world, run.fault, run.faultMs);
@@ -123,18 +123,7 @@ class ShortWindowScenariosTest {
     }
     scheduler.runFor(run.faultMs + run.habits.backOffMs() + 2 * RECOVERY_MS + 3 * run.windowMs);
 
-    Map<Verdict, Integer> counts = new EnumMap<>(Verdict.class);
-    List<String> wrong = new ArrayList<>();
-    List<Model.Published> all = world.model.published();
-    for (Model.Published one : all.subList(first, all.size())) {
-      Verdict verdict = judge.judge(one);
-      counts.merge(verdict, 1, Integer::sum);
-      if (verdict == Verdict.MISSED || verdict == Verdict.FALSE_MARK) {
-        wrong.add("%s: %s lacks %.1f%%".formatted(verdict, one, 100 * judge.lackOf(one.result())));
-      }
-    }
-    assertThat(wrong).as("%s", run).isEmpty();
-    return counts;
+    return judge.demandTrueMarks(run);
   }
 
   private static void strike(Simulation world, Fault fault, long ms) {

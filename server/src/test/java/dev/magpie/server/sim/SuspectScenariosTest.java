@@ -131,6 +131,8 @@ class SuspectScenariosTest {
   void aSilentRegionIsRememberedThroughEmptyWindowsAndARestart() {
     Fleet fleet = new Fleet(3, Map.of());
     fleet.sendFor(8);
+    // A sender that still repeats old batches has had no answers, and is not silent.
+    fleet.sources.forEach(source -> source.endsWhen(() -> true));
     List<Change> before =
         last(Scenario.resultsWithin(fleet.world, 20 * WINDOW_MS)).result().changes();
     assertThat(before)

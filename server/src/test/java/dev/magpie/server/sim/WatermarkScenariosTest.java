@@ -259,25 +259,7 @@ class WatermarkScenariosTest {
     // Without watermarks, so that it is never done and its windows stay open.
     Source source = fleet.add(100, false).source;
     addSenders(4);
-    long fromMs = source.clockMs();
-    world.hosts.forEach(host -> host.paused.lastFor(20_000));
-    world.scheduler.runFor(19_990);
-    for (int batch = 0; batch < 40; batch++) {
-      long timeMs = fromMs + batch * WINDOW_MS / 4;
-      source.send(
-          IntStream.range(0, 800)
-              .mapToObj(i -> new Event(timeMs, timeMs + "/".repeat(100) + i, "eu", i))
-              .toList());
-    }
-    long sentMs = world.scheduler.nowMs();
-    // Without the seals they would wait for as long as clients are given to try again.
-    long lastOverdue = world.plan.layout().windowOf(source.clockMs() - GRACE_MS) - 1;
-    world.await(
-        "the backlog is saved, or no overdue window is left in its way",
-        2500,
-        () -> source.isAnsweredUpTo(sentMs) || world.model.latest() >= lastOverdue);
-    // What is then redated can fill the present window, which must not close before its end.
-    world.await("the backlog is saved", 2 * WINDOW_MS, () -> source.isAnsweredUpTo(sentMs));
+    BacklogScenariosTest.assertALargeBacklogIsSoonSaved(world, source);
   }
 
   /** It sends every 100 ms, with events that are dated so long before. */

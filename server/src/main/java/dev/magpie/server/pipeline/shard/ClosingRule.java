@@ -97,7 +97,6 @@ final class ClosingRule {
   // The windows up to this one have queued up behind one that closed so late.
   private long backlogWindow = NEVER;
   private long backlogMs;
-  private long lastBacklogMs = NEVER;
 
   // The one window that waits for a new sender's missing batch, which may never come.
   private long overtakenWindow = NEVER;
@@ -165,8 +164,7 @@ final class ClosingRule {
 
   /** The windows up to this one have closed. */
   void noteClosed(long window, long nowMs) {
-    lastBacklogMs = lastArrivalMs(window);
-    long lateMs = lastBacklogMs - dueMs(window);
+    long lateMs = lastArrivalMs(window) - dueMs(window);
     boolean shrinks = window >= backlogWindow && lateMs < backlogMs * 9 / 10;
     // A window that began after the trouble passes its wait on only if the backlog shrinks.
     if (lateMs > 0 && (lastTroubleMs() >= layout.startOf(window) || shrinks)) {
@@ -187,11 +185,6 @@ final class ClosingRule {
   /** Senders work through a backlog in order, so an older window's events speak for this one. */
   private long lastArrivalMs(long window) {
     return arrivalsMs.headMap(window, true).values().stream().reduce(NEVER, Math::max);
-  }
-
-  /** When late events last came for the windows below this one, which are being sealed. */
-  long lastBacklogMs(long below) {
-    return Math.max(lastBacklogMs, lastArrivalMs(below - 1));
   }
 
   /** Whether senders may still be catching up with an outage. */

@@ -168,7 +168,7 @@ final class GroupState {
       long below = entry.open().oldest();
       if (below > oldestOpen && !entry.behind().at(below - 1).isNothing()) {
         // Only a checkpoint tells whom the owner doubted.
-        sessions.roster().enter(sessions.laggardsAt(below - 1));
+        sessions.roster().enter(sessions.laggardsAt(below - 1), oldestOpen);
         sessions.roster().doubtUntil(entry.timeMs(), false);
       }
       noteSeal(below, entry.behind(), entry.timeMs());
@@ -503,12 +503,6 @@ final class GroupState {
     // Also those beyond what is reached. A batch that only spans a window was charged to it, and
     // that charge cannot be lowered until its recorder has seen the batch.
     recorders.values().forEach(recorder -> recorder.add(columns, entry.open(), entry.limits()));
-  }
-
-  /** By how many an open window's own events fall short of these, or 0 if they are not recorded. */
-  long lackOf(long window, long events) {
-    WindowRecorder recorder = recorders.get(window);
-    return window < recordedFrom ? 0 : events - (recorder == null ? 0 : recorder.ownEvents());
   }
 
   /** The recorders of the windows in which the batch may have events. */

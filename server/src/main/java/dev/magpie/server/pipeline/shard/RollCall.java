@@ -112,7 +112,8 @@ public final class RollCall {
   private final AtomicBoolean calling = new AtomicBoolean();
   private volatile LongSupplier heldAgoMs = () -> NEVER_MS;
   private volatile Findings findings = Findings.NONE;
-  private volatile long doubtMs;
+  private volatile long faultMs;
+  private volatile long awayMs;
   private volatile Set<String> failed = Set.of();
   // Since when each call has found these ingest nodes away, by the loop's time. Belongs to the
   // loop.
@@ -138,9 +139,14 @@ public final class RollCall {
     return Math.max(1, Math.min(loop.nowMs() - startedMs, context.clock().runningForMs()));
   }
 
-  /** The last time for which, by the calls so far, some node has not affirmed that it was open. */
-  long doubtMs() {
-    return doubtMs;
+  /** By the calls so far, when a node last went away, or did not affirm that it was open. */
+  long faultMs() {
+    return faultMs;
+  }
+
+  /** When a call last found an ingest node still away. */
+  long awayMs() {
+    return awayMs;
   }
 
   /** Whether the node with this id is gone, or did not answer the last call. */
@@ -198,7 +204,13 @@ public final class RollCall {
             .map(Member::id)
             .collect(Collectors.toSet());
     awaySinceMs.keySet().retainAll(away);
-    away.forEach(id -> awaySinceMs.putIfAbsent(id, loop.nowMs()));
+    for (Member node : view.members().values()) {
+      if (away.contains(node.id())
+          && awaySinceMs.putIfAbsent(node.id(), loop.nowMs()) == null
+          && !failed.contains(node.peerAddress())) {
+        faultMs = context.timeMs();
+      }
+    }
     return awaySinceMs.values().stream().anyMatch(ms -> loop.nowMs() - ms < Roster.CHRONIC_MS);
   }
 
@@ -299,8 +311,9 @@ public final class RollCall {
     long unservedForMs = Math.max(0, nowMs - unservedSinceMs);
     boolean unserved = !allServed && !answer.silent();
     long troubleMs = allServed && !answer.silent() ? nowMs - answer.heldAgoMs() : nowMs;
-    boolean closed = someAreAway || unservedForMs > Interruptions.UNNOTICED_MS;
-    doubtMs = Math.max(doubtMs, closed ? nowMs : nowMs - answer.openForMs());
+    boolean closed = unservedForMs > Interruptions.UNNOTICED_MS;
+    faultMs = Math.max(faultMs, closed ? nowMs : nowMs - answer.openForMs());
+    awayMs = someAreAway ? nowMs : awayMs;
     failed = Set.copyOf(answer.failed());
     findings =
         new Findings(

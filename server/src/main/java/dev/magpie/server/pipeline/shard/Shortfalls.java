@@ -46,10 +46,6 @@ final class Shortfalls {
   /** A sender that got no answer tries again within this time, unless it has long been trying. */
   private static final long REPEAT_MS = 10_000;
 
-  // By how much a group's count may fall from one window to the next without a cause.
-  private static final double USUAL_SWING = 0.1;
-  private static final double CHANCE_DEVIATIONS = 5;
-
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private final Context context;
@@ -68,8 +64,6 @@ final class Shortfalls {
   private final Map<String, Long> repeatedMs = new HashMap<>();
   // The last doubt about all sources that the roster has been told of.
   private long toldMs;
-  // The first seal after an outage changes what senders seem to send in a window.
-  private long eventsBeforeOutage;
   private long waitingSinceMs = NOT_WAITING;
 
   Shortfalls(
@@ -157,13 +151,13 @@ final class Shortfalls {
   /** The answer to a batch was lost, so its source may be backing off. */
   void noteRepeat(String source) {
     if (repeatedMs.size() < MAX_DOUBTED) {
-      repeatedMs.put(source, context.timeMs());
+      repeatedMs.put(Roster.senderOf(source), context.timeMs());
     }
   }
 
   void noteNewBatch(String source) {
     if (!repeatedMs.isEmpty()) {
-      repeatedMs.remove(source);
+      repeatedMs.remove(Roster.senderOf(source));
     }
   }
 
@@ -173,6 +167,7 @@ final class Shortfalls {
         .keySet()
         .removeIf(source -> roster.hasHeard(source, nowMs - Interruptions.UNNOTICED_MS));
     roster.doubtAfter(source -> repeatedMs.getOrDefault(source, 0L), REPEAT_MS);
+    roster.noteTries(repeatedMs.keySet());
     repeatedMs.clear();
   }
 
@@ -187,7 +182,12 @@ final class Shortfalls {
 
   /** When the cluster was last not shown to be open to all senders. */
   private long doubtMs() {
-    return Math.max(anyTurnedAwayMs, Math.max(interruptions.lastNoticedMs(), rollCall.doubtMs()));
+    return Math.max(faultMs(), rollCall.awayMs());
+  }
+
+  /** Likewise, but for a node that merely stays away. */
+  private long faultMs() {
+    return Math.max(anyTurnedAwayMs, Math.max(interruptions.lastNoticedMs(), rollCall.faultMs()));
   }
 
   private void spreadDoubt(long below) {
@@ -198,11 +198,9 @@ final class Shortfalls {
     long forAllMs = isNews ? doubtMs : 0;
     roster.doubtAfter(
         source -> Math.max(forAllMs, turnedAwayMs.getOrDefault(source, 0L)), Roster.BACK_OFF_MS);
+    roster.noteFault(source -> Math.max(faultMs(), turnedAwayMs.getOrDefault(source, 0L)));
     // A short wait makes nobody back off, and matters only if it lasts until the windows close.
-    long heldMs =
-        Math.max(
-            Math.max(interruptions.lastMs(), rollCall.findings().troubleMs()),
-            rule.lastBacklogMs(below));
+    long heldMs = Math.max(interruptions.lastMs(), rollCall.findings().troubleMs());
     if (heldMs >= layout.endOf(oldestOpen)) {
       roster.doubtUntil(layout.startOf(below), false);
     }
@@ -217,7 +215,7 @@ final class Shortfalls {
     long oldestOpen = state.oldestOpen();
     List<Laggard> laggards = state.sessions().laggardsAt(below - 1);
     doubtThoseThatOnlyRepeat();
-    roster.enter(laggards);
+    roster.enter(laggards, oldestOpen);
     long doubtMs = doubtMs();
     spreadDoubt(below);
     toldMs = doubtMs;
@@ -251,7 +249,7 @@ final class Shortfalls {
                     known.source().overdue() ? known.source() : source,
                     Math.min(known.from(), owing.from())));
       }
-      Totals totals = Totals.owing(Math.max(events, droppedFrom(judged)));
+      Totals totals = Totals.owing(events);
       added.merge(window, totals, Totals::plus);
       if (window + 1 < end) {
         added.put(window + 1, totals.negated());
@@ -264,20 +262,6 @@ final class Shortfalls {
         added,
         List.copyOf(sources.values()),
         interruptions.withoutRoomIn(Range.closedOpen(oldestOpen, below)));
-  }
-
-  /**
-   * A sender whose buffer overflowed comes back without its events, and only the count shows it.
-   */
-  private double droppedFrom(long window) {
-    if (!interruptions.hadOutageIn(window)) {
-      eventsBeforeOutage = 0;
-    } else if (eventsBeforeOutage == 0) {
-      eventsBeforeOutage = state.sessions().steadyEventsIn(window);
-    }
-    double usual = (double) eventsBeforeOutage;
-    double lack = (double) state.lackOf(window, eventsBeforeOutage);
-    return lack > Math.max(USUAL_SWING * usual, CHANCE_DEVIATIONS * Math.sqrt(usual)) ? lack : 0;
   }
 
   /** Senders that began or ceased to be idle during an outage have had no chance to be heard. */

@@ -56,10 +56,6 @@ final class WindowRecorder {
     this.sources = new SourceRoll(layout);
   }
 
-  long ownEvents() {
-    return recorded - redated;
-  }
-
   /** The latest window in which any of the batch's events counts. */
   static long lastWindowOf(Batch batch, OpenWindows open, Layout layout) {
     long latest = layout.windowOf(batch.latestMs());

@@ -7,10 +7,12 @@ import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * The time that one sender's events have covered, and from that an estimate of what it still owes
@@ -21,6 +23,8 @@ final class Coverage {
   enum Order {
     /** It is the newest, and the one before it has come. */
     NEXT,
+    /** It is the newest, and the one before it is missing. */
+    AFTER_GAP,
     OVERTAKEN,
     /** It was overtaken, and now none is missing. */
     LAST_MISSING,
@@ -30,141 +34,180 @@ final class Coverage {
   /** The rate is that of about so much time, or of three windows. */
   private static final long RATE_MS = 30_000;
 
-  /** A longer silence is an absence, and does not lower the rate. */
-  private static final long LONGEST_PAUSE_MS = 10_000;
+  /** Random events skip the time for so many once in 160,000. */
+  private static final double CHANCE_GAPS = 12;
 
-  /** Until its habits are known, a skip of so many mean gaps between events may be chance. */
-  private static final double CHANCE_GAPS = 8;
+  private static final double CHANCE_DEVIATIONS = 5;
+
+  /** By this share traffic may fall from one window to the next without a cause. */
+  private static final double USUAL_SWING = 0.1;
+
+  /** An ordinary takeover holds a sender up for less. */
+  private static final long HELD_MS = 3000;
 
   private static final int FEW_EVENTS = 4;
   private static final long AT_ONCE_MS = 500;
   private static final int MAX_HOLES = 8;
   private static final int MAX_WINDOWS = ClusterSettings.MAX_OVERDUE_WINDOWS + 2;
-  private static final int UNKNOWN = -1;
 
-  /** The lag of a sender that has ended, unless it is heard again. */
-  private static final long ENDED = Long.MAX_VALUE / 4;
+  final Habits habits = new Habits();
+  private final Layout layout;
+  private final boolean marked;
 
-  // When it was last heard, and the time of its latest event or watermark.
+  // When it was last heard, the time of its latest event or watermark, and the times that it has
+  // skipped without showing that it had nothing.
   long heardMs;
   long coveredMs;
+  private final RangeSet<Long> holes = TreeRangeSet.create();
+  private boolean lacksBatch;
 
-  // Whether it has kept up with its windows, and whether it has missed one since the last seal.
+  // Whether it has kept up with its windows, and whether it has been here since before a seal.
   boolean punctual;
+  private boolean established;
+
+  // Since the last seal: whether it has missed a window, and its promptest batch's delay.
   private boolean late;
+  private long leastDelayMs = Habits.ROUND_MS;
 
-  // When a batch last showed that its events had waited, be it for each other or for a retry.
+  // The time of its latest events that had waited, be it for each other or for a retry, and when it
+  // last came back from being held up.
   private long waitedMs;
+  private long heldMs;
 
-  // Its usual rate: so many events in so much of their time.
+  // Its mean rate is so many events in so much of their time.
   private long events;
   private long spanMs;
   private float surge;
 
-  // Its longest recent silence. It is forgotten once the sender has been heard for eight times as
-  // long.
-  private long pauseMs;
-
-  // How old its latest event usually gets before the next batch comes. It follows the low values.
-  private long lagMs = UNKNOWN;
-
-  // The longest time that it usually skips between two batches, and the longer ones since.
-  private long skipMs = UNKNOWN;
-  private final RangeSet<Long> holes = TreeRangeSet.create();
-
-  // Its events in each open window from the oldest on, and in the last two that were not in doubt.
+  // Its events in each open window from the oldest on, and when it last had its usual count.
   private float[] counts = {};
-  private long lastCount;
-  private long countBefore;
+  private long usualCountMs;
 
-  // When batches last overlapped. Several senders then share the name, and hide each other's holes.
-  private long overlapMs;
+  // For how much more clear time several senders are taken to share the name, and to hide each
+  // other's holes. That shows in batches that overlap, and in sessions that take turns.
+  private long sharedForMs;
+  private int session;
+  private long switchedMs;
   private long latestEventMs;
+
+  /**
+   * @param marked whether it sends watermarks
+   */
+  Coverage(Layout layout, boolean marked) {
+    this.layout = layout;
+    this.marked = marked;
+  }
 
   static double shareAfter(long timeMs, long window, Layout layout) {
     return Math.max(0, Math.min(1, ((double) layout.endOf(window) - timeMs) / layout.windowMs()));
   }
 
-  /** For a sender whose batches are followed elsewhere. */
-  void assumeAtLeast(long eventsPerWindow, Layout layout) {
-    events = Math.max(events, eventsPerWindow);
-    spanMs = layout.windowMs();
-    lagMs = UNKNOWN;
+  /** Its batches were followed elsewhere, and are taken to have had its usual events. */
+  void assume(long heardMs, long coveredMs, long oldestOpen) {
+    long startMs = layout.startOf(oldestOpen);
+    long untilMs = Math.min(coveredMs, layout.startOf(oldestOpen + MAX_WINDOWS));
+    if (this.heardMs == 0 && untilMs > startMs) {
+      long usual = habits.leastCount() * (untilMs - startMs) / layout.windowMs();
+      count(usual, startMs, untilMs, oldestOpen);
+    }
+    this.heardMs = Math.max(this.heardMs, heardMs);
+    this.coveredMs = coveredMs;
   }
 
-  /** For a sender whose batches are followed elsewhere. */
-  void addWatermark(long watermarkMs, long nowMs) {
-    hear(nowMs);
-    coveredMs = Math.max(coveredMs, watermarkMs);
-    lagMs = UNKNOWN;
+  /** Whether the batch missed its window, or leaves too much of the time since then unexplained. */
+  static boolean wasHeldUp(BatchHead batch, long sinceMs, long openMs, long nowMs) {
+    long spanMs = batch.size() == 0 ? 0 : batch.latestMs() - batch.earliestMs();
+    return nowMs - sinceMs - spanMs > HELD_MS
+        || (batch.size() > 0 && batch.latestMs() - spanMs / 2 < openMs);
   }
 
-  private void hear(long nowMs) {
-    long silentMs = heardMs == 0 ? 0 : Math.max(0, nowMs - heardMs);
-    pauseMs = Math.max(silentMs, pauseMs - silentMs / 8);
-    heardMs = nowMs;
-  }
-
-  /** Nothing has kept it away until then. So it is making its usual pause, or else has ended. */
-  void rest(long untilMs) {
-    lagMs = untilMs - heardMs < 2 * pauseMs ? pauseMs * 9 / 10 : ENDED;
-    lastCount = 0;
-  }
-
-  boolean hasEnded() {
-    return lagMs == ENDED;
-  }
-
-  void add(BatchHead batch, Order order, long oldestOpen, long nowMs, Layout layout) {
+  void add(BatchHead batch, Order order, long oldestOpen, long nowMs) {
     // An empty one says that there was nothing for this group until it was made.
     long madeMs = batch.label().isTimeless() ? nowMs : batch.label().madeMs();
     long toMs = Math.max(0, Math.min(batch.size() == 0 ? madeMs : batch.latestMs(), nowMs));
     long fromMs = batch.size() == 0 ? toMs : Math.max(0, Math.min(batch.earliestMs(), toMs));
-    if (events == 0) {
-      coveredMs = Math.max(fromMs, toMs - layout.windowMs());
-    } else if (toMs > coveredMs) {
-      long ageMs = nowMs - coveredMs;
-      lagMs = lagMs == UNKNOWN ? ageMs : Math.min(ageMs, lagMs + lagMs / 8 + 20);
+    long middleMs = (fromMs + toMs) / 2;
+    coveredMs = heardMs == 0 ? Math.max(fromMs, toMs - layout.windowMs()) : coveredMs;
+    if (wasHeldUp(
+        batch,
+        Math.max(coveredMs, latestEventMs) + habits.regularPauseMs(),
+        layout.startOf(oldestOpen),
+        nowMs)) {
+      heldMs = nowMs;
     }
-    Range<Long> times = Range.closed(fromMs, toMs);
+    if (batch.size() > 0) {
+      boolean fills =
+          order == Order.OVERTAKEN || order == Order.LAST_MISSING || holes.contains(middleMs);
+      boolean overlaps = middleMs < latestEventMs && fromMs >= layout.startOf(oldestOpen);
+      sharedForMs =
+          takesTurns(batch, nowMs) || (overlaps && !fills)
+              ? RATE_MS + layout.windowMs()
+              : sharedForMs;
+      latestEventMs = Math.max(latestEventMs, toMs);
+      leastDelayMs = Math.min(leastDelayMs, nowMs - fromMs);
+    }
+    noteSkip(order, fromMs, toMs);
+    late |= middleMs < layout.startOf(oldestOpen);
+    if (batch.size() > FEW_EVENTS || nowMs - fromMs > AT_ONCE_MS) {
+      waitedMs = Math.max(waitedMs, toMs);
+    }
+    events += batch.size();
+    spanMs += Math.max(0, Math.min(toMs - coveredMs, toMs - fromMs + Habits.ROUND_MS));
+    surge = Surge.add(surge, batch, toMs - coveredMs);
+    long markMs = Math.min(batch.label().watermarkMs(), nowMs + layout.windowMs());
+    coveredMs = Math.max(coveredMs, marked ? markMs : toMs);
+    if (markMs < batch.label().watermarkMs()) {
+      // It has said that it ends.
+      count(habits.leastCount(), toMs, toMs + layout.windowMs(), oldestOpen);
+    }
+    heardMs = nowMs;
+    count(batch.size(), fromMs, toMs + 1, oldestOpen);
+  }
+
+  /** A restart changes the session once. Workers do so again and again. */
+  private boolean takesTurns(BatchHead batch, long nowMs) {
+    if (Fingerprint.namesSpans(batch.id()) || wasLastFedBy(batch)) {
+      return false;
+    }
+    boolean again = nowMs - switchedMs < Habits.ROUND_MS;
+    switchedMs = session == 0 ? 0 : nowMs;
+    session = batch.id().session().hashCode();
+    return again;
+  }
+
+  boolean wasLastFedBy(BatchHead batch) {
+    return session == batch.id().session().hashCode();
+  }
+
+  /** Skipped time is a pause if the numbers show that no batch is missing, and otherwise a hole. */
+  private void noteSkip(Order order, long fromMs, long toMs) {
+    boolean follows = order == Order.NEXT || order == Order.LAST_MISSING;
+    habits.notePause(coveredMs, follows ? fromMs - coveredMs : 0);
+    holes.remove(Range.closed(fromMs, toMs));
     if (order == Order.LAST_MISSING) {
+      holes.asRanges().forEach(hole -> habits.notePause(hole.lowerEndpoint(), lengthOf(hole)));
       holes.clear();
-    } else if (order == Order.OVERTAKEN || holes.intersects(times)) {
-      holes.remove(times);
-    } else if (order == Order.UNKNOWN && fromMs - coveredMs > Math.max(0, skipMs)) {
+    } else if (!follows && fromMs > coveredMs) {
+      lacksBatch = order != Order.UNKNOWN;
       holes.add(Range.open(coveredMs, fromMs));
-    } else if ((fromMs + toMs) / 2 < latestEventMs
-        && batch.size() > 0
-        && fromMs >= layout.startOf(oldestOpen)) {
-      overlapMs = nowMs;
     }
-    latestEventMs = batch.size() == 0 ? latestEventMs : Math.max(latestEventMs, toMs);
     if (holes.asRanges().size() > MAX_HOLES) {
       holes.remove(Collections.min(holes.asRanges(), Comparator.comparing(Coverage::lengthOf)));
     }
-    late |= (fromMs + toMs) / 2 < layout.startOf(oldestOpen);
-    waitedMs = batch.size() > FEW_EVENTS || nowMs - fromMs > AT_ONCE_MS ? nowMs : waitedMs;
-    events += batch.size();
-    spanMs += Math.max(0, Math.min(toMs - coveredMs, toMs - fromMs + LONGEST_PAUSE_MS));
-    surge = Surge.add(surge, batch, toMs - coveredMs);
-    coveredMs = Math.max(coveredMs, toMs);
-    hear(nowMs);
-    count(batch.size(), fromMs, toMs + 1, oldestOpen, layout);
   }
 
   /** A batch's head does not say how its events are spread, so they are taken to be even. */
-  private void count(int size, long fromMs, long endMs, long oldestOpen, Layout layout) {
+  private void count(long size, long fromMs, long endMs, long oldestOpen) {
     long windows = Math.min(MAX_WINDOWS, layout.windowOf(endMs - 1) + 1 - oldestOpen);
     if (windows > counts.length) {
       counts = Arrays.copyOf(counts, (int) windows);
     }
     for (int i = 0; i < windows; i++) {
-      counts[i] +=
-          (float) size * overlapOf(fromMs, endMs, oldestOpen + i, layout) / (endMs - fromMs);
+      counts[i] += (float) size * overlapOf(fromMs, endMs, oldestOpen + i) / (endMs - fromMs);
     }
   }
 
-  private static long overlapOf(long fromMs, long endMs, long window, Layout layout) {
+  private long overlapOf(long fromMs, long endMs, long window) {
     return Math.max(
         0, Math.min(endMs, layout.endOf(window)) - Math.max(fromMs, layout.startOf(window)));
   }
@@ -173,96 +216,158 @@ final class Coverage {
     return hole.upperEndpoint() - hole.lowerEndpoint();
   }
 
-  /** A single batch shows no pace, and stands for a whole window. */
-  private double eventsPerMs(Layout layout) {
-    long leastMs = lagMs == UNKNOWN ? layout.windowMs() : layout.windowMs() / 10;
-    return (double) events / Math.max(spanMs, leastMs);
+  /** The mean time between its events. A single moment shows no pace, and stands for a window. */
+  private double gapMs() {
+    long leastMs = spanMs == 0 ? layout.windowMs() : layout.windowMs() / 10;
+    return (double) Math.max(spanMs, leastMs) / Math.max(1, events);
   }
 
-  double owedTo(long window, long oldestOpen, long nowMs, Layout layout) {
-    double tail = 0;
-    // However long a backlog lasts, it does not become a usual lag.
-    boolean hasBacklog = heardMs - coveredMs > LONGEST_PAUSE_MS && !hasEnded();
-    if (nowMs - coveredMs > lagMs || hasBacklog) {
-      // A batch's last event comes about one gap before it is sent.
-      long sentMs =
-          coveredMs
-              + (long)
-                  Math.min(Math.max(0.0, (double) heardMs - coveredMs), 1 / eventsPerMs(layout));
-      double rate = Math.max(eventsPerMs(layout), Surge.eventsPerMs(surge));
-      tail = rate * layout.windowMs() * shareAfter(sentMs, window, layout);
+  private long delayMs() {
+    return Math.min(habits.delayMs(), leastDelayMs);
+  }
+
+  /**
+   * A lack that has lasted since the latest fault counts in full. One that began later counts once
+   * chance cannot explain it.
+   */
+  double owedTo(long window, long oldestOpen, long faultMs, long nowMs) {
+    double rate =
+        Math.max(
+            Math.max(Math.min(1, events) / gapMs(), Surge.eventsPerMs(surge)),
+            (double) habits.mostCount() / layout.windowMs());
+    return Math.max(
+        (double) belowUsual(window, oldestOpen, faultMs),
+        rate * (overdueMs(window, faultMs, nowMs) + inHolesMs(window, faultMs)));
+  }
+
+  private boolean sendsBursts() {
+    return habits.regularPauseMs() > Math.max(AT_ONCE_MS, CHANCE_GAPS * gapMs());
+  }
+
+  /** A sender that has posted each event at once since the fault may be silent by chance. */
+  private boolean mayBeChance(long silentFromMs, long faultMs) {
+    return silentFromMs > faultMs
+        && waitedMs <= Math.max(faultMs + HELD_MS, heardMs - Roster.BACK_OFF_MS);
+  }
+
+  /** The part of the window after its latest event, if more should have come by now. */
+  private long overdueMs(long window, long faultMs, long nowMs) {
+    long pauseMs =
+        sendsBursts()
+            ? habits.regularPauseMs()
+            : gapsMs(mayBeChance(coveredMs, faultMs) ? CHANCE_GAPS : 1);
+    // A batch's last event comes about one gap before it is sent.
+    long idleMs = sendsBursts() ? pauseMs : Math.min(Math.max(0, heardMs - coveredMs), gapsMs(1));
+    boolean overdue = nowMs - coveredMs > delayMs() + pauseMs || events == 0;
+    return overdue ? overlapOf(coveredMs + idleMs, Long.MAX_VALUE, window) : 0;
+  }
+
+  private long gapsMs(double gaps) {
+    return (long) (gaps * gapMs());
+  }
+
+  private boolean isUnusual(Range<Long> hole, long faultMs) {
+    boolean metFault = hole.lowerEndpoint() <= faultMs;
+    long usualMs = gapsMs(CHANCE_GAPS);
+    if (sendsBursts()) {
+      usualMs = habits.regularPauseMs() + (metFault ? gapsMs(2) : habits.regularPauseMs() / 2);
+    } else if (!mayBeChance(hole.lowerEndpoint(), faultMs)) {
+      usualMs = 3 * Math.min(habits.longestPauseMs(), usualMs) / 2;
+      usualMs = Math.max(usualMs, gapsMs(habits.areKnown() ? 2 : 8));
+      usualMs = metFault ? Math.min(usualMs, Math.max(2 * AT_ONCE_MS, gapsMs(1.5))) : usualMs;
     }
-    return Math.max(tail + inHoles(window, layout), belowLeast(window - oldestOpen));
+    return lacksBatch || lengthOf(hole) > usualMs;
   }
 
-  private double usualSkipMs(Layout layout) {
-    return Math.min(
-        LONGEST_PAUSE_MS,
-        Math.max(1.5 * skipMs, (countBefore == 0 ? CHANCE_GAPS : 2) / eventsPerMs(layout)));
+  /** A session with watermarks answers for its missing batches as a {@link Laggard}. */
+  private long inHolesMs(long window, long faultMs) {
+    return holes.asRanges().stream()
+        .filter(hole -> !marked && isUnusual(hole, faultMs))
+        .mapToLong(hole -> overlapOf(hole.lowerEndpoint(), hole.upperEndpoint(), window))
+        .sum();
   }
 
-  private boolean isUnusual(Range<Long> hole, Layout layout) {
-    return lengthOf(hole) > usualSkipMs(layout);
+  private long countOf(long index) {
+    return index < counts.length ? Math.round(counts[(int) index]) : 0;
   }
 
-  private double inHoles(long window, Layout layout) {
-    long skippedMs = 0;
-    for (Range<Long> hole : holes.asRanges()) {
-      if (isUnusual(hole, layout)) {
-        skippedMs += overlapOf(hole.lowerEndpoint(), hole.upperEndpoint(), window, layout);
-      }
+  /**
+   * A count varies, so it is judged only where times cannot show what is missing: senders that
+   * share a name hide each other's holes, one that was held up may have dropped events, and a pause
+   * may have begun in the middle of a burst.
+   */
+  private long belowUsual(long window, long oldestOpen, long faultMs) {
+    long count = countOf(window - oldestOpen);
+    if (sendsBursts() && heardMs <= faultMs && layout.windowOf(coveredMs) == window) {
+      return habits.mostCount() - count;
     }
-    return eventsPerMs(layout) * skippedMs;
-  }
-
-  /** A count varies by chance, so it is judged only where times cannot show what is missing. */
-  private double belowLeast(long index) {
-    double lack = leastCount() - (index < counts.length ? (double) counts[(int) index] : 0);
-    return isShared() ? Math.max(0, lack) : 0;
+    double usual = (double) habits.leastCount();
+    double excused =
+        isShared() && usualCountMs <= faultMs ? 0 : CHANCE_DEVIATIONS * Math.sqrt(usual);
+    if (!isShared()) {
+      excused = wasHeldUpIn(window) ? Math.max(excused, USUAL_SWING * usual) : usual;
+    }
+    return usual - count > excused ? habits.leastCount() - count : 0;
   }
 
   boolean isShared() {
-    return overlapMs > heardMs - RATE_MS;
-  }
-
-  long leastCount() {
-    return countBefore == 0 ? lastCount : Math.min(lastCount, countBefore);
-  }
-
-  boolean postsAtOnce() {
-    return lagMs != UNKNOWN && waitedMs < heardMs - Roster.BACK_OFF_MS;
+    return !marked && sharedForMs > 0;
   }
 
   /** Whether it has been sending for over a window. */
   boolean isSteady() {
-    return lastCount > 0;
+    return !marked && habits.leastCount() > 0;
   }
 
-  /** Whether it has no backlog, and the window lacks at most what its next batch will bring. */
-  boolean hasCaughtUp(long window, long oldestOpen, Layout layout) {
-    return heardMs - coveredMs <= Math.max(lagMs, 500)
-        && holes.asRanges().stream().noneMatch(hole -> isUnusual(hole, layout))
-        && belowLeast(window - oldestOpen) == 0;
+  /** Whether even its newest events came later than they usually do. */
+  boolean hasBacklog() {
+    return heardMs - coveredMs > delayMs() + AT_ONCE_MS;
+  }
+
+  /** Whether the window lacks at most what its next batch will bring. */
+  boolean hasCaughtUp(long window, long oldestOpen, long faultMs) {
+    return !hasBacklog()
+        && holes.asRanges().stream().noneMatch(hole -> isUnusual(hole, faultMs))
+        && !wasHeldUpIn(window)
+        && belowUsual(window, oldestOpen, faultMs) <= 0;
+  }
+
+  /** Or since. */
+  boolean wasHeldUpIn(long window) {
+    return heldMs >= layout.startOf(window);
   }
 
   /**
    * @param clear whether nothing can have held it up, so that what it did is usual
    */
-  void noteSeal(long oldestOpen, long below, boolean clear, Layout layout) {
-    RangeSet<Long> closed = holes.subRangeSet(Range.lessThan(layout.startOf(below)));
-    if (clear && skipMs != UNKNOWN) {
-      countBefore = lastCount;
-      lastCount = counts.length == 0 ? 0 : Math.round(counts[0]);
+  void noteSeal(long oldestOpen, long below, boolean clear) {
+    long endMs = layout.startOf(below);
+    // In doubt, a hole passes for a pause only as far as habit or chance would leave one.
+    long mostMs = clear ? Long.MAX_VALUE : established ? habits.longestPauseMs() : gapsMs(4);
+    for (Range<Long> hole : List.copyOf(holes.asRanges())) {
+      if (hole.upperEndpoint() <= endMs) {
+        habits.notePause(hole.lowerEndpoint(), Math.min(lengthOf(hole), mostMs));
+        holes.remove(hole);
+        if (lengthOf(hole) > mostMs) {
+          habits.beginRound(hole.upperEndpoint());
+        }
+      }
     }
-    if (clear || skipMs == UNKNOWN) {
-      long longestMs = closed.asRanges().stream().mapToLong(Coverage::lengthOf).max().orElse(0);
-      // In doubt, only what chance alone would leave between its events.
-      long mostMs = clear ? longestMs : (long) (CHANCE_GAPS / 2 / eventsPerMs(layout));
-      skipMs = Math.max(Math.min(longestMs, mostMs), skipMs * 9 / 10);
+    if (heardMs >= layout.startOf(oldestOpen)) {
+      long settledMs = holes.isEmpty() ? coveredMs : holes.span().lowerEndpoint();
+      habits.learn(clear, countOf(0), leastDelayMs, settledMs);
     }
-    closed.clear();
+    if (clear && established && !marked) {
+      habits.noteClearWindow(countOf(0));
+      sharedForMs = Math.max(0, sharedForMs - layout.windowMs());
+    }
+    if (countOf(below - 1 - oldestOpen) >= habits.leastCount()) {
+      usualCountMs = endMs - layout.windowMs() / 2;
+    }
     punctual = !late && (punctual || clear);
+    established = true;
     late = false;
+    leastDelayMs = Habits.ROUND_MS;
     counts =
         Arrays.copyOfRange(
             counts, (int) Math.min(counts.length, below - oldestOpen), counts.length);
@@ -273,10 +378,17 @@ final class Coverage {
   }
 
   void writeTo(ByteSink out) {
+    habits.writeTo(out);
     out.signed(heardMs).signed(heardMs - coveredMs).unsigned(events).unsigned(spanMs);
-    out.signed(lagMs).signed(skipMs).unsigned(lastCount).unsigned(countBefore).unsigned(overlapMs);
-    out.unsigned(Math.round(surge)).unsigned(pauseMs).signed(heardMs - waitedMs);
-    out.unsigned(punctual ? 1 : 0).unsigned(counts.length);
+    out.signed(session)
+        .unsigned(sharedForMs)
+        .signed(heardMs - usualCountMs)
+        .signed(heardMs - waitedMs);
+    out.unsigned(Math.round(surge)).unsigned(punctual ? 1 : 0).unsigned(established ? 1 : 0);
+    out.unsigned(leastDelayMs)
+        .unsigned(heldMs)
+        .unsigned(lacksBatch ? 1 : 0)
+        .unsigned(counts.length);
     for (float count : counts) {
       out.unsigned(Math.round(count));
     }
@@ -287,19 +399,21 @@ final class Coverage {
   }
 
   void load(ByteSource in) {
+    habits.load(in);
     heardMs = in.signed();
     coveredMs = heardMs - in.signed();
     events = in.unsigned();
     spanMs = in.unsigned();
-    lagMs = in.signed();
-    skipMs = in.signed();
-    lastCount = in.unsigned();
-    countBefore = in.unsigned();
-    overlapMs = in.unsigned();
-    surge = (float) in.unsigned();
-    pauseMs = in.unsigned();
+    session = (int) in.signed();
+    sharedForMs = in.unsigned();
+    usualCountMs = heardMs - in.signed();
     waitedMs = heardMs - in.signed();
+    surge = (float) in.unsigned();
     punctual = in.unsigned() != 0;
+    established = in.unsigned() != 0;
+    leastDelayMs = in.unsigned();
+    heldMs = in.unsigned();
+    lacksBatch = in.unsigned() != 0;
     counts = new float[in.count()];
     for (int i = 0; i < counts.length; i++) {
       counts[i] = (float) in.unsigned();

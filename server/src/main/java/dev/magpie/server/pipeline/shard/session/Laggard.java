@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 public record Laggard(String source, long from, long usualEvents, @Nullable Watermark watermark) {
   /**
    * @param gapBelow the windows below this one may have events in a batch that is missing
-   * @param unsentEvents by how many its events fall short of its smallest recent window
+   * @param leastEvents those of its smallest recent window
+   * @param unsentEvents by how many its events fall short of that
    * @param surgeEvents how many a window would have at its latest rate
    */
   record Watermark(
       String session,
       long timeMs,
       long gapBelow,
+      long leastEvents,
       long unsentEvents,
       long surgeEvents,
       long heardWindow) {}

@@ -92,17 +92,6 @@ final class LiveSessions {
     return new Awaited(established, unmarked, late, heldUp, quiet, overtaken);
   }
 
-  /** Of those with watermarks. */
-  long steadyEventsIn(long window) {
-    long events = 0;
-    for (Session session : sessions) {
-      if (session.progress != null && session.progress.sendsWatermarks()) {
-        events += session.progress.steadyEventsIn(window);
-      }
-    }
-    return events;
-  }
-
   void giveUpOnSilent(long window) {
     for (Session session : sessions) {
       Progress progress = session.progress;

@@ -6,6 +6,7 @@ import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far one live session has come in sending its events. It only guides when a window is sealed,
@@ -29,6 +30,8 @@ final class Progress {
   // The latest watermark, and the first batch that had one in the same window.
   private long markMs;
   private long markSequence = NO_MARK;
+  // The low bits of the latest time in its logged batches, or 0.
+  private int frontMs;
   // The window of the latest watermark before which no batch was missing.
   private long doneBelow;
   // The first batch that is still expected.
@@ -64,18 +67,21 @@ final class Progress {
   Laggard asLaggard(Session session, String name, long window, Layout layout) {
     long usual = eventsBeforeSilence();
     // Until it has been through a whole window, its events say little about its rate.
-    long unsent =
-        eventsWindowBefore <= 0 ? usual : Math.min(eventsLastWindow, eventsWindowBefore) - events;
-    long lastOfWindow = hasMarked(layout.endOf(window)) ? markSequence : session.highest();
-    long gapBelow = lastOfWindow < needed ? Long.MIN_VALUE : gapWindow + 1;
+    long least = leastEvents();
+    long unsent = eventsWindowBefore <= 0 ? usual : least - events;
+    long gapBelow = lacksBatchFor(window, session, layout) ? gapWindow + 1 : Long.MIN_VALUE;
     long surged = (long) (Surge.eventsPerMs(surge) * layout.windowMs());
     return new Laggard(
         session.source.name,
         doneBelow,
         usual,
         sendsWatermarks()
-            ? new Laggard.Watermark(name, markMs, gapBelow, unsent, surged, heardWindow)
+            ? new Laggard.Watermark(name, markMs, gapBelow, least, unsent, surged, heardWindow)
             : null);
+  }
+
+  private boolean lacksBatchFor(long window, Session session, Layout layout) {
+    return needed <= (hasMarked(layout.endOf(window)) ? markSequence : session.highest());
   }
 
   /** Whether its watermark has reached this time, even if a batch before it is missing. */
@@ -105,12 +111,35 @@ final class Progress {
     return Math.max(events, eventsLastWindow);
   }
 
-  /** The fewest that it has lately sent in a window, if it was still sending in this one. */
-  long steadyEventsIn(long window) {
-    boolean steady = punctual && heardWindow >= window && markMs < Long.MAX_VALUE;
-    return steady
-        ? Math.min(eventsLastWindow, eventsWindowBefore > 0 ? eventsWindowBefore : eventsLastWindow)
-        : 0;
+  /** If the batch shows that a punctual sender was held up, returns the laggard that it was. */
+  @Nullable Laggard noteLogged(BatchHead batch, long oldestOpen, long nowMs, Layout layout) {
+    long latestMs = Math.max(batch.size() == 0 ? 0 : batch.latestMs(), batch.label().watermarkMs());
+    long untilMs =
+        latestMs <= 0 ? nowMs : Math.max(nowMs - Integer.MAX_VALUE / 2, Math.min(latestMs, nowMs));
+    long sinceMs = frontMs == 0 ? untilMs : nowMs - (long) ((int) nowMs - frontMs);
+    frontMs = (int) Math.max(sinceMs, untilMs);
+    surge = Surge.add(surge, batch, untilMs - sinceMs);
+    if (!punctual
+        || !sendsWatermarks()
+        || !Coverage.wasHeldUp(batch, sinceMs, layout.startOf(oldestOpen), nowMs)) {
+      return null;
+    }
+    Laggard.Watermark then =
+        new Laggard.Watermark(
+            batch.id().session(),
+            Math.min(sinceMs, nowMs),
+            Long.MIN_VALUE,
+            leastEvents(),
+            0,
+            0,
+            heardWindow);
+    return new Laggard(batch.id().source(), oldestOpen, leastEvents(), then);
+  }
+
+  private long leastEvents() {
+    return Math.max(
+        0,
+        Math.min(eventsLastWindow, eventsWindowBefore > 0 ? eventsWindowBefore : eventsLastWindow));
   }
 
   boolean lacksBatchOf(Session session) {
@@ -149,7 +178,6 @@ final class Progress {
       long beganMs = firstMs - (batch.latestMs() - firstMs) / batch.size();
       gapWindow = Math.max(gapWindow, Math.min(window, layout.windowOf(beganMs)));
     }
-    long markBeforeMs = markMs;
     if (batch.label().hasWatermark()) {
       long markedMs = Math.max(0, batch.label().watermarkMs());
       if (sendsWatermarks() && layout.windowOf(markedMs) == layout.windowOf(markMs)) {
@@ -160,7 +188,6 @@ final class Progress {
         markSequence = sequence;
       }
     }
-    surge = Surge.add(surge, batch, markMs - markBeforeMs);
     if (markSequence < expected) {
       doneBelow = layout.windowOf(markMs);
     }
@@ -172,9 +199,10 @@ final class Progress {
     if (needed > session.highest() && (follows || isEstablished())) {
       return sequence < session.highest() ? Coverage.Order.LAST_MISSING : Coverage.Order.NEXT;
     }
-    return sequence < session.highest()
-        ? Coverage.Order.OVERTAKEN
-        : follows ? Coverage.Order.NEXT : Coverage.Order.UNKNOWN;
+    if (sequence < session.highest() || follows) {
+      return sequence < session.highest() ? Coverage.Order.OVERTAKEN : Coverage.Order.NEXT;
+    }
+    return needed < sequence ? Coverage.Order.AFTER_GAP : Coverage.Order.UNKNOWN;
   }
 
   /** A window has closed without it. */
@@ -194,8 +222,7 @@ final class Progress {
     keptUp &= punctual || hasMarked(layout.startOf(window) + layout.windowMs() / 2);
     punctual = (events > 0 ? !isLate() : punctual) && (!sendsWatermarks() || keptUp);
     // An idle sender may have had events again by the time that it is found missing.
-    eventsWindowBefore =
-        eventsLastWindow == 0 ? (int) (eventsWindowBefore * 7L / 8) : eventsLastWindow;
+    eventsWindowBefore = (int) Habits.mostOf(eventsWindowBefore, eventsLastWindow);
     eventsLastWindow = events;
     events = 0;
     redatedEvents = 0;
@@ -241,6 +268,7 @@ final class Progress {
     progress.markSequence = session.highest() - in.signed();
     if (progress.sendsWatermarks()) {
       progress.markMs = session.newestMs() + in.signed();
+      progress.frontMs = (int) progress.markMs;
       progress.doneBelow = progress.heardWindow + in.signed();
     }
     return progress;

@@ -7,6 +7,7 @@ import dev.magpie.protocol.Layout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /**
@@ -25,37 +26,44 @@ public final class Roster {
   /** Exporters retry for five minutes. What goes on for twice that is no passing fault. */
   public static final long CHRONIC_MS = 600_000;
 
-  /** A silent sender is expected for a whole window, and for two of an exporter's pauses. */
-  private static final long KEPT_MS = 10_000;
-
   /** An entry with a usual name and a few holes, and its part of a checkpoint. */
   private static final int BYTES_EACH = 1024;
 
-  /** Random events skip the time for so many once in 160,000. */
-  private static final double CHANCE_EVENTS = 12;
-
   private static final double SHARE_OF_BUDGET = 0.08;
 
-  /** Stands for all the senders for which there is no room. */
+  /** Stands for all the senders for which there is no room, and those without a name. */
   public static final String OTHERS = "";
 
   private static final class Entry {
     final String source;
     // Empty unless it sends watermarks.
     final String session;
-    final Coverage coverage = new Coverage();
+    final Coverage coverage;
     // It is in doubt for the windows that begin before then.
     long doubtedUntilMs;
     // When a try of it may last have failed.
     long failedMs;
-    // The first seal of those at which it has been in doubt.
-    long doubtedSinceMs = Long.MAX_VALUE;
+    // When the latest fault that may have met it was new.
+    long faultMs;
+    // No try of it can have failed before its first events.
+    long beganMs;
+    // It has ended, unless it has been heard since then.
+    long endedMs;
     // In seals, so that an outage does not use the time up.
     long owingSeals;
 
-    Entry(String source, String session) {
+    Entry(String source, String session, Layout layout) {
+      this.coverage = new Coverage(layout, !session.isEmpty());
       this.source = source;
       this.session = session;
+    }
+
+    boolean hasEnded() {
+      return coverage.heardMs < endedMs;
+    }
+
+    double owedTo(long window, long oldestOpen, long faultMs, long nowMs) {
+      return hasEnded() ? 0 : coverage.owedTo(window, oldestOpen, faultMs, nowMs);
     }
   }
 
@@ -79,19 +87,29 @@ public final class Roster {
     return entries.isEmpty();
   }
 
+  boolean hasRoom() {
+    return entries.size() < capacity;
+  }
+
   private static String keyOf(String source, String session) {
     return session.isEmpty() ? source : source + '\0' + session;
+  }
+
+  /** Spans without a source are dealt to shared ones at random, so only their sum has habits. */
+  public static String senderOf(String source) {
+    return Fingerprint.isSharedSource(source) ? OTHERS : source;
   }
 
   private Entry entryOf(String source, String session) {
     String key = keyOf(source, session);
     return entries.size() < capacity || entries.containsKey(key)
-        ? entries.computeIfAbsent(key, unused -> new Entry(source, session))
+        ? entries.computeIfAbsent(key, unused -> new Entry(source, session, layout))
         : others(session.isEmpty() ? "" : "*");
   }
 
   private Entry others(String session) {
-    return entries.computeIfAbsent(keyOf(OTHERS, session), unused -> new Entry(OTHERS, session));
+    return entries.computeIfAbsent(
+        keyOf(OTHERS, session), unused -> new Entry(OTHERS, session, layout));
   }
 
   /**
@@ -103,18 +121,27 @@ public final class Roster {
     if (!marked
         && (batch.size() > 0
             || (!Fingerprint.namesSpans(batch.id()) && entries.containsKey(source)))) {
-      entryOf(source, "").coverage.add(batch, order, oldestOpen, nowMs, layout);
+      Entry entry = entryOf(senderOf(source), "");
+      if (batch.size() > 0 && (entry.coverage.heardMs == 0 || batch.earliestMs() < entry.beganMs)) {
+        entry.beganMs = Math.min(batch.earliestMs(), nowMs);
+      }
+      entry.coverage.add(batch, order, oldestOpen, nowMs);
     }
-    if (batch.label().hasWatermark() && !entries.isEmpty()) {
+    if ((marked || batch.label().hasWatermark()) && !entries.isEmpty()) {
       Entry entry = entries.get(keyOf(source, batch.id().session()));
       if (entry != null) {
-        entry.coverage.addWatermark(batch.label().watermarkMs(), nowMs);
+        entry.coverage.add(batch, order, oldestOpen, nowMs);
+      }
+      // What it sent before its first watermark was no other sender's.
+      Entry before = entries.get(source);
+      if (marked && before != null && before.coverage.wasLastFedBy(batch) && !(before.coverage.isShared() && isInDoubt(before, oldestOpen))) {
+        entries.remove(source);
       }
     }
   }
 
-  /** Adds those with watermarks, since their sessions will soon cease to be live. */
-  public void enter(List<Laggard> laggards) {
+  /** Adds those with watermarks, which may cease to be live, or come back without their events. */
+  public void enter(List<Laggard> laggards, long oldestOpen) {
     long ofOthers = 0;
     for (Laggard laggard : laggards) {
       Laggard.Watermark watermark = laggard.watermark();
@@ -122,21 +149,20 @@ public final class Roster {
         Entry entry = entryOf(laggard.source(), watermark.session());
         boolean pooled = entry.source.equals(OTHERS);
         ofOthers += pooled ? laggard.eventsPerWindow() : 0;
-        entry.coverage.assumeAtLeast(pooled ? ofOthers : laggard.eventsPerWindow(), layout);
-        entry.coverage.coveredMs = pooled ? 0 : watermark.timeMs();
-        entry.coverage.heardMs =
-            Math.max(entry.coverage.heardMs, layout.startOf(watermark.heardWindow()));
+        entry.coverage.habits.assume(
+            pooled ? 0 : watermark.leastEvents(), pooled ? ofOthers : laggard.eventsPerWindow());
+        entry.coverage.assume(
+            layout.startOf(watermark.heardWindow()), pooled ? 0 : watermark.timeMs(), oldestOpen);
       }
     }
   }
 
   /** Adds a source of which only its usual events in a window are known, unless it is here. */
   public void assume(String source, long usualEvents, long heardMs) {
-    if (!entries.containsKey(source) && entries.size() < capacity) {
-      Coverage coverage = entryOf(source, "").coverage;
-      coverage.assumeAtLeast(usualEvents, layout);
-      coverage.heardMs = heardMs;
-      coverage.coveredMs = heardMs;
+    if (!entries.containsKey(senderOf(source)) && entries.size() < capacity) {
+      Coverage coverage = entryOf(senderOf(source), "").coverage;
+      coverage.habits.assume(0, usualEvents);
+      coverage.assume(heardMs, heardMs, layout.windowOf(heardMs));
     }
   }
 
@@ -149,13 +175,28 @@ public final class Roster {
   public void doubtAfter(ToLongFunction<String> failedMs, long leastBackOffMs) {
     for (Entry entry : entries.values()) {
       long atMs = failedMs.applyAsLong(entry.source);
-      if (atMs == 0) {
+      if (atMs <= Math.max(0, entry.beganMs)) {
         continue;
       }
       long silentMs = Math.min(CHRONIC_MS / 2, atMs - entry.coverage.heardMs);
+      entry.faultMs = atMs < entry.doubtedUntilMs ? entry.faultMs : atMs;
       entry.failedMs = Math.max(entry.failedMs, atMs);
       entry.doubtedUntilMs =
           Math.max(entry.doubtedUntilMs, atMs + Math.max(leastBackOffMs, silentMs));
+    }
+  }
+
+  /** These sources have been seen trying, so they have not ended. */
+  public void noteTries(Set<String> sources) {
+    for (Entry entry : entries.values()) {
+      entry.endedMs = sources.contains(entry.source) ? 0 : entry.endedMs;
+    }
+  }
+
+  /** A further fault may have met even those that had got round an earlier one. */
+  public void noteFault(ToLongFunction<String> faultMs) {
+    for (Entry entry : entries.values()) {
+      entry.faultMs = Math.max(entry.faultMs, faultMs.applyAsLong(entry.source));
     }
   }
 
@@ -168,6 +209,7 @@ public final class Roster {
     for (Entry entry : entries.values()) {
       if (!steadyOnly || entry.coverage.isSteady()) {
         entry.doubtedUntilMs = Math.max(entry.doubtedUntilMs, untilMs);
+        entry.faultMs = Math.max(entry.faultMs, untilMs);
       }
     }
   }
@@ -177,7 +219,7 @@ public final class Roster {
   }
 
   public boolean hasHeard(String source, long sinceMs) {
-    Entry entry = entries.get(source);
+    Entry entry = entries.get(senderOf(source));
     return entry != null && entry.coverage.heardMs > sinceMs;
   }
 
@@ -189,15 +231,8 @@ public final class Roster {
 
   /** Whether a source without watermarks has kept up with its windows. */
   public boolean wasPunctual(String source) {
-    Entry entry = entries.get(source);
+    Entry entry = entries.get(senderOf(source));
     return entry != null && entry.coverage.punctual;
-  }
-
-  long steadyEventsIn(long window) {
-    return entries.values().stream()
-        .filter(entry -> entry.coverage.heardMs >= layout.startOf(window))
-        .mapToLong(entry -> entry.coverage.leastCount())
-        .sum();
   }
 
   /** Whether further doubt would add to what this window lacks. */
@@ -205,8 +240,12 @@ public final class Roster {
     return entries.values().stream()
         .anyMatch(
             entry ->
-                !isInDoubt(entry, window)
-                    && entry.coverage.owedTo(window, oldestOpen, nowMs, layout) > 0);
+                entry.owedTo(window, oldestOpen, nowMs, nowMs)
+                    > owedBy(entry, window, oldestOpen, nowMs));
+  }
+
+  private double owedBy(Entry entry, long window, long oldestOpen, long nowMs) {
+    return isInDoubt(entry, window) ? entry.owedTo(window, oldestOpen, entry.faultMs, nowMs) : 0;
   }
 
   /** About how many events an open window lacks, by source. */
@@ -223,41 +262,35 @@ public final class Roster {
     }
     entries.forEach(
         (key, entry) -> {
-          if (isInDoubt(entry, window)) {
-            double more = owedBy(entry, window, oldestOpen, nowMs) - shown.getOrDefault(key, 0.0);
-            if (more > 0) {
-              bySource.merge(entry.source, more, Double::sum);
-            }
+          double more = owedBy(entry, window, oldestOpen, nowMs) - shown.getOrDefault(key, 0.0);
+          if (more > 0) {
+            bySource.merge(entry.source, more, Double::sum);
           }
         });
     return bySource;
   }
 
-  /** A sparse sender that the fault has so far spared may be silent by chance. */
-  private double owedBy(Entry entry, long window, long oldestOpen, long nowMs) {
-    double owed = entry.coverage.owedTo(window, oldestOpen, nowMs, layout);
-    boolean spared = entry.coverage.heardMs > entry.doubtedSinceMs && entry.coverage.postsAtOnce();
-    return spared && owed < CHANCE_EVENTS ? 0 : owed;
-  }
-
   /** The windows from {@code oldestOpen} on and below the other have closed. */
   public void noteSeal(long oldestOpen, long below, long nowMs) {
     long endMs = layout.startOf(below);
-    long keptFromMs = endMs - Math.max(layout.windowMs(), KEPT_MS);
     for (Entry entry : entries.values()) {
       Coverage coverage = entry.coverage;
       boolean clear = !isInDoubt(entry, oldestOpen);
-      boolean owes = !clear && coverage.owedTo(below - 1, oldestOpen, nowMs, layout) > 0;
-      entry.doubtedSinceMs = clear ? Long.MAX_VALUE : Math.min(entry.doubtedSinceMs, nowMs);
+      boolean owes = !clear && entry.owedTo(below - 1, oldestOpen, entry.faultMs, nowMs) > 0;
       entry.owingSeals = owes ? entry.owingSeals + 1 : 0;
       if (entry.session.isEmpty()
           && entry.failedMs < Math.min(endMs, coverage.coveredMs)
-          && coverage.hasCaughtUp(below - 1, oldestOpen, layout)) {
+          && coverage.hasCaughtUp(below - 1, oldestOpen, entry.faultMs)) {
         entry.doubtedUntilMs = 0;
+      } else if (owes && coverage.hasBacklog()) {
+        entry.doubtedUntilMs = Math.max(entry.doubtedUntilMs, coverage.heardMs + Habits.ROUND_MS);
       }
-      coverage.noteSeal(oldestOpen, below, clear, layout);
-      if (!isInDoubt(entry, below - 1) && coverage.heardMs < keptFromMs) {
-        coverage.rest(endMs);
+      coverage.noteSeal(oldestOpen, below, clear);
+      // A silent sender is expected for a whole window, a round, and two of its turns.
+      long keptMs = Math.max(Habits.ROUND_MS, 3 * coverage.habits.regularPauseMs());
+      if (!isInDoubt(entry, below - 1)
+          && coverage.heardMs < endMs - Math.max(layout.windowMs(), keptMs)) {
+        entry.endedMs = coverage.heardMs + 1;
       }
     }
     // One that seems to have ended is kept while there is room, since it may only send rarely.
@@ -266,9 +299,16 @@ public final class Roster {
         .values()
         .removeIf(
             entry ->
-                (entry.coverage.hasEnded() && entry.coverage.heardMs < endedFromMs)
+                (entry.hasEnded() && entry.coverage.heardMs < endedFromMs)
                     || entry.owingSeals * layout.windowMs() > CHRONIC_MS + BACK_OFF_MS
-                    || (!entry.session.isEmpty() && entry.coverage.coveredMs >= endMs));
+                    || isThrough(entry, below - 1));
+  }
+
+  /** Whether a session's watermarks speak for it again. */
+  private boolean isThrough(Entry entry, long window) {
+    return !entry.session.isEmpty()
+        && entry.coverage.coveredMs >= layout.endOf(window)
+        && !entry.coverage.wasHeldUpIn(isInDoubt(entry, window) ? window : window + 1);
   }
 
   void writeTo(Checkpoint checkpoint) {
@@ -280,14 +320,18 @@ public final class Roster {
               .text(entry.session)
               .unsigned(entry.doubtedUntilMs)
               .unsigned(entry.failedMs)
+              .unsigned(entry.faultMs)
+              .unsigned(entry.endedMs)
               .unsigned(entry.owingSeals));
     }
   }
 
   void load(ByteSource in) {
-    Entry entry = new Entry(in.text(), in.text());
+    Entry entry = new Entry(in.text(), in.text(), layout);
     entry.doubtedUntilMs = in.unsigned();
     entry.failedMs = in.unsigned();
+    entry.faultMs = in.unsigned();
+    entry.endedMs = in.unsigned();
     entry.owingSeals = in.unsigned();
     entry.coverage.load(in);
     entries.put(keyOf(entry.source, entry.session), entry);

@@ -459,13 +459,13 @@ public final class Sessions {
         session == null || progress == null || id.isTimed()
             ? Coverage.Order.UNKNOWN
             : progress.orderOf(id.sequence(), session);
+    Laggard was =
+        progress == null ? null : progress.noteLogged(batch, open.oldest(), timeMs, layout);
+    if (was != null && roster.hasRoom()) {
+      roster.enter(List.of(was), open.oldest());
+    }
     roster.noteSaved(
         batch, progress != null && progress.sendsWatermarks(), order, open.oldest(), timeMs);
-  }
-
-  /** How many events its steady senders would give an open window. */
-  public long steadyEventsIn(long window) {
-    return live.steadyEventsIn(window) + roster.steadyEventsIn(window);
   }
 
   public boolean hasLiveSenders() {

@@ -153,9 +153,6 @@ class RosterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One event replaces the count of its last burst",
-      withExceptions = AssertionError.class)
   void aClientWithAnEventBetweenItsBurstsOwesWhatItSentBefore() {
     for (int i = 0; i < 4; i++) {
       Batch batch = Batch.of(new BatchId("api", "s", i), eventsAt(i == 0 ? 1000 : 1, n -> 10 * n));
@@ -284,9 +281,6 @@ class RosterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each shared source is held against its own count",
-      withExceptions = AssertionError.class)
   void spansThatAreDealtUnevenlyToSharedSourcesOweNothing() {
     warmUp("otlp-1", "otlp-1", "otlp-2", "otlp-2");
     doubt();
@@ -313,9 +307,6 @@ class RosterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "In doubt, the gap within its burst stays its usual lag",
-      withExceptions = AssertionError.class)
   void aJobThatMissesNoTurnOwesNothingInDoubt() {
     for (int i = 0; i < 16; i++) {
       for (int batch = 0; i % 4 == 0 && batch < 5; batch++) {
@@ -334,9 +325,6 @@ class RosterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Once heard in doubt, it is spared for good",
-      withExceptions = AssertionError.class)
   void aSparseSenderThatASecondFaultSilencesOwes() {
     for (int i = 0; i < 60; i++) {
       long atMs = i % 5 * 2000L;
@@ -351,6 +339,57 @@ class RosterTest {
       }
     }
     assertThat(owed()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50})
+  void aStrandedWorkerOwesForAsLongAsAnotherOfItsNameGoesOn(int size) {
+    long sequence = 0;
+    for (int i = 0; i < 12; i++) {
+      for (long ms = 0; ms < 10_000; ms += 10L * size, sequence++) {
+        long fromMs = ms;
+        for (String session : i < 4 ? List.of("a", "b") : List.of("a")) {
+          List<Event> events = eventsAt(size, n -> fromMs + 10 * n);
+          saveInSession(new BatchId("api", session, sequence), events, ms + 10L * size);
+        }
+      }
+      if (i >= 4) {
+        doubt();
+        assertThat(owed()).isCloseTo(1000, withinPercentage(5));
+      }
+      seal();
+    }
+  }
+
+  @Test
+  void theBatchesBeforeASessionsFirstWatermarkAreNoSenderOfTheirOwn() {
+    sendWithOneWatermarkInEachWindow(2);
+    doubt();
+    assertThat(owed()).isZero();
+  }
+
+  @Test
+  void rareWatermarksMakeNoSurge() {
+    sendWithOneWatermarkInEachWindow(4);
+    seal();
+    for (int i = 0; i < 5; i++) {
+      long fromMs = 1000L * i;
+      saveInSession(
+          new BatchId("api", "s", 40 + i), eventsAt(100, n -> fromMs + 10 * n), fromMs + 1000);
+    }
+    assertThat(owed()).isBetween(500.0, 1000.0);
+  }
+
+  /** The last of them stays open. */
+  private void sendWithOneWatermarkInEachWindow(int windows) {
+    for (int i = 0; i < 10 * windows; i++) {
+      if (i > 0 && i % 10 == 0) {
+        seal();
+      }
+      long fromMs = i % 10 * 1000L;
+      Batch batch = Batch.of(new BatchId("api", "s", i), eventsAt(100, n -> fromMs + 10 * n));
+      saveInSession(i % 10 == 9 ? batch.withWatermark(LAYOUT.endOf(window)) : batch, fromMs + 1000);
+    }
   }
 
   private List<Event> eventsAt(int count, LongUnaryOperator sinceStartMs) {
@@ -408,7 +447,7 @@ class RosterTest {
   }
 
   private void seal() {
-    sessions.roster().enter(sessions.laggardsAt(window));
+    sessions.roster().enter(sessions.laggardsAt(window), window);
     sessions.roster().noteSeal(window, window + 1, LAYOUT.endOf(window) + 500);
     sessions.age(++window);
   }
