@@ -1,6 +1,6 @@
 # With nearly half of its memory full, a group refused a backlog and made no room
 
-Status: fixed.
+Status: partly fixed.
 
 Found by a review of the checks that had been eased, and traced when the eased test failed too.
 
@@ -30,3 +30,10 @@ All overdue windows had given way within 0.5 s, and the redated events then fill
 
 The present form also fails with some salts, in 2 of 24 runs. In the one that we traced, the allowance was 3.6 MB and one batch needed up to 1.1 MB, so each present window took only a few of the forty.
 The oldest window gives way even if the refused batch is a later one's. Letting the oldest window's batches go first would redate fewer. That was not built.
+
+## What stays open
+
+The strict form is back. It failed with one of the salts 1 to 11, where a node had three groups. Ten overdue windows gave way there within 0.6 s, some of them empty, and the whole backlog then had to pass through the present one.
+We tried a pause of 150 or 250 ms between two such seals, and one of 200 ms for nearly empty windows only. Each still failed with that salt, and the longest failed with two more. None was kept.
+
+`BacklogScenariosTest.aBacklogIsSoonSavedThoughEachWindowHasMemoryForFewOfItsBatches` is expected to fail.

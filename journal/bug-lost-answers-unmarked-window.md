@@ -1,6 +1,6 @@
 # When answers to senders were lost, a window was published empty and unmarked
 
-Status: fixed.
+Status: partly fixed.
 
 Found by the outside check of 0.4.0, and traced by an outside test with recorded fault runs.
 
@@ -16,10 +16,14 @@ A client that hears nothing connects again, and sends no batch until it is greet
 
 A connection that was greeted and ends without a batch is reported like a request that was refused unread, and puts all senders in doubt. A sender that only repeats batches puts itself in doubt.
 
-With windows of a second or two, the two marked windows can be over before a client gives its first greeting up. No node can tell it from a dead one until then, so the windows in between are still unmarked.
+With windows of a second or two, the two marked windows can be over before a client gives its first greeting up. No node can tell it from a dead one until then, so the windows in between are still unmarked. Marking them would break the promise that a dying sender marks two.
+
+A sender that had been taken to have ended did not owe even when it then repeated a batch. Now it does.
 
 This is part of [the one rule](cut-short-by-one-rule.md), where the costs and the failed attempts are.
 
 ## Test
 
 `CutShortScenariosTest.sendersThatGetNoAnswersMarkWindowsForAsLongAsTheyTry`. The simulation has no sockets, so the port's part was checked by repeating the first case on real nodes.
+
+In `UnevenSendersScenariosTest`, `aSenderThatSeemedToHaveEndedOwesAgainOnceItRepeatsABatch` failed before, and `shortWindowsAreMarkedUntilASenderWhoseAnswerWasLostTriesAgain` is expected to fail.

@@ -1,6 +1,6 @@
 # Some whole windows are still marked around a fault
 
-Status: open.
+Status: partly fixed.
 
 Found by the simulation's judge of `cut_short`, and by two outside tests on real nodes.
 
@@ -21,12 +21,14 @@ A sender owes a whole window's events for one missing batch, however small that 
 
 ## Fix
 
-None yet. A group's shared sources could be judged as one, but the counts of groups vary too, so the root would have to net them. A missing batch could be charged for only the time between its neighbours, which would miss a burst.
+A group's shared sources are now one sender. Once it has had its usual count in a window after the fault, only a lack of over five standard deviations counts.
+
+A missing batch still owes a whole window, and we chose that. Nothing says how large it is: a client cuts a burst into batches that span no time. A charge for the time between its neighbours would leave such a window short and unmarked.
 
 ## Cost
 
-None.
+The first windows of a fault can still be marked for spans without a source.
 
 ## Test
 
-`RosterTest.spansThatAreDealtUnevenlyToSharedSourcesOweNothing` and `aMissingBatchOfAFewMillisecondsOwesUnderOnePercent` are expected to fail.
+`RosterTest.spansThatAreDealtUnevenlyToSharedSourcesOweNothing` failed before. `aMissingBatchOfAFewMillisecondsOwesUnderOnePercent` is expected to fail.

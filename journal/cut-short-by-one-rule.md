@@ -91,6 +91,27 @@ These were decided by reasoning. The other option was not built.
 - Until an upgrade is finalized, checkpoints lack the roster. A new owner then has what it replayed, the live sessions, and what the last seal owed. [Each move of a log raises doubt](bug-mixed-cluster-marks-windows.md) until then.
 - The CPU cost was not measured.
 
+## The second build
+
+Testers went on finding wrong marks of both kinds, and each got its own patch. Read together, they had three causes.
+
+| Cause | Bugs | Now |
+|---|---|---|
+| A sender's lag, pause, skip and count were learnt by four rules, and one number stood for both its pause and its delay | [jobs](bug-punctual-job-marks-windows.md), [bursts](bug-uneven-bursts-unmarked.md), [shared names](bug-shared-name-unmarked.md) | `Habits` learns at seals, and nothing that a fault may have caused |
+| Doubt did not say whom a fault had met, or when | [a second fault](bug-second-fault-spares-sparse-senders.md), [a late span](bug-late-span-marks-healthy-window.md), [shared sources](bug-whole-windows-still-marked.md) | A lack since the latest new fault counts in full, and a later one only beyond chance |
+| Counts were judged for a whole group, and only after its own outage | [a paused node](bug-paused-node-overflow-unmarked.md) | Each sender that was held up is judged by its own |
+
+The judge had known only steady senders. `UnevenSendersScenariosTest` adds sparse, ticking, pulsing and periodic ones, as sessions and as exporters, and a second fault beside a node that stays down.
+That node excuses marks for one window, or for three with sparse senders. It found these mistakes in our first drafts:
+
+- A seal did not await the roll call if all were in doubt already, and so missed a second fault: 7 to 23% lacked unmarked.
+- Any sender was allowed its usual pause, though it had just been held up. Only one with a rhythm beyond chance is now.
+- Time skipped by a batch that was logged together with later ones was neither a pause nor a hole, and a job's pause was learnt as 2 ms.
+- The backlog of a fault took the allowance for chance from sparse senders for a minute.
+
+**The aim of less code was missed again.** The files that do only this grew from 1,124 lines to about 1,380. We see no short rule that keeps both promises for senders without watermarks.
+Marking every window in doubt is short and never misses, but marks each takeover, and every window while a node is down. The rest of the code is there to excuse.
+
 ## What it cannot know
 
 Marked, meaning "not shown to be whole":
@@ -98,7 +119,9 @@ Marked, meaning "not shown to be whole":
 - A sender that ends within ten seconds before a fault, or during one. While a node is down, that can pause the alerts on changes for eleven minutes.
 - A true fall of senders that share a name, while they are in doubt.
 - An export that was refused and then retried in time, if it has over 1% of the window and [its source is shared or unknown](bug-retried-export-marks-windows.md).
-- A fall of over a tenth [in an outage](bug-outage-overflow-unmarked.md).
+- A fall of over a tenth in a sender that [was held up](bug-paused-node-overflow-unmarked.md).
+- Sparse senders, until each has had an event after a fault began or ended.
+- A sender in bursts whose rhythm is not yet known.
 
 Not marked:
 

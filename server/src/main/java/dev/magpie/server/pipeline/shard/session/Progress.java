@@ -116,7 +116,7 @@ final class Progress {
     long latestMs = Math.max(batch.size() == 0 ? 0 : batch.latestMs(), batch.label().watermarkMs());
     long untilMs =
         latestMs <= 0 ? nowMs : Math.max(nowMs - Integer.MAX_VALUE / 2, Math.min(latestMs, nowMs));
-    long sinceMs = frontMs == 0 ? untilMs : nowMs - (long) ((int) nowMs - frontMs);
+    long sinceMs = frontMs == 0 ? untilMs : nowMs - Math.max(0, (int) nowMs - frontMs);
     frontMs = (int) Math.max(sinceMs, untilMs);
     surge = Surge.add(surge, batch, untilMs - sinceMs);
     if (!punctual
@@ -268,7 +268,7 @@ final class Progress {
     progress.markSequence = session.highest() - in.signed();
     if (progress.sendsWatermarks()) {
       progress.markMs = session.newestMs() + in.signed();
-      progress.frontMs = (int) progress.markMs;
+      progress.frontMs = (int) session.newestMs();
       progress.doneBelow = progress.heardWindow + in.signed();
     }
     return progress;

@@ -134,7 +134,10 @@ public final class Roster {
       }
       // What it sent before its first watermark was no other sender's.
       Entry before = entries.get(source);
-      if (marked && before != null && before.coverage.wasLastFedBy(batch) && !(before.coverage.isShared() && isInDoubt(before, oldestOpen))) {
+      if (marked
+          && before != null
+          && before.coverage.wasLastFedBy(batch)
+          && !(before.coverage.isShared() && isInDoubt(before, oldestOpen))) {
         entries.remove(source);
       }
     }

@@ -380,6 +380,36 @@ class RosterTest {
     assertThat(owed()).isBetween(500.0, 1000.0);
   }
 
+  @Test
+  void aJobThatOnceSkippedATurnIsStillExpectedAtTheNext() {
+    long sequence = 0;
+    for (int i = 0; i < 20; i++) {
+      if (i % 4 == 0 && i != 12) {
+        saveInSession(new BatchId("job", "s", sequence++), eventsAt(1000, n -> n), 1000);
+      }
+      seal();
+    }
+    doubt();
+    assertThat(owed()).isGreaterThan(800);
+  }
+
+  /** Its watermarks follow its clock, while it records its events two seconds late. */
+  @Test
+  void oneThatFallsBehindItsOwnWatermarksInDoubtOwesWhatItsCountLacks() {
+    for (int i = 0; i < 50; i++) {
+      long endMs = i % 10 * 1000L + 1000;
+      long fromMs = endMs - (i < 40 ? 1000 : 3000);
+      Batch batch = Batch.of(new BatchId("api", "s", i), eventsAt(500, n -> fromMs + 2 * n));
+      saveInSession(batch.withWatermark(LAYOUT.startOf(window) + endMs), endMs);
+      if (endMs == 10_000 && i < 49) {
+        seal();
+      }
+    }
+    assertThat(owed()).isZero();
+    doubt();
+    assertThat(owed()).isCloseTo(1000, withinPercentage(5));
+  }
+
   /** The last of them stays open. */
   private void sendWithOneWatermarkInEachWindow(int windows) {
     for (int i = 0; i < 10 * windows; i++) {
