@@ -38,7 +38,6 @@ final class WindowRecorder {
   // The size of the batches that were charged for, and are not yet in an entry.
   private long coming;
   private boolean measured = true;
-  private long recorded;
   private long redated;
   private long sampled;
   private final Doubts.Recorder doubts = new Doubts.Recorder();
@@ -173,7 +172,6 @@ final class WindowRecorder {
     } else {
       counted = addByTime(batch, rowStart, open, tally);
     }
-    recorded += counted;
     if (counted > 0 && bad.endBatch(source, !layout.spansGroups(firstShard + rowStart), counted)) {
       sources.add(source);
     }
