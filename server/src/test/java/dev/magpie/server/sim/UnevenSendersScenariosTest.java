@@ -47,7 +47,7 @@ class UnevenSendersScenariosTest {
   void aNodeThatNobodyUsesIsLostAndThenAnotherFails(long seed) {
     Simulation world = cluster(seed, WINDOW_MS);
     Scheduler scheduler = world.scheduler;
-    Pace pace = Pace.values()[(int) (seed % Pace.values().length)];
+    Pace pace = List.of(Pace.values()).get((int) (seed % Pace.values().length));
     boolean exports = seed % 2 == 0;
     CutShortJudge judge = new CutShortJudge(world, recorded);
     for (int i = 0; i < pace.senders; i++) {

@@ -23,6 +23,8 @@ final class LiveSessions {
   // The last window in which a live sender was heard whose progress is not known: an exporter, or a
   // session for whose progress there was no room.
   private long untrackedWindow = NOT_LIVE;
+  // The last window that is known to have closed on time.
+  private long sealedWindow = NOT_LIVE;
 
   LiveSessions(Layout layout, Collection<Session> sessions, Datings datings) {
     this.layout = layout;
@@ -113,11 +115,13 @@ final class LiveSessions {
   }
 
   /** This window has closed on time. Those last heard before {@code liveFrom} cease to be live. */
-  void noteSeal(long window, long liveFrom) {
+  void noteSeal(long window, long liveFrom, boolean waited) {
+    boolean inStep = !waited && window == sealedWindow + 1;
+    sealedWindow = window;
     untrackedWindow = untrackedWindow < liveFrom ? NOT_LIVE : untrackedWindow;
     for (Session session : sessions) {
       if (session.progress != null && session.progress.heardWindow() >= liveFrom) {
-        session.progress.noteSeal(window, session, layout);
+        session.progress.noteSeal(window, inStep, session, layout);
       } else if (session.progress != null) {
         tracked--;
         session.progress = null;

@@ -214,8 +214,11 @@ final class Progress {
    * A sender with watermarks keeps up if it is done with the window before the one that closes. To
    * become punctual it must also be halfway through that one, since a few events can be on time by
    * luck.
+   *
+   * @param inStep whether one window has passed since the last call. Otherwise its events since
+   *     then may be those of several, and show no rise
    */
-  void noteSeal(long window, Session session, Layout layout) {
+  void noteSeal(long window, boolean inStep, Session session, Layout layout) {
     needed = window >= gapWindow ? session.highest() + 1 : needed;
     boolean keptUp =
         isDoneWith(window - 1) || (markSequence < needed && hasMarked(layout.startOf(window)));
@@ -223,7 +226,9 @@ final class Progress {
     punctual = (events > 0 ? !isLate() : punctual) && (!sendsWatermarks() || keptUp);
     // An idle sender may have had events again by the time that it is found missing.
     eventsWindowBefore = (int) Habits.mostOf(eventsWindowBefore, eventsLastWindow);
-    eventsLastWindow = events;
+    boolean mayRise =
+        (inStep && redatedEvents <= events / STRAGGLERS_ONE_IN) || eventsWindowBefore <= 0;
+    eventsLastWindow = mayRise ? events : Math.min(events, eventsWindowBefore);
     events = 0;
     redatedEvents = 0;
     doubted = false;

@@ -531,7 +531,7 @@ public final class Sessions {
    */
   public void ageAfterWaiting(long oldestOpen) {
     live.doubtAll();
-    age(oldestOpen);
+    age(oldestOpen, true);
     live.doubtAll();
   }
 
@@ -545,8 +545,12 @@ public final class Sessions {
 
   /** To be called at each seal that is on time, before its checkpoint. */
   public void age(long oldestOpen) {
+    age(oldestOpen, false);
+  }
+
+  private void age(long oldestOpen, boolean waited) {
     long liveFrom = oldestOpen - liveWindows;
-    live.noteSeal(oldestOpen - 1, liveFrom);
+    live.noteSeal(oldestOpen - 1, liveFrom, waited);
     spanMemory.age(layout.startOf(oldestOpen), liveFrom);
     lasting.noteSeal();
     departed.noteSeal();

@@ -410,6 +410,30 @@ class RosterTest {
     assertThat(owed()).isCloseTo(1000, withinPercentage(5));
   }
 
+  @Test
+  void aBacklogDoesNotBecomeTheUsualCountForTheNextOutage() {
+    for (int i = 0; i < 60; i++) {
+      long fromMs = i % 10 * 1000L;
+      Batch batch = Batch.of(new BatchId("api", "s", i), eventsAt(100, n -> fromMs + 10 * n));
+      long endMs = fromMs + 1000;
+      saveInSession(batch.withWatermark(LAYOUT.startOf(window) + endMs), i < 30 ? endMs : 15_000);
+      if (i == 39) {
+        // An overdue window's seal ages no session.
+        sessions.roster().noteSeal(window, window + 1, LAYOUT.endOf(window) + 5000);
+        window++;
+      } else if (endMs == 10_000 && i < 59) {
+        seal();
+      }
+      if (i == 49) {
+        List<byte[]> checkpoint = sessions.checkpoint(9);
+        sessions = new Sessions(SETTINGS, 1 << 20);
+        checkpoint.forEach(sessions::load);
+      }
+    }
+    doubt();
+    assertThat(owed()).isZero();
+  }
+
   /** The last of them stays open. */
   private void sendWithOneWatermarkInEachWindow(int windows) {
     for (int i = 0; i < 10 * windows; i++) {
