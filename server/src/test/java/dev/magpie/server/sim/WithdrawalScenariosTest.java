@@ -50,6 +50,31 @@ class WithdrawalScenariosTest {
     assertThat(savedCounts).as("all, none and a part").contains(0, EVENTS).hasSizeGreaterThan(2);
   }
 
+  @Test
+  void aFullerTrySavesNothingOnceABatchThatMayDifferIsWithdrawn() {
+    Simulation world = Scenario.settled(1, Plan.of(4, 1000, 8000));
+    long nowMs = world.scheduler.timeOfDayMs();
+    List<Event> events =
+        IntStream.range(0, EVENTS).mapToObj(i -> new Event(nowMs, "m" + i, "eu", i)).toList();
+    BatchId id = new BatchId("bridge", "s", 0);
+    Sent sent = world.model.send(id, events);
+    world.model.withdrawn.add(id);
+    List<Withdrawal> answers = new ArrayList<>();
+    List<Integer> refusals = new ArrayList<>();
+
+    Batch compacted = Batch.of(id, events.subList(0, 1)).allowedToDiffer();
+    world.calls.askAny(core -> core.ingest().withdraw(compacted), answers::add, refusal -> {});
+    world.scheduler.runFor(500);
+    Batch full = Batch.of(id, events).allowedToDiffer();
+    world.calls.askAny(
+        core -> core.ingest().save(full), any -> {}, refusal -> refusals.add(refusal.status()));
+    world.scheduler.runFor(5000);
+
+    assertThat(answers).containsExactly(new Withdrawal(List.of()));
+    assertThat(refusals).containsExactly(409);
+    assertThat(sent.windows()).containsOnly(Model.UNSAVED);
+  }
+
   private static Race race(Simulation world, long sequence) {
     long nowMs = world.scheduler.timeOfDayMs();
     List<Event> events =

@@ -256,7 +256,8 @@ public final class Ingest {
       Batch batch, boolean leavesNumber) {
     Map<Integer, CompletableFuture<OpenWindows>> datings = new HashMap<>();
     for (Piece piece : Piece.split(batch, layout)) {
-      if (piece.hasEvents() || batch.size() == 0) {
+      // A try that may differ can have events in any group of the row.
+      if (piece.hasEvents() || batch.size() == 0 || batch.label().mayDiffer()) {
         datings.put(piece.group(), savePiece(piece.withdrawal(leavesNumber)));
       }
     }
