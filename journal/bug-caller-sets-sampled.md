@@ -14,19 +14,24 @@ A service exported all of its 300 requests. One had come with `tracestate: ot=th
 
 At first the trace state was believed only on a span without a parent. A check of that fix showed 100 of 1,000 requests as `certain`, under an internal span or behind the operator's own gateway.
 
-It is now believed if the export has the trace's first span with that sign. It is also believed if a process has it on all its server spans of the export, in at least 16 traces. One that keeps everything would also have requests that their callers did not sample.
-Attributes are never inherited, and count as before.
+The second fix believed it if the export had the trace's first span with that sign, or if a process had it on all its server spans of the export, in at least 16 traces. That missed a quiet service's sampling for good.
+
+One small export cannot tell the two apart, but a process that keeps everything also has requests that their callers did not sample. So the burden is reversed (`TraceStates`): the sign is believed,
+unless this node has seen a server span of that process without it, and fewer than 16 traces since. On a trace's first span it is always believed. Attributes are never inherited, and count as before.
 
 | Weighed, not built | Why not |
 |---|---|
 | Believe it if the parent is local | An inner span inherits the caller's state through its outer span. |
 | Believe it if all spans of an export have it, however few | A quiet service's export may hold only that caller's request. |
+| Count traces across exports, and believe the sixteenth | Each node would miss the first fifteen. |
 
 ## Cost
 
-Sampling by trace state alone goes unnoticed if all traces begin elsewhere, and no export has 16 of them. And a caller can still mark a window, if it makes all the requests of such an export. In both cases the export's bytes could be either.
+A caller still marks a window if its requests are the first that a node sees of a process, or 16 in a row. A node's table of 256 KB forgets a process when another takes its slot, with the same effect.
+A process whose requests come with and without the sign is taken for one that keeps all. If it samples, it is like a sampler that leaves no sign, which no receiver can know.
 
 ## Test
 
 `ExportTest.aTraceStateThatMayBeTheCallersIsNoSignOfSampling` failed before. `aSpanIsSampledIfItStatesAProbabilityBelowOne` still shows a service's own sampling.
 The two tests `aTraceStateIsBelievedIf…` failed after the first fix.
+`aTraceStateInSmallExportsIsBelievedUnlessTheProcessLatelyLackedIt` failed after the second. Since then the first test shows the node a plain request beforehand, as without one its exports are also those of a sampler.

@@ -1,6 +1,7 @@
 # A few heavy sources of spans could lock out the light ones
 
-Status: fixed by [an index over the log](span-index.md). A source's memory no longer grows with its spans, and the test that was expected to fail now passes with such sources. The rest of this page is from before that.
+Status: partly fixed. With [an index over the log](span-index.md), a named source's memory no longer grows with its spans. The rest of this page is from before that, and still holds for spans without a source.
+`SessionsTest.heavyExportersWithoutASourceLeaveALighterOneAllThatItNeeds` is expected to fail.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -51,7 +52,7 @@ and 529,800 for 561,000 with a token. The rates in the documents were scaled by 
 ## Test
 
 `SessionsTest.heavySourcesThatComeInTurnLeaveRoomForLightOnes` tests the first fix. `fortySourcesThatSendSingleSpansLeaveRoomForOneMore` and `aHundredHeavySourcesInTurnLeaveOneMoreRoomForHundredsOfSpans` failed without the reserve.
-`heavySourcesThatComeInTurnLeaveALighterOneAllThatItNeeds` shows what is left, and is expected to fail.
+`heavySourcesThatComeInTurnLeaveALighterOneAllThatItNeeds` was expected to fail until the index came.
 
 ## Review
 

@@ -1,6 +1,6 @@
 # An inner span's latency and status stood for its request
 
-Status: fixed while the inner span's window is open. Found by a review of the known bugs.
+Status: partly fixed. Found by a review of the known bugs.
 
 ## How it showed
 
@@ -32,6 +32,9 @@ Most often only the framework's span has the merchant, and the outer one was rej
 
 My first rule for names took the inner span's whenever the outer had none of its own. The simulation, whose two spans have different resources, showed that this differs from one export. A held event now notes whether its names were its own.
 
+Without `flags`, each request with a caller's trace looks like an inner span, and there is no room to hold all. So the export decides (`Nesting`). With under 32 requests of a process, each such span is held.
+With more, it is held if others surround a server span and it does not. These spans get half of the room, so that they cannot crowd out those with `flags`.
+
 ## Cost
 
 - About 300 lines, in a part that was meant to shrink.
@@ -44,7 +47,8 @@ My first rule for names took the inner span's whenever the outer had none of its
 The inner span still stands in these cases:
 
 - Its window closes first. No fix exists, since the published result cannot change, and to hold the span longer would take it out of its window.
-- The SDK sets no `flags`. Each request with a caller's trace then looks like an inner span, and all would be held.
+  To doubt each span that is still held then would also doubt every request under a long internal span, which has the same bytes.
+- The SDK sets no `flags`, and the span comes among 32 or more requests of its process that all look like it.
 - The group has no room to hold it.
 - The source's shards lie in several groups. Its arbiter cannot write to the group that would count it.
 
@@ -62,3 +66,5 @@ If memory is full at the seal, or the disks' reserve is nearly spent, held spans
 
 `RequestTreesTest.whileItsWindowIsOpenTheOuterSpanTakesAnInnerOnesPlace` failed in five shapes without holding, for 24 to 35 of 400 seeds each. `TracesTest.theOuterSpanStandsForItsRequestThoughTheInnerOneCameFirst` failed too.
 So did `NestedSpanScenariosTest.anOuterSpanTakesItsInnerOnesPlaceUntilTheWindowCloses`, in which all nodes crash twice while spans are held.
+The first of these now also judges SDKs without `flags`, where it failed for 17 to 30 seeds in five shapes. `TracesTest.theOuterSpanStandsWithoutFlagsToo` was expected to fail.
+`NestingMarksTest.anOuterSpanGivesTheLatencyThoughItsInnerOnesWindowHasClosed` still is.

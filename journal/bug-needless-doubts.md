@@ -11,9 +11,14 @@ Status: fixed. Found by a check of [the new pairing](pairing-by-proof.md), befor
 
 ## Cost
 
-If a Collector renames a service between two nested spans without `flags` or a source, they count twice without doubt. So can a short pair that comes apart for longer than the index reaches, beside a clock that is ahead.
+The first and the third fix let pairs count twice without doubt, so both were taken back. A true answer comes before a tight one.
+
+- A Collector that renames a service between two nested spans gives the same bytes as two services. So services without a source or `flags` that share a trace are doubtful again. Either of the two makes them exact.
+- A short pair escaped if it came apart for longer than the index reached, beside a clock that was ahead. The index now keeps its keys for as long as their runs, which is up to 21 minutes. If they do not fit, the spans are doubtful.
+
 In a long trace without a source, a regrouped retry can still count again, with doubt, if the hosts' clocks are over a minute apart.
 
 ## Test
 
-In `NestingMarksTest`, these failed before: `onlyAnotherServiceIsSurelyAnotherProcess`, `anInnerSpanFindsItsOuterOneAmongManyEntriesOfTheLastRelease`, `aHostThatIsAheadPutsNoOtherHostsRequestsInDoubt` and `aRegroupedRetryIsKnownInALongTrace`.
+In `NestingMarksTest`, these failed before: `anInnerSpanFindsItsOuterOneAmongManyEntriesOfTheLastRelease`, `aHostThatIsAheadPutsNoOtherHostsRequestsInDoubt` and `aRegroupedRetryIsKnownInALongTrace`.
+`withoutASourceNoAttributeProvesAnotherProcess` and `aPairFromAClockThatIsAheadCountsOnceThoughItComesMinutesApart` failed with the two fixes that were taken back. The former replaces a test that asserted no doubt for the same bytes.

@@ -103,12 +103,12 @@ The 5,001 was unexpected, and its spans were not kept. Fourteen such services on
 
 ## What still counts twice without a flag
 
-None of these has a test.
+Each has a test in `NestingMarksTest` that is expected to fail.
 
-- Two inner spans that come over six minutes apart.
-- A pair without the span between, if a node of 0.4.0 handles either.
-- A pair from a service without a source that is renamed between the two.
-- A pair that lies beyond the index, beside a fast clock.
+- Two inner spans that come over six minutes apart. Once the first is forgotten, the second has the bytes of any new trace's first span. So bounded memory and exact ordinary traffic exclude a fix.
+- A pair without the span between, if a node of 0.4.0 handles either. That node may judge the second itself. Where this build does, it could only doubt all spans without `flags` during an upgrade.
+
+Two more were [the price of fewer doubts](bug-needless-doubts.md#cost), and are fixed: a service without a source that is renamed between two spans, and a pair beyond the index, beside a fast clock.
 
 ## What went wrong on the way
 

@@ -478,9 +478,6 @@ class TracesTest extends ServedApi {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without flags, each request with a caller's trace would have to be held",
-      withExceptions = AssertionError.class)
   void theOuterSpanStandsWithoutFlagsToo() {
     Span.Builder outer = span(1, "outer");
     SpanGroups groups = new SpanGroups(START_NANOS / 1_000_000, 20 << 20);
@@ -617,7 +614,13 @@ class TracesTest extends ServedApi {
       }
       try {
         Export export = Export.read(encoding, body, MemoryBackend.ATTRIBUTES);
-        assertThat(export.takeBatches()).hasSizeLessThan(2);
+        List<Batch> batches = export.takeBatches();
+        // A span without a name gives a link and an offer to a held span, and so no event.
+        assertThat(batches.stream().map(Batch::size).toList())
+            .isIn(List.of(), List.of(0), List.of(1), List.of(0, 0));
+        assertThat(batches)
+            .filteredOn(batch -> !batch.spans().beginsWith(SpanIds.Use.NAMELESS))
+            .hasSizeLessThan(2);
       } catch (Refusal refusal) {
         assertThat(refusal.status()).isEqualTo(400);
       }

@@ -99,13 +99,19 @@ public final class Export {
     this.attributes = attributes;
   }
 
-  /** Throws a {@link Refusal} if the body cannot be read at all. */
+  /** As a node reads its first export. */
   public static Export read(Encoding encoding, byte[] body, AttributeSchedule attributes) {
+    return read(encoding, body, attributes, new TraceStates());
+  }
+
+  /** Throws a {@link Refusal} if the body cannot be read at all. */
+  public static Export read(
+      Encoding encoding, byte[] body, AttributeSchedule attributes, TraceStates states) {
     Export export = new Export(attributes);
     try {
       // An empty request is a success, in JSON too.
       if (body.length > 0) {
-        export.addAll(new SpanReader(encoding.decoderOf(body), attributes));
+        export.addAll(new SpanReader(encoding.decoderOf(body), attributes), states);
       }
     } catch (IOException malformed) {
       String fault = String.valueOf(malformed.getMessage()).lines().findFirst().orElse("");
@@ -142,8 +148,8 @@ public final class Export {
     return report;
   }
 
-  private void addAll(SpanReader reader) throws IOException {
-    reader.read(this::add);
+  private void addAll(SpanReader reader, TraceStates states) throws IOException {
+    reader.read(states, this::add);
     if (reader.otherSpans() > 0) {
       report.omit(Omission.NOT_SERVER, reader.otherSpans(), "only server spans are requests");
     }
@@ -185,14 +191,10 @@ public final class Export {
     links.computeIfAbsent(sourceOfMarks(span), Draft::new).addLink(span, span.top);
   }
 
-  /**
-   * Takes a server span that lacks a name, which an inner span of an earlier export may have. Only
-   * an SDK that sets flags has its inner spans held.
-   */
+  /** Takes a server span that lacks a name, which an inner span of an earlier export may have. */
   private void offerAsOuter(Span span) {
     if (span.canCount()
         && span.hasId()
-        && span.statesIfParentIsRemote()
         && linkBytes <= MAX_BYTES / 8
         && nameless.size() < MAX_BATCHES_APART) {
       nameless.computeIfAbsent(sourceOfMarks(span), Draft::new).addNameless(span);

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class Nesting {
             .thenComparing(Id::trace, Arrays::compare)
             .thenComparing(Id::source);
   }
+
+  /** If so many requests of a process come at once, they show whether it nests its spans. */
+  private static final int MANY_REQUESTS = 32;
 
   private Nesting() {}
 
@@ -46,6 +50,23 @@ final class Nesting {
       }
     }
     spans.forEach(Span::lendToOutermost);
+    spans.stream()
+        .filter(span -> span.equals(span.outermost) && !span.statesIfParentIsRemote())
+        .collect(Collectors.groupingBy(Span::process))
+        .values()
+        .forEach(Nesting::markPossiblyInner);
+  }
+
+  /** Without flags, each caller's id looks like an outer span's, and there is no room for all. */
+  private static void markPossiblyInner(List<Span> requests) {
+    boolean nests = requests.stream().anyMatch(Nesting::surroundsAServerSpan);
+    for (Span span : requests) {
+      span.mayBeInner = requests.size() < MANY_REQUESTS || (nests && !surroundsAServerSpan(span));
+    }
+  }
+
+  private static boolean surroundsAServerSpan(Span span) {
+    return span.below.stream().anyMatch(Span::isNested);
   }
 
   /** Without a source, other attributes may mean another process, unless the SDK rules it out. */

@@ -34,6 +34,7 @@ record NestingMarks(Span span, Hasher hasher, ByteSink out) {
     int place = top == null ? Lineage.ROOT : top.hasLocalParent() ? Lineage.LOCAL : 0;
     writeDetails(
         place
+            | (place == 0 && span.mayBeInner ? Lineage.MAYBE_LOCAL : 0)
             | (span.below.isEmpty() ? 0 : Lineage.SURROUNDS)
             | (span.merchant == null && span.innerMerchant == null ? 0 : Lineage.OWN_MERCHANT)
             | (span.region == null && span.innerRegion == null ? 0 : Lineage.OWN_REGION)
@@ -64,8 +65,7 @@ record NestingMarks(Span span, Hasher hasher, ByteSink out) {
 
   private void writeDetails(int traits) {
     long trace = Longs.fromByteArray(keyOf(TRACE, span.source, new byte[0]));
-    int service = span.source.equals(Resource.UNNAMED) ? span.resource.service() : 0;
-    Lineage.writeDetails(out, trace, traits | (service & Lineage.SERVICE), span.times());
+    Lineage.writeDetails(out, trace, traits, span.times());
   }
 
   /** An outer span cannot tell whether an inner one will state that its parent is local. */

@@ -21,28 +21,18 @@ final class Resource {
   @Nullable String fault;
 
   private long hash;
-  private int service;
   // Each span asks for these, once all attributes are read.
   private final Map<String, String> sourceByKey = new HashMap<>();
   private @Nullable Boolean statesSampling;
 
   /** Takes each of its attributes, in any order. */
   void addToHash(String key, Value value) {
-    service =
-        key.equals("service.name")
-            ? Hashing.murmur3_32_fixed().hashString(value.text(), UTF_8).asInt()
-            : service;
     hash += Hashing.murmur3_128().hashString(key + '=' + value.text(), UTF_8).asLong();
   }
 
   /** Tells resources apart that have no source. */
   long hash() {
     return hash;
-  }
-
-  /** A hash of its service's name, which a Collector has no reason to change between exports. */
-  int service() {
-    return service;
   }
 
   boolean statesSampling() {

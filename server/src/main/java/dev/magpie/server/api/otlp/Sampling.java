@@ -1,12 +1,9 @@
 package dev.magpie.server.api.otlp;
 
 import com.google.common.primitives.Doubles;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,40 +25,10 @@ final class Sampling {
   private static final Pattern STATE =
       Pattern.compile("(?:^|,)[ \\t]*+ot=(?:[^,]*;)?(?:th|p):0*+[1-9a-fA-F]");
 
-  private static final int MANY_TRACES = 16;
-
   private Sampling() {}
 
   static boolean isStatedBy(String traceState) {
     return STATE.matcher(traceState).find();
-  }
-
-  /**
-   * A trace state is inherited, so it is believed only if the trace began among these spans, or if
-   * a process shows it in many traces and lacks it in none. A process that keeps everything would
-   * also have the requests that its callers did not sample.
-   */
-  static void judgeTraceStates(List<Span> servers, List<Span> all) {
-    if (servers.stream().noneMatch(span -> span.sampledByState)) {
-      return;
-    }
-    Set<ByteBuffer> begunHere =
-        all.stream()
-            .filter(span -> span.sampledByState && !span.hasParent())
-            .map(Sampling::traceOf)
-            .collect(Collectors.toSet());
-    for (List<Span> own : servers.stream().collect(Collectors.groupingBy(Span::process)).values()) {
-      boolean noneLacksIt =
-          own.stream().allMatch(span -> span.sampledByState)
-              && own.stream().map(Sampling::traceOf).distinct().count() >= MANY_TRACES;
-      for (Span span : own) {
-        span.sampled |= span.sampledByState && (noneLacksIt || begunHere.contains(traceOf(span)));
-      }
-    }
-  }
-
-  private static ByteBuffer traceOf(Span span) {
-    return ByteBuffer.wrap(span.traceId);
   }
 
   /** Takes those of a span, a scope or a resource. */

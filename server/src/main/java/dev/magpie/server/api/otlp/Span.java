@@ -33,7 +33,7 @@ final class Span {
   Resource resource = Resource.UNREAD;
   String source = Resource.UNNAMED;
 
-  // Nesting sets the next seven.
+  // Nesting sets the next eight.
   boolean visited;
 
   /** The nearest server span at or above it that stands for a request. */
@@ -47,6 +47,9 @@ final class Span {
 
   /** Those that have it as their outermost span, and may have a server span below them. */
   final List<Span> below = new ArrayList<>();
+
+  /** Whether it is worth holding for an outer span, though no flags say that it has one. */
+  boolean mayBeInner;
 
   // The first server span within it that has a name which it lacks, and the first of each name.
   @Nullable Span lender;

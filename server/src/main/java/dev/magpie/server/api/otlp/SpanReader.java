@@ -88,8 +88,8 @@ final class SpanReader {
       return Stream.concat(servers.stream(), others.stream()).toList();
     }
 
-    void handTo(BiConsumer<List<Span>, List<Span>> sink) {
-      Sampling.judgeTraceStates(servers, all());
+    void handTo(TraceStates states, BiConsumer<List<Span>, List<Span>> sink) {
+      states.judge(servers, all());
       Nesting.mark(all());
       sink.accept(servers, others);
       servers.clear();
@@ -130,7 +130,7 @@ final class SpanReader {
    * Gives the server spans and the others, once they are nested. A span that cannot be read may
    * have been a server's, and is among the first.
    */
-  void read(BiConsumer<List<Span>, List<Span>> sink) throws IOException {
+  void read(TraceStates states, BiConsumer<List<Span>, List<Span>> sink) throws IOException {
     Listed held = new Listed();
     readHolder(
         EXPORT,
@@ -146,11 +146,11 @@ final class SpanReader {
           held.servers.addAll(spans.servers);
           held.others.addAll(spans.others);
           if (++resources % MAX_HELD_RESOURCES == 0 || held.others.size() >= MAX_OTHER_SPANS) {
-            held.handTo(sink);
+            held.handTo(states, sink);
           }
         });
     requireNoFault();
-    held.handTo(sink);
+    held.handTo(states, sink);
   }
 
   private void assign(Resource resource, Span span) {

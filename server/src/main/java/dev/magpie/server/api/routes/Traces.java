@@ -16,6 +16,7 @@ import dev.magpie.server.api.otlp.ExportReport;
 import dev.magpie.server.api.otlp.MainSource;
 import dev.magpie.server.api.otlp.Omission;
 import dev.magpie.server.api.otlp.SpanCounts;
+import dev.magpie.server.api.otlp.TraceStates;
 import dev.magpie.server.pipeline.credit.Claim;
 import dev.magpie.server.pipeline.credit.Credit;
 import dev.magpie.server.pipeline.ingest.Rounds;
@@ -29,7 +30,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** OpenTelemetry's OTLP, for traces: over HTTP, and through {@link Grpc}. */
-public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
+public record Traces(Backend backend, Parsers parsers, SpanCounts counts, TraceStates states) {
   public static final String PATH = "/v1/traces";
 
   private static final Pattern TARGET = Pattern.compile("(https?://[^/]*)?" + PATH + "(\\?.*)?");
@@ -52,7 +53,8 @@ public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
         request,
         content -> claimOf(grant, encoding, content),
         (content, credit) -> {
-          Export export = Export.read(encoding, content, backend.proposeAttributes());
+          Export export =
+              Export.read(encoding, content, backend.proposeAttributes(), states.of(grant.token()));
           return saveAll(export, grant, credit)
               .thenApply(saved -> success(encoding, export.report(), caller));
         });

@@ -27,6 +27,8 @@ class ExportTest {
   private static final int REMOTE = 0x301;
   private static final int UNSTATED = 0;
 
+  private final TraceStates states = new TraceStates();
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -280,6 +282,7 @@ class ExportTest {
   @ParameterizedTest
   @ValueSource(ints = {REMOTE, UNSTATED})
   void aTraceStateThatMayBeTheCallersIsNoSignOfSampling(int flags) {
+    read(GOOD);
     String state = ", 'traceState': 'ot=th:8'";
     String inner = span(2, "m", under(1, LOCAL) + state);
 
@@ -328,6 +331,18 @@ class ExportTest {
   }
 
   @Test
+  void aTraceStateInSmallExportsIsBelievedUnlessTheProcessLatelyLackedIt() {
+    String one = span(2, "m", "'traceState': 'ot=th:8', " + under(1, REMOTE));
+    assertThat(read(one).report().message()).startsWith("1 sampled");
+
+    read(GOOD);
+    for (int trace = 10; trace < 25; trace++) {
+      assertThat(read(one.replaceFirst("01", "" + trace)).report().message()).isEmpty();
+    }
+    assertThat(read(one).report().message()).startsWith("1 sampled");
+  }
+
+  @Test
   void aByteOrderMarkOrABareNanCostsNoSpan() {
     String json =
         """
@@ -363,14 +378,14 @@ class ExportTest {
         id, merchant, fields.isEmpty() ? "" : ", " + fields);
   }
 
-  private static Export read(String... spans) {
+  private Export read(String... spans) {
     return parse(
         "{'resourceSpans': [{'resource': {'attributes': [%s]}, 'scopeSpans': [{'spans': [%s]}]}]}"
             .formatted(REGION, String.join(",", spans)));
   }
 
-  private static Export parse(String json) {
-    return Export.read(Encoding.JSON, json.replace('\'', '"').getBytes(UTF_8), ATTRIBUTES);
+  private Export parse(String json) {
+    return Export.read(Encoding.JSON, json.replace('\'', '"').getBytes(UTF_8), ATTRIBUTES, states);
   }
 
   private static List<String> merchantsOf(Export export) {

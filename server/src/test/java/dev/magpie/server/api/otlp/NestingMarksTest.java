@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests whose spans come in separate exports, as the groups count them. */
 class NestingMarksTest {
@@ -353,14 +354,15 @@ class NestingMarksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"service.name, 2", "gateway, 1"})
-  void onlyAnotherServiceIsSurelyAnotherProcess(String key, int sure) {
+  @ValueSource(strings = {"service.name", "gateway"})
+  void withoutASourceNoAttributeProvesAnotherProcess(String key) {
     source = "";
     statesFlags = false;
     resourcesDiffer = true;
     differingKey = key;
 
-    assertThat(sureOf(server(3, 2, 2, 40), server(1, CALLER, 0, 100))).hasSize(sure);
+    assertThat(sureOf(server(3, 2, 2, 40), server(1, CALLER, 0, 100))).hasSize(1);
+    assertThat(groups.saved).hasSize(2);
   }
 
   /** That release logged no details, so its entries are not in the index of traces. */
@@ -406,6 +408,63 @@ class NestingMarksTest {
     send(server(2, 1, 1, 8), outer);
 
     assertThat(groups.saved).map(saved -> saved.event().latencyUs()).containsExactly(8999L);
+  }
+
+  @Test
+  void aPairFromAClockThatIsAheadCountsOnceThoughItComesMinutesApart() {
+    source = "";
+    send(server(1, CALLER, 600_000, 600_100));
+    IntStream.range(0, 30).forEach(i -> send(server(10 + i, CALLER, 600_200, 600_300)));
+    groups.passMinutes(9);
+
+    assertThat(send(server(2, 1, 600_001, 600_099))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only endless memory could tell the second from a new trace's span",
+      withExceptions = AssertionError.class)
+  void twoInnerSpansThatAreNineMinutesApartAreInDoubt() {
+    assertThat(sureOf(server(2, 1, 1, 9))).hasSize(1);
+    groups.passMinutes(9);
+
+    assertThat(sureOf(server(3, 1, 540_001, 540_009))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "That release keeps nothing of a span's trace",
+      withExceptions = AssertionError.class)
+  void aPairWithoutTheSpanBetweenIsInDoubtThoughTheLastReleaseLoggedOne() {
+    statesFlags = false;
+    groups.logsDetails = false;
+    send(server(3, 2, 2, 40));
+    groups.logsDetails = true;
+
+    assertThat(sureOf(server(1, CALLER, 0, 100))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "A closed window cannot change", withExceptions = AssertionError.class)
+  void anOuterSpanGivesTheLatencyThoughItsInnerOnesWindowHasClosed() {
+    send(server(2, 1, 1, 8), server(1, CALLER, 0, 9));
+
+    assertThat(groups.saved).map(saved -> saved.event().latencyUs()).containsExactly(9000L);
+  }
+
+  @Test
+  void withoutFlagsALargeExportHasOnlySpansHeldThatLookUnlikeItsOuterOnes() {
+    statesFlags = false;
+    groups.keepsHolding = true;
+    send(manyUnrelated(9));
+    assertThat(groups.held()).isZero();
+
+    String pairs =
+        IntStream.range(0, 40)
+            .mapToObj(i -> server(150 + i, 100 + i, 1, 8) + "," + server(100 + i, CALLER, 0, 9))
+            .collect(Collectors.joining(","));
+    send(pairs + "," + server(2, 1, 1, 8));
+    assertThat(groups.held()).isOne();
   }
 
   @Test

@@ -155,8 +155,7 @@ class RequestTreesTest {
 
     private boolean outerSpanIsInTime() {
       return isProvedOnArrival()
-          && (order == Order.ONE_EXPORT
-              || (groups.keepsHolding && statesFlags && order == Order.AS_THEY_END));
+          && (order == Order.ONE_EXPORT || (groups.keepsHolding && order == Order.AS_THEY_END));
     }
 
     /** Whether the ids have joined each server span to the earlier ones of its request. */

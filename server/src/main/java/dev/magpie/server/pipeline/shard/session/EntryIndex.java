@@ -76,14 +76,19 @@ final class EntryIndex {
     return completeFrom;
   }
 
-  /** To be called at each seal. Keys last as long as those of {@link Fingerprints}. */
-  void age() {
+  /**
+   * To be called at each seal. Keys last as long as those of {@link Fingerprints}, and those from
+   * this entry on stay in any case.
+   */
+  void age(long neededFrom) {
     seals++;
     long oldestKept = Math.floorDiv(seals - forgetAfterSeals + 1, sealsPerGeneration);
     if (buffer != null && buffer.generation < oldestKept) {
       finishBuffer();
     }
-    while (!pages.isEmpty() && pages.get(0).generation < oldestKept) {
+    while (!pages.isEmpty()
+        && pages.get(0).generation < oldestKept
+        && pages.get(0).lastEntry < neededFrom) {
       forgetOldest();
     }
   }

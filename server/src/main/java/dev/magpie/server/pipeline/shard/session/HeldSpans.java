@@ -46,15 +46,18 @@ public final class HeldSpans {
   final class Changes {
     private final Sender sender;
     private final NavigableMap<byte[], byte[]> spans = new TreeMap<>(Winners.KEY_ORDER);
-    private long roomBytes;
+    private final long maxBytes;
+    private long addedBytes;
 
-    private Changes(Sender sender, long roomBytes) {
+    private Changes(Sender sender, long maxBytes) {
       this.sender = sender;
-      this.roomBytes = roomBytes;
+      this.maxBytes = maxBytes;
     }
 
-    boolean hasRoom() {
-      return roomBytes > 0;
+    /** Half of the room is kept for spans that are known to have a local parent. */
+    boolean takes(Lineage span) {
+      return span.is(Lineage.LOCAL | Lineage.MAYBE_LOCAL)
+          && bytes + addedBytes < (span.is(Lineage.LOCAL) ? maxBytes : maxBytes / 2);
     }
 
     @Nullable SpanEvent find(byte[] fingerprint) {
@@ -64,7 +67,7 @@ public final class HeldSpans {
 
     void hold(SpanEvent span) {
       Held held = new Held(sender, span.toBytes());
-      roomBytes -= held.bytes();
+      addedBytes += held.bytes();
       spans.put(span.fingerprint(), held.span);
     }
 
@@ -86,7 +89,7 @@ public final class HeldSpans {
 
   /** They may hold further spans while all of them take less than so many bytes. */
   Changes changesBy(Batch batch, long maxBytes) {
-    return new Changes(new Sender(batch.id().source(), batch.label().token()), maxBytes - bytes);
+    return new Changes(new Sender(batch.id().source(), batch.label().token()), maxBytes);
   }
 
   /** Takes the changes that were logged with these ids. */

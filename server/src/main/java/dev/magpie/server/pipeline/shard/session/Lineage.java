@@ -35,8 +35,8 @@ public record Lineage(SpanIds ids, int from, int to, long trace, int traits, Spa
   /** Its request is that of a loose span which counted without doubt, as the first of its trace. */
   static final int FIRST = 16;
 
-  /** Without a source, these bits are a hash of its service's name. */
-  public static final int SERVICE = 0xFFE0;
+  /** It is loose, its SDK sets no flags, and its export suggests that an outer span may follow. */
+  public static final int MAYBE_LOCAL = 32;
 
   /** It or a span within it names a merchant, which comes before that of any resource. */
   public static final int OWN_MERCHANT = 1 << 16;

@@ -16,9 +16,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The judgement of the group that saves the spans. It holds a span whose parent is stated to be
- * local, and lets an outer span take a held one's place. That is always one event for another, with
- * the same doubt, so it changes no count.
+ * The judgement of the group that saves the spans. It holds a span whose parent may be local, and
+ * lets an outer span take a held one's place. That is always one event for another, with the same
+ * doubt, so it changes no count.
  */
 final class OwnerJudgement extends SpanJudgement {
   private final BiPredicate<byte[], Long> isFoundByTrace;
@@ -56,7 +56,7 @@ final class OwnerJudgement extends SpanJudgement {
 
   private void countOrHold(int span, Supplier<SpanEvent> event) {
     Lineage own = search.lineageOf(span);
-    if (own != null && own.is(Lineage.LOCAL) && holds.hasRoom()) {
+    if (own != null && holds.takes(own)) {
       holds.hold(event.get());
       markOfRetry(span).writeTo(logged);
       return;

@@ -30,7 +30,6 @@ final class Pairing {
   private long steps;
   private long looseHiddenBelowMs;
   private long anyHiddenBelowMs;
-  private boolean looseHiddenAhead;
 
   /** Lets later spans find it. */
   void addMarks(Lineage span) {
@@ -49,41 +48,16 @@ final class Pairing {
 
   /** Notes a server span of this trace. */
   void note(long trace, int traits) {
-    seen.addAll(List.of(trace, inService(trace, traits)));
+    seen.add(trace);
     if ((traits & Lineage.FIRST) != 0) {
-      Set<Long> firsts = (traits & Lineage.ROOT) != 0 ? firstHasRoot : firstIsLoose;
-      firsts.add(scopeOf(trace, traits));
-      if ((traits & Lineage.ROOT) != 0) {
-        firsts.add(trace);
-      }
+      ((traits & Lineage.ROOT) != 0 ? firstHasRoot : firstIsLoose).add(trace);
     }
-  }
-
-  private static long inService(long trace, int traits) {
-    return trace + 1 + (traits & Lineage.SERVICE);
-  }
-
-  /** Another service is another process, but a parent that is stated to be local may be any. */
-  private static long scopeOf(long trace, int traits) {
-    return (traits & Lineage.LOCAL) != 0 ? trace : inService(trace, traits);
-  }
-
-  private boolean awaitsRoot(long scope) {
-    return firstIsLoose.contains(scope) && !firstHasRoot.contains(scope);
   }
 
   /** Notes that it has not been shown all spans that ended before this time. */
   void noteHidden(long belowMs, boolean someAreLoose) {
     anyHiddenBelowMs = Math.max(anyHiddenBelowMs, belowMs);
     looseHiddenBelowMs = Math.max(looseHiddenBelowMs, someAreLoose ? belowMs : 0);
-  }
-
-  /**
-   * The same for spans that are dated ahead. Their time would put every span of a right clock in
-   * doubt, so only long ones are.
-   */
-  void noteHiddenAhead(boolean someAreLoose) {
-    looseHiddenAhead |= someAreLoose;
   }
 
   /** The spans that ids join to this one, and that lie around it or within it. */
@@ -125,14 +99,11 @@ final class Pairing {
     if (span.times().partnerFromMs() < (isRoot ? looseHiddenBelowMs : anyHiddenBelowMs)) {
       return true;
     }
-    if (looseHiddenAhead
-        && span.times().endUs() - span.times().startUs() > 1000 * Fingerprints.EARLY_MS) {
-      return true;
-    }
     if (span.trace() == 0) {
       return span.is(Lineage.LOCAL);
     }
-    long scope = scopeOf(span.trace(), span.traits());
-    return isRoot ? awaitsRoot(scope) || awaitsRoot(span.trace()) : seen.contains(scope);
+    return isRoot
+        ? firstIsLoose.contains(span.trace()) && !firstHasRoot.contains(span.trace())
+        : seen.contains(span.trace());
   }
 }

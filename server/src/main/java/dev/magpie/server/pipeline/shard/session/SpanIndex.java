@@ -214,13 +214,7 @@ final class SpanIndex {
       runs.removeIf(run -> !run.mayReach(fromMs));
     }
     if (entriesIn(runs) > FEW_ENTRIES) {
-      for (Run run : runs) {
-        if (run.early) {
-          search.pairing().noteHiddenAhead(run.hasInner);
-        } else {
-          search.pairing().noteHidden(run.toMs + 1, run.hasInner);
-        }
-      }
+      runs.forEach(run -> search.pairing().noteHidden(run.toMs + 1, run.hasInner));
     } else {
       runs.forEach(run -> run.requireIn(search, 0));
     }
@@ -272,13 +266,11 @@ final class SpanIndex {
     servers.putAll(entriesOf(keyOf(span.trace(), 0), runs));
     servers.values().removeIf(run -> !run.hasInner && !search.seeksOuter());
     if (oneOfMany && !servers.isEmpty()) {
-      search.pairing().note(span.trace(), traits | Lineage.LOCAL);
+      search.pairing().note(span.trace(), traits);
     }
     int limit = servers.size() > LONG_TRACE ? FEW_ENTRIES : MAX_ENTRIES;
     // The index may name an entry in vain, so two are read to show that the trace is known.
-    // Without a source, those two could be of other services.
-    int least = Fingerprint.isSharedSource(search.sourceName()) ? FEW_ENTRIES : 2;
-    if (requireLatest(search, servers, oneOfMany ? 0 : least, limit, span) || repeated) {
+    if (requireLatest(search, servers, oneOfMany ? 0 : 2, limit, span) || repeated) {
       NavigableMap<Long, Run> links = entriesOf(keyOf(span.trace(), Lineage.LINK), runs);
       requireLatest(search, links, limit / 4, limit, span);
     }
@@ -327,7 +319,6 @@ final class SpanIndex {
 
   /** To be called at each seal, with the time before which all windows are sealed. */
   void age(long sealedMs, ForgottenTimes forgotten, ForgottenTimes forgottenLoose) {
-    traces.age();
     for (ArrayList<Run> runs : bySource.values()) {
       charges.charge(runs.get(0).exporter, -SOURCE_BYTES);
       for (Run run : runs) {
@@ -349,6 +340,7 @@ final class SpanIndex {
       }
     }
     bySource.values().removeIf(List::isEmpty);
+    traces.age(firstEntry());
   }
 
   /** The greatest long if there is none. */

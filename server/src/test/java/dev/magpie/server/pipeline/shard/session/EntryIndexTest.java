@@ -49,7 +49,7 @@ class EntryIndexTest {
   void keysLastForTheirTimeAndAtMostAGenerationLonger() {
     for (long seal = 0; seal < 100; seal++) {
       index.add(7, seal);
-      index.age();
+      index.age(Long.MAX_VALUE);
       reload();
 
       assertThat(find(7)).hasSize((int) (seal + 1 - index.completeFrom()));
