@@ -35,11 +35,11 @@ public final class SpanLog {
   }
 
   public NewSpans newSpansOf(Sessions sessions, Batch batch, OpenWindows open, int format) {
-    return sessions.newSpansOf(batch, searched(sessions, batch), open, format);
+    return sessions.spans().judge(batch, searched(sessions, batch), open, format);
   }
 
   public boolean hasSaved(Sessions sessions, Batch batch) {
-    return sessions.hasSaved(searched(sessions, batch));
+    return sessions.spans().hasSaved(searched(sessions, batch));
   }
 
   public long scannedEntries() {
@@ -48,7 +48,7 @@ public final class SpanLog {
 
   private SpanSearch searched(Sessions sessions, Batch batch) {
     SpanSearch search = new SpanSearch(batch.id().source(), batch.spans());
-    sessions.direct(search);
+    sessions.spans().direct(search);
     for (long entry : List.copyOf(search.missing())) {
       scannedEntries++;
       search.scan(entry, List.of(entries.get((int) (entry / stride))));

@@ -246,7 +246,7 @@ final class BatchSaver {
 
   void lookUp(SpanSearch search, CompletableFuture<Boolean> saved) {
     if (lookups.tryComplete(search)) {
-      saved.complete(state.sessions().hasSaved(search));
+      saved.complete(state.sessions().spans().hasSaved(search));
     } else {
       lookups.await(search, () -> lookUp(search, saved), saved::completeExceptionally);
     }
@@ -261,7 +261,7 @@ final class BatchSaver {
       List<Runnable> answers) {
     SpanSearch search = Objects.requireNonNull(searches.remove(letter));
     lookups.catchUp(search);
-    NewSpans spans = state.sessions().newSpansOf(letter.batch(), search, open, context.format());
+    NewSpans spans = state.sessions().spans().judge(letter.batch(), search, open, context.format());
     Batch batch = spans.batch();
     Refusal rejection = spans.rejection();
     if (rejection != null) {
@@ -284,7 +284,7 @@ final class BatchSaver {
    */
   void countHeldSpansBelow(long window) {
     OpenWindows open = state.openWindows();
-    List<Batch> due = state.sessions().heldSpansBelow(window, open);
+    List<Batch> due = state.sessions().spans().heldBelow(window, open);
     boolean fit =
         term.hasRoom() || due.stream().mapToLong(Columns::bytesOf).sum() <= term.fittingBytes();
     if (!fit || state.lostBelow() > state.oldestOpen()) {
@@ -344,7 +344,8 @@ final class BatchSaver {
     OpenWindows open = state.openWindows();
     boolean mayBeBehind = context.clock().mayBeBehind();
     checkTime(batch, open, mayBeBehind);
-    Arbitration arbitration = state.sessions().arbitrate(batch, search, open, context.format());
+    Arbitration arbitration =
+        state.sessions().spans().arbitrate(batch, search, open, context.format());
     NewSpans decision = arbitration.decision();
     Batch toLog = decision.batch();
     if (toLog != null) {

@@ -282,7 +282,7 @@ final class Shortfalls {
       seen.merge(batch.source(), (double) batch.events() / groupsOf(batch.source()), Double::sum);
     }
     seen.forEach((source, events) -> owed.merge(source, events, Math::max));
-    for (Batch held : state.sessions().heldSpansBelow(window + 1, state.openWindows())) {
+    for (Batch held : state.sessions().spans().heldBelow(window + 1, state.openWindows())) {
       owed.merge(held.id().source(), (double) held.size(), Double::sum);
     }
     owed.values().removeIf(events -> events == 0);

@@ -129,7 +129,7 @@ final class SpanLookups {
 
   /** False if that takes a read, or much more work than saving the batch does. */
   boolean tryComplete(SpanSearch search) {
-    sessions.direct(search);
+    sessions.spans().direct(search);
     search.noteDirectedBelow(term.nextIndex());
     scanCached(search, FREE_WORK + (long) FREE_WORK_PER_SPAN * search.spans().size());
     return search.missing().isEmpty();
@@ -137,7 +137,7 @@ final class SpanLookups {
 
   /** For a search that was complete earlier in this step of the loop. */
   void catchUp(SpanSearch search) {
-    sessions.direct(search);
+    sessions.spans().direct(search);
     scanCached(search, Long.MAX_VALUE);
   }
 

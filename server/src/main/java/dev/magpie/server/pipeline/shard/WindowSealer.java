@@ -262,7 +262,7 @@ final class WindowSealer {
     parts.foldAhead(state.oldestOpen());
     long checkpoint = state.checkpoint();
     // Spans age by seals, and those need room. A retry that is trimmed is refused as too old.
-    long spansFrom = term.hasRoom() ? state.sessions().firstEntryOfSpans() : Long.MAX_VALUE;
+    long spansFrom = term.hasRoom() ? state.sessions().spans().firstEntry() : Long.MAX_VALUE;
     sessionUsage = state.sessions().usage();
     long below = state.oldestOpen();
     checkState(below >= window, "a seal left one of its windows open");

@@ -103,7 +103,10 @@ public final class SpanGroups {
     return Arrays.stream(groups)
         .flatMap(
             group ->
-                group.heldSpansBelow(Long.MAX_VALUE, new OpenWindows(window, window + 1)).stream())
+                group
+                    .spans()
+                    .heldBelow(Long.MAX_VALUE, new OpenWindows(window, window + 1))
+                    .stream())
         .mapToInt(Batch::size)
         .sum();
   }
@@ -113,7 +116,8 @@ public final class SpanGroups {
     List<String> merchants = new ArrayList<>();
     for (Sessions group : groups) {
       group
-          .heldSpansBelow(Long.MAX_VALUE, open)
+          .spans()
+          .heldBelow(Long.MAX_VALUE, open)
           .forEach(batch -> merchants.addAll(append(group, batch, open)));
     }
     return merchants;

@@ -86,12 +86,12 @@ class SpansWithoutASourceTest {
         assertThat(save(span(trace, Span.SERVER, id, CALLER))).isEqualTo(counted);
       }
     }
-    assertThat(group.firstEntryOfSpans()).isLessThan(Long.MAX_VALUE);
+    assertThat(group.spans().firstEntry()).isLessThan(Long.MAX_VALUE);
 
     for (int seal = 0; seal < 38; seal++) {
       sealAndRestore();
     }
-    assertThat(group.firstEntryOfSpans()).isEqualTo(Long.MAX_VALUE);
+    assertThat(group.spans().firstEntry()).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
@@ -135,7 +135,7 @@ class SpansWithoutASourceTest {
         counted += added.size();
       }
     }
-    for (Batch held : group.heldSpansBelow(Long.MAX_VALUE, open)) {
+    for (Batch held : group.spans().heldBelow(Long.MAX_VALUE, open)) {
       log.add(group, held, open);
       counted += held.size();
     }

@@ -7,7 +7,6 @@ import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
-import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
@@ -46,7 +45,7 @@ public final class Sessions {
   static final long IDLE_MS = 15 * 60_000;
 
   /** A session is kept until the time of its newest batch has passed, so that time must be near. */
-  private static final long MAX_AHEAD_MS = 24 * 3_600_000;
+  static final long MAX_AHEAD_MS = 24 * 3_600_000;
 
   /** However long events are kept, idle sessions must at some time make room for new ones. */
   private static final long MAX_SHRUNK_MS = 24 * 3_600_000;
@@ -120,7 +119,7 @@ public final class Sessions {
 
   /**
    * How the batch was dated when it was saved or withdrawn, or null if it is neither. For a batch
-   * of spans, see {@link #newSpansOf}.
+   * of spans, see {@link #spans}.
    *
    * @throws Refusal if it is too old to tell, or if its number was used for other events
    */
@@ -207,51 +206,8 @@ public final class Sessions {
     return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
   }
 
-  /** Tells the search which entries of the log it must scan. */
-  public void direct(SpanSearch search) {
-    spanMemory.direct(search);
-  }
-
-  /** The first entry that such a search may need, or the greatest long. */
-  public long firstEntryOfSpans() {
-    return spanMemory.firstEntry();
-  }
-
-  /** Whether all spans of a complete search are known as saved. */
-  public boolean hasSaved(SpanSearch search) {
-    return spanMemory.hasSaved(search);
-  }
-
-  /** Each span is saved already, or new, or left out for good. Changes nothing. */
-  public NewSpans newSpansOf(Batch batch, SpanSearch search, OpenWindows open, int format) {
-    long presentMs = layout.endOf(open.newest());
-    return spanMemory.judge(
-        batch,
-        search,
-        accounts.accountOrEmpty(batch.label().token()),
-        presentMs,
-        lostBelowMs,
-        farAheadMs(open),
-        format);
-  }
-
-  /** The batches that count the held spans of the open windows below this one. Changes nothing. */
-  public List<Batch> heldSpansBelow(long window, OpenWindows open) {
-    return spanMemory.held().releasesOf(timeMs -> open.place(layout.windowOf(timeMs)) < window);
-  }
-
-  /** For the arbiter of the batch's source. Changes nothing. */
-  public Arbitration arbitrate(Batch batch, SpanSearch search, OpenWindows open, int format) {
-    long presentMs = layout.endOf(open.newest());
-    Account account = accounts.accountOrEmpty(batch.label().token());
-    return spanMemory.arbitrate(
-        batch,
-        search,
-        account,
-        presentMs,
-        lostBelowMs,
-        farAheadMs(open),
-        EventFlags.ofDoubtIn(format));
+  public SpanJudge spans() {
+    return new SpanJudge(layout, accounts, spanMemory, lostBelowMs);
   }
 
   private void checkNotForgotten(BatchId id, BatchLabel label, long floor, long knownFromMs) {

@@ -4,15 +4,14 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
-import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -76,118 +75,36 @@ final class SpanMemory {
     return held;
   }
 
-  /** Whether all of its spans are known as saved. */
-  boolean hasSaved(SpanSearch search) {
-    return unknownAmong(search).length == 0;
-  }
-
-  private int[] unknownAmong(SpanSearch search) {
-    if (!search.missing().isEmpty()) {
-      throw new IllegalStateException("spans are judged before their entries are scanned");
-    }
-    SpanIds spans = search.spans();
-    return IntStream.range(0, spans.size())
-        .filter(i -> !knows(search, spans.recordOf(i)))
-        .toArray();
-  }
-
-  private boolean knows(SpanSearch search, int record) {
+  boolean knows(SpanSearch search, int record) {
     SpanIds spans = search.spans();
     return search.hasFound(record)
         || saved.contains(search.source(), spans.timeOf(record), spans.keyOf(record));
   }
 
-  /**
-   * Judges each span by itself, since an export may be cut up and regrouped between two tries.
-   * Changes nothing.
-   *
-   * @param lostBelowMs earlier spans may have been saved in entries that are lost
-   * @param latestMs no span that is dated later is taken
-   */
-  NewSpans judge(
-      Batch batch,
-      SpanSearch search,
-      Account account,
-      long presentMs,
-      long lostBelowMs,
-      long latestMs,
-      int format) {
-    int[] unknown = unknownAmong(search);
-    long byTraceBelowMs =
-        bytes() - held.bytes() < BY_TRACE_FROM * budgetBytes
-            ? 0
-            : presentMs + Fingerprints.EARLY_MS;
+  /** Whether this group, as an arbiter, has left the span out before. */
+  boolean hasLeftOut(SpanSearch search, int span) {
+    byte[] key = Arbitration.disguised(search.spans().fingerprint(span));
+    return saved.contains(search.source(), search.spans().timeMs(span), key);
+  }
+
+  Winners winners() {
+    return winners;
+  }
+
+  /** Whether a span of this trace and time is to be found by its trace. */
+  BiPredicate<byte[], Long> findsByTrace(SpanSearch search, long presentMs) {
+    boolean heapFills = bytes() - held.bytes() >= BY_TRACE_FROM * budgetBytes;
+    long belowMs = heapFills ? presentMs + Fingerprints.EARLY_MS : 0;
+    return (trace, timeMs) -> timeMs < belowMs && traces.takesMoreOf(search.sourceName(), trace);
+  }
+
+  HeldSpans.Changes holdsFor(Batch batch, int format) {
     boolean mayHold = format >= HeldSpans.SINCE_FORMAT && bytes() < HOLD_UP_TO * budgetBytes;
-    OwnerJudgement judgement =
-        new OwnerJudgement(
-            batch,
-            search,
-            reachOf(search, lostBelowMs),
-            latestWithRoom(batch, unknown, account, presentMs, latestMs),
-            EventFlags.ofDoubtIn(format),
-            (trace, timeMs) ->
-                timeMs < byTraceBelowMs && traces.takesMoreOf(search.sourceName(), trace),
-            held.changesBy(batch, mayHold ? (long) (HELD_SHARE * budgetBytes) : 0));
-    // Both tries of a span can be in one batch.
-    FingerprintSet taken = new FingerprintSet();
-    for (int span = 0; span < batch.size(); span++) {
-      byte[] fingerprint = batch.spans().fingerprint(span);
-      int alias = batch.spans().aliasOf(span);
-      if (Arrays.binarySearch(unknown, span) < 0
-          || taken.contains(fingerprint)
-          || (alias >= 0 && isSavedByItself(search, span, alias))) {
-        judgement.noteRetry(span);
-      } else if (judgement.judge(span) && search.mayRepeatItself()) {
-        taken.add(fingerprint, (byte) 0);
-      }
-    }
-    judgement.judgeNameless();
-    judgement.finish();
-    return new NewSpans(judgement.toLog(), judgement.rejection());
-  }
-
-  /** Whether the span's lender was saved, and left no mark to be paired by. So it was in 0.3. */
-  private boolean isSavedByItself(SpanSearch search, int span, int alias) {
-    Lineage own = search.lineageOf(span);
-    return knows(search, alias) && (own == null || search.pairing().partnersOf(own).isEmpty());
-  }
-
-  /** As {@link #judge}, for the group that is the arbiter of the batch's source. */
-  Arbitration arbitrate(
-      Batch batch,
-      SpanSearch search,
-      Account account,
-      long presentMs,
-      long lostBelowMs,
-      long latestMs,
-      int flagOfDoubt) {
-    int[] unknown = unknownAmong(search);
-    Arbitration arbitration =
-        new Arbitration(
-            batch,
-            search,
-            reachOf(search, lostBelowMs),
-            latestWithRoom(batch, unknown, account, presentMs, latestMs),
-            flagOfDoubt,
-            winners);
-    FingerprintSet taken = new FingerprintSet();
-    for (int span = 0; span < batch.size(); span++) {
-      byte[] fingerprint = batch.spans().fingerprint(span);
-      if (arbitration.repeats(span) || taken.contains(fingerprint)) {
-        arbitration.noteRetry(span);
-      } else if (Arrays.binarySearch(unknown, span) >= 0
-          && !saved.contains(
-              search.source(), batch.spans().timeMs(span), Arbitration.disguised(fingerprint))
-          && arbitration.judge(span)) {
-        taken.add(fingerprint, (byte) 0);
-      }
-    }
-    arbitration.finish();
-    return arbitration;
+    return held.changesBy(batch, mayHold ? (long) (HELD_SHARE * budgetBytes) : 0);
   }
 
   /** Also tells the search's pairing what is forgotten. */
-  private SpanJudgement.Reach reachOf(SpanSearch search, long lostBeforeMs) {
+  SpanJudgement.Reach reachOf(SpanSearch search, long lostBeforeMs) {
     String source = search.sourceName();
     long lostBelowMs = Math.max(lostBeforeMs, search.lostBelowMs());
     long forgottenBelowMs =
@@ -216,9 +133,9 @@ final class SpanMemory {
     };
   }
 
-  /** Lowers the latest time that is taken, unless there is room for the batch's distant spans. */
-  private long latestWithRoom(
-      Batch batch, int[] unknown, Account account, long presentMs, long latestMs) {
+  /** The latest time that is taken. It is far only if there is room for the distant spans. */
+  long latestWithRoom(Batch batch, int[] unknown, Account account, long presentMs) {
+    long latestMs = presentMs + Sessions.MAX_AHEAD_MS;
     SpanIds spans = batch.spans();
     long source = ForgottenTimes.hashOf(batch.id().source());
     long distantMs = presentMs + Fingerprints.DISTANT_MS;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for one batch's spans, and for the others of their traces, in what its source has in the
- * log. {@link Sessions#direct} names the entries, and the caller brings each to {@link #scan}. The
+ * log. {@link SpanJudge#direct} names the entries, and the caller brings each to {@link #scan}. The
  * batch can be judged once none is missing. Not thread-safe.
  */
 public final class SpanSearch {

@@ -916,7 +916,7 @@ class SessionsTest {
     offer(spans("fast", 0, 9, 10));
     SpanSearch search = new SpanSearch("api-1", spans("api-1", 2, 9, 10).spans());
 
-    sessions.direct(search);
+    sessions.spans().direct(search);
 
     assertThat(search.missing()).isEmpty();
   }
@@ -926,11 +926,11 @@ class SessionsTest {
     offer(spans("api-1", 0, 9));
     Batch retry = spans("api-1", 0, 9, 10);
     SpanSearch search = new SpanSearch("api-1", retry.spans());
-    sessions.direct(search);
+    sessions.spans().direct(search);
 
     search.skipLost(search.missing().first());
 
-    NewSpans judged = sessions.newSpansOf(retry, search, OPEN, 10);
+    NewSpans judged = sessions.spans().judge(retry, search, OPEN, 10);
     assertThat(requireNonNull(judged.batch()).earliestMs()).isEqualTo(10 * WINDOW_MS);
     assertThat(requireNonNull(judged.rejection()).reason()).isEqualTo(Reason.TOO_OLD);
   }
