@@ -1,6 +1,6 @@
 # One caller's `tracestate` took `certain` from the whole cluster
 
-Status: fixed. Found by an outside test with OpenTelemetry's SDK for Python.
+Status: partly fixed. Found by an outside test with OpenTelemetry's SDK for Python.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ At first the trace state was believed only on a span without a parent. A check o
 The second fix believed it if the export had the trace's first span with that sign, or if a process had it on all its server spans of the export, in at least 16 traces. That missed a quiet service's sampling for good.
 
 One small export cannot tell the two apart, but a process that keeps everything also has requests that their callers did not sample. So the burden is reversed (`TraceStates`): the sign is believed,
-unless this node has seen a server span of that process without it, and fewer than 16 traces since. On a trace's first span it is always believed. Attributes are never inherited, and count as before.
+unless this node has seen a server span of that process without it, and fewer than 16 traces since. That span must have a merchant, since an outside test hid a sampler behind one health check. On a trace's first span it is always believed. Attributes are never inherited, and count as before.
 
 | Weighed, not built | Why not |
 |---|---|
@@ -28,10 +28,14 @@ unless this node has seen a server span of that process without it, and fewer th
 ## Cost
 
 A caller still marks a window if its requests are the first that a node sees of a process, or 16 in a row. A node's table of 256 KB forgets a process when another takes its slot, with the same effect.
-A process whose requests come with and without the sign is taken for one that keeps all. If it samples, it is like a sampler that leaves no sign, which no receiver can know.
+
+## What remains
+
+A process whose requests come with and without the sign is taken for one that keeps all. If it follows a sampling gateway for some, it sends the very bytes of the first case above.
+So either a caller can take `certain`, or this is missed. `samplingIsSeenBesideARequestWithoutItsSign` is expected to fail.
 
 ## Test
 
 `ExportTest.aTraceStateThatMayBeTheCallersIsNoSignOfSampling` failed before. `aSpanIsSampledIfItStatesAProbabilityBelowOne` still shows a service's own sampling.
 The two tests `aTraceStateIsBelievedIf…` failed after the first fix.
-`aTraceStateInSmallExportsIsBelievedUnlessTheProcessLatelyLackedIt` failed after the second. Since then the first test shows the node a plain request beforehand, as without one its exports are also those of a sampler.
+`aTraceStateInSmallExportsIsBelievedUnlessTheProcessLatelyLackedIt` and `aHealthCheckWithoutAMerchantDoesNotHideSampling` failed after the second. Since then the first test shows the node a plain request beforehand, as without one its exports are also those of a sampler.

@@ -23,7 +23,7 @@ Now none is lost, no retry counts, and each second count is flagged, also with 6
 1. A span is left out only if it is a retry, or ids join it to a span of its process whose request counts, and one lies within the other (`SpanTimes`).
 2. Any other usable server span counts. It is a *root* if its export shows that no server span is above it, and *loose* otherwise.
 3. A loose span is doubtful unless it is the first server span of its trace and source.
-4. A root is doubtful if that first span was loose, and no root has been joined to it.
+4. A root is doubtful if that first span was loose, and no root has been joined to it. If that span is still held, [it takes the doubt instead](bug-doubt-on-wrong-span.md).
 5. A span is also doubtful if it began before the end of spans that are forgotten, lost or too costly to read. For a root, only loose ones matter.
 
 **Why no request has two events without doubt.** A request has at most one root. A trace has at most one loose span without doubt, and it came before any root. So the two would be that span and a later root.

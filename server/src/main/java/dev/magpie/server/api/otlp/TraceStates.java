@@ -1,5 +1,6 @@
 package dev.magpie.server.api.otlp;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -46,7 +47,12 @@ public final class TraceStates {
             .filter(span -> span.sampledByState && !span.hasParent())
             .map(TraceStates::traceOf)
             .collect(Collectors.toSet());
-    for (List<Span> own : servers.stream().collect(Collectors.groupingBy(Span::process)).values()) {
+    // A health check passes no gateway, and so says nothing of how requests are sampled.
+    Map<String, List<Span>> byProcess =
+        servers.stream()
+            .filter(span -> span.sampledByState || span.statedMerchant() != null)
+            .collect(Collectors.groupingBy(Span::process));
+    for (List<Span> own : byProcess.values()) {
       boolean maySample = note(own) == MANY_TRACES;
       for (Span span : own) {
         span.sampled |= span.sampledByState && (maySample || begunHere.contains(traceOf(span)));

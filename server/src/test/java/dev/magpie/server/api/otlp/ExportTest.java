@@ -1,5 +1,6 @@
 package dev.magpie.server.api.otlp;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -340,6 +341,51 @@ class ExportTest {
       assertThat(read(one.replaceFirst("01", "" + trace)).report().message()).isEmpty();
     }
     assertThat(read(one).report().message()).startsWith("1 sampled");
+  }
+
+  @Test
+  void aHealthCheckWithoutAMerchantDoesNotHideSampling() {
+    String one = span(2, "m", "'traceState': 'ot=th:8', " + under(1, REMOTE));
+
+    assertThat(read(one, GOOD.replace("merchant.id", "probe")).report().message()).contains("1 sampled");
+  }
+
+  @Test
+  @ExpectedToFail(value = "A process that keeps all, and has one caller that samples, sends the same", withExceptions = AssertionError.class)
+  void samplingIsSeenBesideARequestWithoutItsSign() {
+    String one = span(2, "m", "'traceState': 'ot=th:8', " + under(1, REMOTE));
+
+    assertThat(read(one, GOOD).report().message()).contains("1 sampled");
+  }
+
+  @Test
+  @ExpectedToFail(value = "A span that lacks one name leaves none behind", withExceptions = AssertionError.class)
+  void anInnerSpanWithoutARegionLendsItsMerchantToALaterExport() {
+    String outer = span(1, "eu", "").replace("merchant.id", "cloud.region");
+
+    assertThat(countedBesideAFallback("{}", span(2, "real", under(1, LOCAL)), outer)).containsExactly("real");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The outer span has counted by then", withExceptions = AssertionError.class)
+  void anInnerSpanLendsItsMerchantToAnEarlierExport() {
+    String outer = span(1, "eu", "").replace("merchant.id", "cloud.region");
+
+    assertThat(countedBesideAFallback(REGION, outer, span(2, "real", under(1, LOCAL)))).containsExactly("real");
+  }
+
+  private List<String> countedBesideAFallback(String attribute, String... spans) {
+    SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
+    groups.keepsHolding = true;
+    String json =
+        """
+        {'resourceSpans': [{'scopeSpans': [{'spans': [%s]}], 'resource': {'attributes': [
+          %s, {'key': 'merchant.id', 'value': {'stringValue': 'fallback'}}]}}]}""";
+    for (String span : spans) {
+      groups.save(parse(json.formatted(span, attribute)));
+    }
+    groups.countHeld();
+    return groups.saved.stream().map(saved -> saved.event().merchant()).toList();
   }
 
   @Test

@@ -468,6 +468,18 @@ class NestingMarksTest {
   }
 
   @Test
+  void aRootPassesItsDoubtToAHeldSpanThatMayLieWithinIt() {
+    groups.keepsHolding = true;
+    send(server(3, 2, 2, 40), server(1, CALLER, 0, 100));
+    groups.takeOver();
+    groups.countHeld();
+
+    assertThat(groups.saved)
+        .map(saved -> saved.event().latencyUs() + " " + saved.doubtful())
+        .containsExactly("100000 false", "38000 true");
+  }
+
+  @Test
   void aHostThatIsAheadPutsNoOtherHostsRequestsInDoubt() {
     source = "";
     statesFlags = false;

@@ -33,6 +33,8 @@ public final class HeldSpans {
 
   private static final int SPANS_PER_BATCH = 1000;
 
+  private static final byte[] GONE = {};
+
   private record Sender(String source, String token) {}
 
   @SuppressWarnings("ArrayRecordComponent") // They are never compared.
@@ -61,8 +63,9 @@ public final class HeldSpans {
     }
 
     @Nullable SpanEvent find(byte[] fingerprint) {
-      Held held = spans.containsKey(fingerprint) ? null : byFingerprint.get(fingerprint);
-      return held == null ? null : SpanEvent.fromBytes(held.span);
+      Held held = byFingerprint.get(fingerprint);
+      byte[] span = held == null ? GONE : spans.getOrDefault(fingerprint, held.span);
+      return span.length == 0 ? null : SpanEvent.fromBytes(span);
     }
 
     void hold(SpanEvent span) {
@@ -72,12 +75,18 @@ public final class HeldSpans {
     }
 
     void remove(SpanEvent span) {
-      spans.put(span.fingerprint(), new byte[0]);
+      spans.put(span.fingerprint(), GONE);
     }
 
     SpanIds after(ByteSink records) {
       ByteSink out = new ByteSink(64);
-      spans.forEach((fingerprint, span) -> out.sized(fingerprint).sized(span));
+      spans.forEach((fingerprint, span) -> {
+            if (span.length > 0 && byFingerprint.containsKey(fingerprint)) {
+              // Or it would pass for a further span of its source.
+              out.sized(fingerprint).sized(GONE);
+            }
+            out.sized(fingerprint).sized(span);
+          });
       return spans.isEmpty()
           ? new SpanIds(records.toBytes())
           : SpanIds.withHolds(records.toBytes(), out.toBytes());

@@ -81,6 +81,16 @@ final class OwnerJudgement extends SpanJudgement {
     }
   }
 
+  @Override
+  boolean tryToDoubt(Lineage earlier) {
+    SpanEvent held = holds.find(earlier.fingerprint());
+    if (held == null || (held.flags() & EventFlags.DOUBTFUL) != 0) {
+      return false;
+    }
+    holds.hold(new SpanEvent(held.event(), held.flags() | EventFlags.DOUBTFUL, held.fingerprint()));
+    return true;
+  }
+
   /** Each borrows the names of a held span within it, and is held in its place, or is dropped. */
   void judgeNameless() {
     if (!batch.spans().beginsWith(Use.NAMELESS)) {

@@ -27,6 +27,7 @@ final class Pairing {
   private final Set<Long> seen = new HashSet<>();
   private final Set<Long> firstIsLoose = new HashSet<>();
   private final Set<Long> firstHasRoot = new HashSet<>();
+  private final ListMultimap<Long, Lineage> looseFirsts = ArrayListMultimap.create();
   private long steps;
   private long looseHiddenBelowMs;
   private long anyHiddenBelowMs;
@@ -38,6 +39,9 @@ final class Pairing {
       leads.put(~span.ids().longOf(at), ~span.ids().longOf(at + 1));
     }
     Use.KEPT.forEach(use -> span.forEachKey(use, key -> byMark.put(key, span)));
+    if (span.is(Lineage.FIRST) && !span.is(Lineage.ROOT)) {
+      looseFirsts.put(span.trace(), span);
+    }
   }
 
   boolean hasMarksOf(Lineage span) {
@@ -88,6 +92,13 @@ final class Pairing {
         steps -= byMark.get(key).size() + leads.get(key).size();
       }
     }
+  }
+
+  /** For a root that may repeat only its trace's first request, the loose spans of that. */
+  List<Lineage> onlyRivalsOf(Lineage span) {
+    return span.is(Lineage.ROOT) && span.times().partnerFromMs() >= looseHiddenBelowMs
+        ? looseFirsts.get(span.trace())
+        : List.of();
   }
 
   /**

@@ -50,6 +50,11 @@ abstract class SpanJudgement {
   /** The same for a span whose request is that of the partner, or without one, is known already. */
   abstract void ignore(int span, @Nullable Lineage partner);
 
+  /** Puts the event of an earlier span in doubt, if it was sure and has not counted yet. */
+  boolean tryToDoubt(Lineage earlier) {
+    return false;
+  }
+
   List<Lineage> partnersOf(Lineage span) {
     return pairing.partnersOf(span);
   }
@@ -96,7 +101,7 @@ abstract class SpanJudgement {
   }
 
   private void countWithDoubt(int span, Lineage own) {
-    boolean doubtful = pairing.mayRepeatARequest(own) || reach.hasMarkFor(own);
+    boolean doubtful = reach.hasMarkFor(own) || (pairing.mayRepeatARequest(own) && pairing.onlyRivalsOf(own).stream().noneMatch(this::tryToDoubt));
     Lineage settled = own.with(doubtful || own.is(Lineage.ROOT) ? 0 : Lineage.FIRST);
     if (!own.is(Lineage.ROOT)) {
       pairing.note(own.trace(), settled.traits());
