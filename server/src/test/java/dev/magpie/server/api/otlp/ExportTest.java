@@ -1,6 +1,5 @@
 package dev.magpie.server.api.otlp;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which spans of an export in JSON count, and what is said of the others. */
 class ExportTest {
@@ -347,11 +347,14 @@ class ExportTest {
   void aHealthCheckWithoutAMerchantDoesNotHideSampling() {
     String one = span(2, "m", "'traceState': 'ot=th:8', " + under(1, REMOTE));
 
-    assertThat(read(one, GOOD.replace("merchant.id", "probe")).report().message()).contains("1 sampled");
+    assertThat(read(one, GOOD.replace("merchant.id", "probe")).report().message())
+        .contains("1 sampled");
   }
 
   @Test
-  @ExpectedToFail(value = "A process that keeps all, and has one caller that samples, sends the same", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A process that keeps all, and has one caller that samples, sends the same",
+      withExceptions = AssertionError.class)
   void samplingIsSeenBesideARequestWithoutItsSign() {
     String one = span(2, "m", "'traceState': 'ot=th:8', " + under(1, REMOTE));
 
@@ -359,19 +362,25 @@ class ExportTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A span that lacks one name leaves none behind", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A span that lacks one name leaves none behind",
+      withExceptions = AssertionError.class)
   void anInnerSpanWithoutARegionLendsItsMerchantToALaterExport() {
     String outer = span(1, "eu", "").replace("merchant.id", "cloud.region");
 
-    assertThat(countedBesideAFallback("{}", span(2, "real", under(1, LOCAL)), outer)).containsExactly("real");
+    assertThat(countedBesideAFallback("{}", span(2, "real", under(1, LOCAL)), outer))
+        .containsExactly("real");
   }
 
   @Test
-  @ExpectedToFail(value = "The outer span has counted by then", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The outer span has counted by then",
+      withExceptions = AssertionError.class)
   void anInnerSpanLendsItsMerchantToAnEarlierExport() {
     String outer = span(1, "eu", "").replace("merchant.id", "cloud.region");
 
-    assertThat(countedBesideAFallback(REGION, outer, span(2, "real", under(1, LOCAL)))).containsExactly("real");
+    assertThat(countedBesideAFallback(REGION, outer, span(2, "real", under(1, LOCAL))))
+        .containsExactly("real");
   }
 
   private List<String> countedBesideAFallback(String attribute, String... spans) {

@@ -80,7 +80,8 @@ public final class HeldSpans {
 
     SpanIds after(ByteSink records) {
       ByteSink out = new ByteSink(64);
-      spans.forEach((fingerprint, span) -> {
+      spans.forEach(
+          (fingerprint, span) -> {
             if (span.length > 0 && byFingerprint.containsKey(fingerprint)) {
               // Or it would pass for a further span of its source.
               out.sized(fingerprint).sized(GONE);

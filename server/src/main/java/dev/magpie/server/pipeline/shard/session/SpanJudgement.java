@@ -101,7 +101,10 @@ abstract class SpanJudgement {
   }
 
   private void countWithDoubt(int span, Lineage own) {
-    boolean doubtful = reach.hasMarkFor(own) || (pairing.mayRepeatARequest(own) && pairing.onlyRivalsOf(own).stream().noneMatch(this::tryToDoubt));
+    boolean doubtful =
+        reach.hasMarkFor(own)
+            || (pairing.mayRepeatARequest(own)
+                && pairing.onlyRivalsOf(own).stream().noneMatch(this::tryToDoubt));
     Lineage settled = own.with(doubtful || own.is(Lineage.ROOT) ? 0 : Lineage.FIRST);
     if (!own.is(Lineage.ROOT)) {
       pairing.note(own.trace(), settled.traits());
