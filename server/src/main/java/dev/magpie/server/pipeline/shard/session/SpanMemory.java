@@ -188,7 +188,7 @@ final class SpanMemory {
     return Math.min(index.firstEntry(), traces.firstEntry());
   }
 
-  /** Notes what {@link #judge} gave to be logged, and in which entry it is. */
+  /** Notes what {@link SpanJudge} gave to be logged, and in which entry it is. */
   void add(BatchId id, SpanIds spans, long entry, Account account, long presentMs) {
     long source = ForgottenTimes.hashOf(id.source());
     held.apply(id.source(), account.token, spans);
