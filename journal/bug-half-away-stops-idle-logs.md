@@ -1,6 +1,6 @@
 # Idle logs stop while half of the storage and the voters' quorum are away
 
-Status: fixed.
+Status: partly fixed. [A wait remains](#more-than-half) where a receipt takes two copies.
 
 Found by a tester of the fixes to storage.
 

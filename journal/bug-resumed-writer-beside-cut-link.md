@@ -1,6 +1,6 @@
 # With two copies of three, a resumed writer lost entries beside a link that had been cut
 
-Status: fixed for cuts and pauses of over five seconds. [Other cases remain](resumes-by-deployment.md#what-remains).
+Status: partly fixed. It is fixed for cuts and pauses of over five seconds. [Other cases remain](resumes-by-deployment.md#what-remains).
 
 Known since [the first fix](bug-resumed-writer.md), whose proof does not cover it. A review of the known bugs pointed that out.
 

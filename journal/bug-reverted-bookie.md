@@ -1,6 +1,6 @@
 # A bookie that was put back with its memory denied entries that it had taken
 
-Status: fixed where a receipt takes three copies, which is [now the default on most clusters of four or more machines](resumes-by-deployment.md); open where it takes two.
+Status: partly fixed. It remains where a receipt takes two copies, and [no fix exists there](resumes-by-deployment.md#the-proof-for-each-default).
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 

@@ -89,11 +89,38 @@ Each case needs a second machine that has missed the entries, and a third that h
 | Where | What | Could it be fixed? |
 |---|---|---|
 | Two of three | The second member was frozen with its clocks. | Not on three machines. |
-| | The snapshot is resumed within five seconds of being taken, or dates from the first second of both a segment and the second member's silence. | The time is a choice, and the voters have the same. A shorter one makes each short pause need the voters. |
+| | The snapshot is resumed within five seconds of being taken, or dates from the first second of both a segment and the second member's silence. | [An attempt failed](#an-attempt-with-leases). |
 | | No mark that the voters still have shows the entries. | Not on three machines: the two that answer look as after a plain crash. |
 | Three zones, two of them with one machine | The same, but only for what is written while the large zone is away. | No. The two must go on alone, and so must the large zone with either of them. |
 | Four machines | They have three voters, so a resume can still [lose metadata](bug-reverted-machine-stays-proven.md). | Storage cannot. |
 | Four copies | Two bad disks and a fourth member that is silent for five seconds, if the entry was written while the third was away, and no fifth machine can tell of it. | [Not on four or five machines](spare-copy.md#the-bound). |
+
+### The proof, for each default
+
+Let {a, b} and {a, c} each have to go on alone. In one run, b crashes at some moment. In another, a's snapshot is taken then, and c is frozen with its clocks. Now a and b give a receipt, b crashes, a is resumed, and c wakes.
+The memory, disks and clocks of a and c are the same in both runs. They must go on in the first, so in the second they go on without the event. It does not matter which of them wrote it.
+
+| Deployment | Do such sets exist? |
+|---|---|
+| Three machines | Yes, so the loss stays. |
+| Four, or five and more outside three zones | No. Every receipt takes three copies, and storage loses nothing. |
+| Three zones, of which two have one machine | Yes. Take those two for a and b, and the large zone for c. The loss stays for what is written while that zone is away. |
+| Three zones otherwise | Only if a is a whole zone's machines, or a second zone is lost. One resumed machine beside one silent one loses nothing. |
+
+### An attempt with leases
+
+The proof leaves out a c whose clock runs. That one refuses the writer after five seconds of silence, but receipts do without it at once, and a resume can fall in between.
+We made each receipt that lacks a silent third member wait until that member's five seconds are surely over. Then we paused each of three real nodes in turn, beside one sender at another node:
+
+| | The longest wait for a receipt, s |
+|---|---|
+| As it is | 0.11, 0.16, 0.15 |
+| With the wait | 5.4, 5.5, 5.7 |
+
+So any one pause or cut stopped all receipts, which must go on (P60). Nor does the wait end the loss. Once c has refused, the resumed writer rolls over with c's consent, unless a mark of b shows what it has forgotten, and b's last second has none.
+To close that too, each such receipt must also wait for the voters, on the same two machines. A frozen c would still lose, and `itAcknowledgesNothingBesideAMemberThatMissedAllSinceTheSnapshot` still failed. We dropped it.
+
+What we kept is cheaper: a receipt [waits for c while c keeps pace](spare-copy.md). So c now misses an entry only if it is itself at fault.
 
 ## Review
 
