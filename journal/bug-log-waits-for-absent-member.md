@@ -1,6 +1,6 @@
 # After a crash of all, a log waits for a member that stays away
 
-Status: fixed with four copies, the default on four or more machines outside three zones; open with three.
+Status: partly fixed. With three copies it remains for a member that may have been sent entries of the open segment. Four copies, the default on four or more machines outside three zones, end it.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -28,6 +28,19 @@ Someone else only read the argument, and agrees. The second run needs just one o
 ## With four copies
 
 The proof above is about three machines, and stands for three copies, as does the test that is expected to fail. [Four copies](four-copies.md) end the bug, and `FourCopiesTest.afterACrashOfAllALogGoesOnWithoutOneMemberAndWithAnOldDisk` tells the same story with them. `FourCopiesIT` does it on five real nodes.
+
+## A member that was lost earlier
+
+The proof needs b to have been able to take the entry. But a log also waited for a b that had been down for weeks, whenever a or c restarted. Its writer had sent b nothing, and no takeover could know that.
+
+A segment with receipts at two of three now names the member that was down when it began (`leftOut`), and its writer never feeds that one. Each receipt is then on both others, of which one has a good disk, so their two answers end the log.
+The writer settles this before it takes the ledger's id, so a resume cannot make it differ from the manifest. It begins such a segment by itself once a member has been away for 30 s, and an ordinary one when that returns.
+
+So the wait remains if b was lost in the last 30 s before the restart, or while the voters had no quorum. It costs one roll-over, and a name in the manifest. 0.4.0 ignores that name and may drop it, and the log then waits as before.
+The rule trusts the manifest. If an operator put the metadata back to such a segment, and only b and one old disk knew of a later one, the log would now go on without that.
+
+`LeftOutMemberTest` has both cases that go on, which failed before, and shows that b is awaited again once it has been back.
+With a voter on a node of its own, we killed one of three real storage nodes, and 35 s later the others in turn. Results and receipts went on after each restart.
 
 ## In three zones
 

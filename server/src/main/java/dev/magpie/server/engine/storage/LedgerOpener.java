@@ -5,6 +5,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.engine.storage.fleet.Fleet;
 import dev.magpie.server.engine.storage.fleet.Health;
 import dev.magpie.server.engine.storage.manifest.Segment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 final class LedgerOpener {
   private static final long OPEN_MS = 3000;
   private static final long TICK_MS = 50;
+  // Longer than a restart, which ends with a roll-over anyway.
+  private static final Duration LEAVE_OUT_AFTER = Duration.ofSeconds(30);
 
   private final Fleet fleet;
   private final Health health;
@@ -42,10 +45,16 @@ final class LedgerOpener {
     if (obstacle != null) {
       return LogException.failed(obstacle);
     }
+    // Settled before the id, so that a writer which is resumed cannot settle it anew.
+    List<String> down = members.stream().filter(node -> !health.of(node).isUp()).limit(1).toList();
     return fleet
         .create(log, members, rollOver)
         .thenComposeAsync(
-            id -> await(new LedgerWriter(log, id, members, quorum, fleet, health, loop)), loop);
+            id ->
+                await(
+                    new LedgerWriter(log, id, members, quorum, fleet, health, loop)
+                        .leavingOut(down)),
+            loop);
   }
 
   /** Whether a new ledger would be better off than this one. */
@@ -59,6 +68,7 @@ final class LedgerOpener {
     List<Health.State> best = health.choose(copies).stream().map(health::of).toList();
     long fit = best.stream().filter(Health.State::isFit).count();
     return ledger.hasRestartedMember()
+        || ledger.countsOnAMemberAwayFor(LEAVE_OUT_AFTER)
         || ledger.ensemble().liveMembers() < ledger.quorum()
         || fit > ledger.ensemble().fitMembers()
         || (resize && fit >= quorum);

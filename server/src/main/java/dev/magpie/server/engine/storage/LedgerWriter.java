@@ -61,6 +61,7 @@ final class LedgerWriter {
   // Each completes once so many entries are durable.
   private final TreeMap<Long, CompletableFuture<Void>> flushes = new TreeMap<>();
   private Runnable onChange = () -> {};
+  private List<String> leftOut = List.of();
   private long added;
   // A member that comes first has synced the entries below this. The marker needs none.
   private long syncedElsewhere = 1;
@@ -122,6 +123,22 @@ final class LedgerWriter {
 
   List<String> members() {
     return members;
+  }
+
+  /** Call it before any entry is added. It has an effect only if a receipt takes two of three. */
+  LedgerWriter leavingOut(List<String> down) {
+    leftOut = wary ? down : List.of();
+    copies.forEach(copy -> copy.dropped |= leftOut.contains(copy.node));
+    return this;
+  }
+
+  List<String> leftOut() {
+    return leftOut;
+  }
+
+  /** Whether takeovers may wait for a member that a new ledger would leave out. */
+  boolean countsOnAMemberAwayFor(Duration time) {
+    return wary && leftOut.isEmpty() && ensemble.count(copy -> copy.health.isAwayFor(time)) > 0;
   }
 
   Ensemble ensemble() {

@@ -400,7 +400,8 @@ final class SegmentWriter implements LogWriter {
       return;
     }
     Verify.verify(reported == current.durableEnd(), "the digest is that of another entry");
-    Segment segment = new Segment(ledger.ledger(), reported, ledger.members());
+    Segment segment =
+        new Segment(ledger.ledger(), reported, ledger.members()).leavingOut(ledger.leftOut());
     Open successor = new Open(segment.after(current.ledger().digest()), ledger);
     next = successor;
     ledger.onChange(this::report);

@@ -165,7 +165,8 @@ public final class LogMigration {
             open.lostBefore() + to - from,
             open.replaced(),
             open.digestBefore(),
-            open.unheardBefore()));
+            open.unheardBefore(),
+            open.leftOut()));
     return with(manifest, segments);
   }
 

@@ -289,9 +289,12 @@ final class Recovery {
   /**
    * Three of four members outvote one bad disk, also if that is a damaged one. If two of them have
    * restarted or are damaged, both may have lost the entry, which only the fourth could show. So it
-   * is given some time to start too.
+   * is given some time to start too. Two of three outvote one bad disk if the third was left out.
    */
   private boolean canDoWithout(List<String> silent, Map<String, Knows> lacking) {
+    if (silent.equals(segment.leftOut())) {
+      return true;
+    }
     long doubtful =
         lacking.values().stream()
             .filter(knows -> knows == Knows.MAY_HAVE_LOST_IT || knows == Knows.DAMAGED)

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param digestBefore the checksum of the last entry of the segment before, if that had four
  *     members
  * @param unheardBefore the member of such a segment without whom a takeover found its end, if any
+ * @param leftOut the member of three that was down when it began, if any. Its writer sends that one
+ *     no entry, so each receipt takes both others.
  */
 public record Segment(
     long ledger,
@@ -31,7 +33,8 @@ public record Segment(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lostBefore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> replaced,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer digestBefore,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardBefore) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardBefore,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> leftOut) {
   // So many of the replaced ledgers go wherever a segment must be small.
   private static final int LATELY_REPLACED = 32;
   // The first index of a stub, which no segment of a log has.
@@ -41,11 +44,12 @@ public record Segment(
     members = List.copyOf(members);
     replaced = replaced == null ? List.of() : List.copyOf(replaced);
     unheardBefore = unheardBefore == null ? List.of() : List.copyOf(unheardBefore);
+    leftOut = leftOut == null ? List.of() : List.copyOf(leftOut);
   }
 
   public Segment(
       long ledger, long first, List<String> members, long lostBefore, List<Long> replaced) {
-    this(ledger, first, members, lostBefore, replaced, null, List.of());
+    this(ledger, first, members, lostBefore, replaced, null, List.of(), List.of());
   }
 
   public Segment(long ledger, long first, List<String> members, long lostBefore) {
@@ -57,17 +61,25 @@ public record Segment(
   }
 
   Segment withMembers(List<String> nodes) {
-    return new Segment(ledger, first, nodes, lostBefore, replaced, digestBefore, unheardBefore);
+    return new Segment(
+        ledger, first, nodes, lostBefore, replaced, digestBefore, unheardBefore, leftOut);
   }
 
   /** The same, behind a segment that was closed with this digest. */
   public Segment after(@Nullable Integer digest) {
-    return new Segment(ledger, first, members, lostBefore, replaced, digest, unheardBefore);
+    return new Segment(
+        ledger, first, members, lostBefore, replaced, digest, unheardBefore, leftOut);
   }
 
   /** The same, behind a segment that a takeover has closed without these members. */
   public Segment withoutHearing(List<String> unheard) {
-    return new Segment(ledger, first, members, lostBefore, replaced, digestBefore, unheard);
+    return new Segment(
+        ledger, first, members, lostBefore, replaced, digestBefore, unheard, leftOut);
+  }
+
+  public Segment leavingOut(List<String> nodes) {
+    return new Segment(
+        ledger, first, members, lostBefore, replaced, digestBefore, unheardBefore, nodes);
   }
 
   /** This one in the place of a segment that has stayed empty. */
@@ -79,7 +91,14 @@ public record Segment(
             .sorted()
             .toList();
     return new Segment(
-        ledger, first, members, empty.lostBefore, all, empty.digestBefore, empty.unheardBefore);
+        ledger,
+        first,
+        members,
+        empty.lostBefore,
+        all,
+        empty.digestBefore,
+        empty.unheardBefore,
+        leftOut);
   }
 
   /** The same with only the last few of the ledgers that it has replaced. */
@@ -124,7 +143,8 @@ public record Segment(
   }
 
   private Segment withReplaced(List<Long> ledgers) {
-    return new Segment(ledger, first, members, lostBefore, ledgers, digestBefore, unheardBefore);
+    return new Segment(
+        ledger, first, members, lostBefore, ledgers, digestBefore, unheardBefore, leftOut);
   }
 
   /**
