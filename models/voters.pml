@@ -12,10 +12,11 @@
 #define WRITES 3 /* in all versions together */
 #endif
 #define QUORUM (VOTERS / 2 + 1)
+#define COVER (VOTERS - QUORUM + 1) /* so many include one of every quorum */
 #define ALL ((1 << VOTERS) - 1)
 #define NOBODY VOTERS
 #define IN(set, v) (((set) >> (v)) & 1)
-#define SIZE(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3) + IN(set, 4))
+#define SIZE(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3) + IN(set, 4) + IN(set, 5))
 
 /* A log is its last write. Each write knows the one before it, so the writes form a tree. */
 byte parent[WRITES + 1];
@@ -183,7 +184,7 @@ end:
            fi
          };
          if
-         :: IN(heard, one) && (SIZE(backers) > QUORUM || PROVEN_QUORUM) ->
+         :: IN(heard, one) && (SIZE(backers) > COVER || PROVEN_QUORUM) ->
             assert(HAS(one, committed));
             epoch = 2;
             leader = one;

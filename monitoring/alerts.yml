@@ -22,7 +22,7 @@ groups:
           runbook: docs/reference/alerts.md#magpieresultsstalled
 
       - alert: MagpieNoQuorum
-        expr: sum by (cluster) (magpie_voter_serving or 0 * magpie_voter_seats) < max by (cluster) (magpie_voter_seats) / 2
+        expr: sum by (cluster) (magpie_voter_serving or 0 * magpie_voter_seats) <= max by (cluster) (magpie_voter_seats) / 2
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -42,6 +42,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'magpie_voter_seats{cluster="main",instance="n1"}', values: 4x9}
+      - {series: 'magpie_voter_serving{cluster="main",instance="n1"}', values: 1x9}
+      - {series: 'magpie_voter_serving{cluster="main",instance="n2"}', values: 1x9}
+    alert_rule_test:
+      - alertname: MagpieNoQuorum
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: critical}
+            exp_annotations: {summary: "Too few voters serve, so no failure can be mended.", runbook: "docs/reference/alerts.md#magpienoquorum"}
+
+  - interval: 1m
+    input_series:
       - {series: 'magpie_storage_room_bytes{cluster="main",instance="n1"}', values: 1x5 0x3}
     alert_rule_test:
       - {alertname: MagpieStorageFull, eval_time: 5m}

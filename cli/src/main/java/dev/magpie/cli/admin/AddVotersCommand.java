@@ -16,14 +16,15 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "add-voters",
     description = {
-      "Makes one voter three, or three five, while all nodes are stopped.",
-      "List the two new voters in the configurations, and run this on each of today's voters, as the node's user."
+      "Adds one or two voters, up to six in all, while all nodes are stopped.",
+      "List the new voters in the configurations, and run this on each of today's voters, as the node's user."
     },
     footer = {"  magpie add-voters --config /etc/magpie/n1/node.toml"})
 @SuppressWarnings("NullAway.Init")
 public final class AddVotersCommand implements Callable<Integer> {
   // Nodes of earlier formats know nothing of added seats.
   private static final int SINCE_FORMAT = 9;
+  private static final int EVEN_SINCE_FORMAT = 10;
 
   @Mixin private JsonOption json;
 
@@ -32,9 +33,14 @@ public final class AddVotersCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     NodeConfig config = configuration.read();
-    if (Identity.of(config.dataDir()).filter(folder -> folder.format() >= SINCE_FORMAT).isEmpty()) {
+    int format = Identity.of(config.dataDir()).map(Identity::format).orElse(0);
+    if (format < SINCE_FORMAT) {
       throw new IllegalArgumentException(
           config.dataDir() + " has not run in a cluster of this release yet; start it first");
+    }
+    if (format < EVEN_SINCE_FORMAT && config.voters().size() % 2 == 0) {
+      throw new IllegalArgumentException(
+          "0.4 cannot run four or six voters; run magpie upgrade --finalize first");
     }
     Identity.checkFormat(config.dataDir());
     try (Closeable lock = DataDirLock.acquire(config.dataDir())) {

@@ -60,7 +60,7 @@ public final class TortureCommand implements Callable<Integer> {
   @Option(names = "--nodes", paramLabel = "N", description = "At least 3 (3).")
   private int nodes = 3;
 
-  @Option(names = "--voters", paramLabel = "N", description = "3 or 5 (5 with five or more nodes).")
+  @Option(names = "--voters", paramLabel = "N", description = "3 to 6 (5 with five or more nodes).")
   private @Nullable Integer voters;
 
   @Option(names = "--rate", paramLabel = "R", description = "Events a second (30k).")

@@ -77,7 +77,7 @@ public final class ClusterCommand {
     @Option(
         names = "--voters",
         paramLabel = "N",
-        description = "1, 3 or 5 (as many as there are nodes for).")
+        description = "1, or 3 to 6 (1, 3 or 5, as there are nodes for).")
     private @Nullable Integer voters;
 
     @Option(

@@ -169,8 +169,8 @@ public final class LocalCluster {
       throw new IllegalArgumentException(
           nodes < 1 ? "a cluster needs a node" : dir + " already holds a cluster");
     }
-    if (seats > nodes || seats != VoterPlacement.countFor(seats)) {
-      throw new IllegalArgumentException("there must be 1, 3 or 5 voters, and as many nodes");
+    if (seats > nodes || !VoterPlacement.allows(seats)) {
+      throw new IllegalArgumentException(VoterPlacement.RULE + ", and as many nodes");
     }
     List<Endpoint> all =
         IntStream.range(0, nodes)

@@ -21,19 +21,22 @@ public final class FirstMembers {
   private FirstMembers() {}
 
   /**
-   * A cluster begins with all of three voters, or with four of five. So voters are listed only if
-   * there are five, and if all five store, it needs no list.
+   * A cluster begins with all of three voters, but not of more. So voters are listed only if there
+   * are more. Of five it begins with four, so if all five store, it needs no list.
    */
   public static void writeBeside(Path configFile, List<NodeConfig> nodes) throws IOException {
     List<NodeConfig> storing = nodes.stream().filter(node -> node.has(Role.STORAGE)).toList();
     List<Member> mayBeAbsent =
         storing.stream()
-            .filter(node -> !node.has(Role.VOTER) || node.voters().size() == 5)
+            .filter(node -> !node.has(Role.VOTER) || node.voters().size() > 3)
             .map(FirstMembers::asStorage)
             .toList();
     Path file = configFile.resolveSibling(FILE);
     if (mayBeAbsent.isEmpty()
-        || storing.stream().filter(node -> node.has(Role.VOTER)).count() == 5) {
+        || storing.stream()
+                .filter(node -> node.has(Role.VOTER) && node.voters().size() == 5)
+                .count()
+            == 5) {
       Files.deleteIfExists(file);
     } else {
       Files.write(file, Json.toBytes(mayBeAbsent));

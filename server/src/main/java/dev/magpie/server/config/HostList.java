@@ -116,10 +116,7 @@ public record HostList(Path installDir, Path configDir, List<Node> nodes) {
         places.stream()
             .filter(place -> place.roles().contains("storage") && hosts.add(place.host()))
             .toList();
-    return VoterPlacement.choose(eligible, VoterPlacement.countFor(eligible.size()), Place::zone)
-        .stream()
-        .map(Place::id)
-        .toList();
+    return VoterPlacement.choose(eligible, Place::zone).stream().map(Place::id).toList();
   }
 
   public FixedSettings fixed() {
@@ -143,11 +140,11 @@ public record HostList(Path installDir, Path configDir, List<Node> nodes) {
     if (zones.size() == 3) {
       warnings.add(
           "With three voters, the metadata waits if one is lost and another restarts, and a machine"
-              + " must never be resumed from a snapshot. Five voters have neither limit.");
+              + " must never be resumed from a snapshot. Four or more have neither limit.");
     }
     if (configs.stream().map(NodeConfig::zone).distinct().count() > 1) {
       VoterPlacement.indispensable(zones)
-          .ifPresent(
+          .forEach(
               zone -> warnings.add("The voters have no quorum without the zone " + zone + "."));
     }
     return warnings;

@@ -244,7 +244,7 @@ public record NodeConfig(
   }
 
   private static void checkMetadata(Endpoint self, Set<Role> roles, List<Endpoint> voters) {
-    require(Set.of(1, 3, 5).contains(voters.size()), "there must be 1, 3 or 5 voters");
+    require(VoterPlacement.allows(voters.size()), VoterPlacement.RULE);
     require(
         voters.stream().map(Endpoint::id).distinct().count() == voters.size(),
         "two voters have the same id");

@@ -7,23 +7,42 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** How many voters a new cluster gets by default, and which machines they run on. */
 public final class VoterPlacement {
-  public static final int MOST = 5;
+  public static final String RULE = "there must be one voter, or 3 to 6 voters";
+  private static final int MOST = 6;
 
   private VoterPlacement() {}
 
-  /** Five voters outvote one that has gone back in time, and go on beside a lost one. */
-  public static int countFor(int machines) {
-    return machines >= MOST ? MOST : machines >= 3 ? 3 : 1;
+  public static boolean allows(int voters) {
+    return voters == 1 || (voters >= 3 && voters <= MOST);
+  }
+
+  /** The fewest that bear as many failures as so many nodes can. */
+  public static int countFor(int nodes) {
+    return nodes >= 5 ? 5 : nodes >= 3 ? 3 : 1;
+  }
+
+  /**
+   * Any two quorums of four or six voters share two, and so outvote a machine that has gone back in
+   * time. An odd number is taken if it is all there is, or if only that outlasts every zone.
+   */
+  static <M> List<M> choose(List<M> machines, Function<M, String> zone) {
+    List<M> odd = choose(machines, countFor(machines.size()), zone);
+    List<M> even = choose(machines, odd.size() + 1, zone);
+    Predicate<List<M>> outlastsZones =
+        voters -> indispensable(voters.stream().map(zone).toList()).isEmpty();
+    return allows(even.size()) && (outlastsZones.test(even) || !outlastsZones.test(odd))
+        ? even
+        : odd;
   }
 
   /** Takes the first machines, but from each zone in turn. They keep their order. */
-  static <M> List<M> choose(List<M> machines, int count, Function<M, String> zone) {
+  private static <M> List<M> choose(List<M> machines, int count, Function<M, String> zone) {
     List<M> left = new ArrayList<>(machines);
     List<M> chosen = new ArrayList<>();
     while (chosen.size() < count && !left.isEmpty()) {
@@ -38,14 +57,14 @@ public final class VoterPlacement {
     return machines.stream().filter(chosen::contains).toList();
   }
 
-  /** The zone without which the voters in these zones are no quorum. */
-  static Optional<String> indispensable(List<String> zones) {
+  /** Each zone without which the voters in these zones are no quorum. */
+  static List<String> indispensable(List<String> zones) {
     return zones.stream()
         .collect(groupingBy(zone -> zone, TreeMap::new, counting()))
         .entrySet()
         .stream()
-        .filter(zone -> 2 * zone.getValue() > zones.size())
+        .filter(zone -> 2 * zone.getValue() >= zones.size())
         .map(Map.Entry::getKey)
-        .findAny();
+        .toList();
   }
 }

@@ -45,7 +45,7 @@ class InventoryTest {
             THREE + THREE,
             "two nodes would be called a.example",
             THREE.replace("\"a.example\", ", ""),
-            "1, 3 or 5 voters",
+            "3 to 6 voters",
             THREE.replace("\"storage\", ", ""),
             "storage is on 0 hosts, and needs 3",
             THREE.replace("b.example", "A.example."),
@@ -65,16 +65,27 @@ class InventoryTest {
   }
 
   @Test
-  void fiveMachinesOrMoreGetFiveVotersThatOutliveAnyOneZone() {
+  void sixMachinesOrMoreGetSixVotersThatOutliveAnyOneZone() {
     HostList inventory = HostList.parse(zone("a", 4) + zone("b", 2) + zone("c", 2));
 
-    assertThat(inventory.voters()).containsExactly("a1", "a2", "b1", "b2", "c1");
+    assertThat(inventory.voters()).containsExactly("a1", "a2", "b1", "b2", "c1", "c2");
     assertThat(inventory.voterWarnings()).isEmpty();
   }
 
   @Test
+  void theNumberOfVotersIsEvenUnlessOnlyAnOddOneOutlivesAnyZone() {
+    assertThat(HostList.parse(zone("a", 4)).voters()).hasSize(4);
+    assertThat(HostList.parse(zone("a", 5)).voters()).hasSize(5);
+    assertThat(HostList.parse(zone("a", 2) + zone("b", 1) + zone("c", 1)).voters())
+        .containsExactly("a1", "b1", "c1");
+    assertThat(HostList.parse(zone("a", 4) + zone("b", 2) + zone("c", 1)).voters())
+        .containsExactly("a1", "a2", "b1", "b2", "c1");
+    assertThat(HostList.parse(zone("a", 2) + zone("b", 2)).voterWarnings()).hasSize(2);
+  }
+
+  @Test
   void votersThatBearLessComeWithAWarning() {
-    assertThat(HostList.parse(zone("a", 4)).voterWarnings())
+    assertThat(HostList.parse(zone("a", 3)).voterWarnings())
         .singleElement()
         .asString()
         .contains("three voters");

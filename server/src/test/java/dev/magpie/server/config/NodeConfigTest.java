@@ -120,7 +120,7 @@ class NodeConfigTest {
           storage.copies = 2; voters = [{id='a', host='a'}, {id='b', host='b'}, {id='c', host='c'}] | 2 for two nodes with one voter
           storage.max_bytes = 'lots'        | storage.max_bytes: 'lots' is not a size
           voters = [{id = 'n1'}]            | voters[0].host is missing
-          voters = []                       | 1, 3 or 5 voters
+          voters = []                       | 3 to 6 voters
           voters = [{id='n1', host='localhost'}]; port = 1 | differ from its entry
           """)
   void aMistakeIsNamed(String lines, String complaint) {

@@ -58,7 +58,7 @@ final class LostNodeFaults {
   }
 
   private static void end(Scene scene) throws IOException, InterruptedException {
-    if (scene.victim().config().voters().size() == 5) {
+    if (scene.victim().config().voters().size() > 3) {
       scene.awaitServiceBy(scene.others());
     } else {
       scene.sleep(2_000, 6_000);

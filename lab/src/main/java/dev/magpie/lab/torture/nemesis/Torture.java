@@ -59,8 +59,8 @@ public record Torture(
   private static final long SHORT_RETENTION_MS = 60_000;
 
   public Torture {
-    if (nodes < 3 || (voters != 3 && voters != 5) || voters > nodes) {
-      throw new IllegalArgumentException("a fault run needs 3 or 5 voters, and as many nodes");
+    if (nodes < 3 || voters < 3 || voters > 6 || voters > nodes) {
+      throw new IllegalArgumentException("a fault run needs 3 to 6 voters, and as many nodes");
     }
   }
 

@@ -3,6 +3,7 @@ package dev.magpie.server.engine.metadata;
 import static dev.magpie.server.engine.metadata.Rig.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -49,6 +50,33 @@ class LostVoterTest {
       cluster.start("v4");
 
       cluster.assertNothingLost("v0", "v1", "v2", "v3");
+    }
+  }
+
+  /** v4 was killed before it noted the writes as committed. It answers, but is late to vote. */
+  @Test
+  void fourOfFiveWaitForAFifthThatHasOnlyLoggedTheLastWrites() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 5).found()) {
+      cluster.stop("v0", "v1");
+      cluster.write("v4", 1);
+      Path second = cluster.backUp("v2");
+      Path third = cluster.backUp("v3");
+      Path note = cluster.dataDir("v4").resolve("voter/version-2/history");
+      byte[] earlier = Files.readAllBytes(second.resolve("voter/version-2/history"));
+      cluster.write("v4", 20);
+      cluster.stopAll();
+      Rig.copy(second, cluster.dataDir("v2"));
+      Rig.copy(third, cluster.dataDir("v3"));
+      Files.write(note, earlier);
+
+      cluster.startOneWay("v4");
+      cluster.start("v0", "v1", "v2", "v3");
+      RunningTime.sleep(5000);
+      cluster.awaitWaiting("v2", "lacks writes that v4 has");
+
+      cluster.stop("v4");
+      cluster.start("v4");
+      cluster.assertNothingLost("v0", "v1", "v2", "v3", "v4");
     }
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One bad disk, link or port does not stop the voters. Among equals, v2 wins the election. */
 @Timeout(180)
@@ -76,6 +77,44 @@ class SingleFaultTest {
 
       assertThat(RunningTime.nowMs() - startMs).isLessThan(20_000);
     }
+  }
+
+  @Test
+  void twoVotersElectTheOneWhosePortIsOpenWhileTheThirdIsDown() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.restart(ALL);
+      cluster.write("v0", 5);
+      cluster.restart(ALL);
+      cluster.stopAll();
+
+      startV0AndABlockedV2(cluster);
+
+      cluster.assertNothingLost("v0", "v2");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only v2 may lead, and its writes leave it by no other port",
+      withExceptions = AssertionError.class)
+  void twoVotersGoOnThoughTheOneWithTheLastWritesHasItsPortBlocked() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.stop("v0");
+      cluster.write("v2", 5);
+      cluster.stopAll();
+
+      startV0AndABlockedV2(cluster);
+
+      RunningTime.sleep(15_000);
+      assertThat(cluster.node("v0").waitingFor()).isEmpty();
+    }
+  }
+
+  private static void startV0AndABlockedV2(VoterCluster cluster) throws Exception {
+    int blocked = cluster.endpoint("v2").ports().quorum();
+    cluster.start(cluster.withOtherPorts("v2", blocked));
+    cluster.start("v0");
+    cluster.overrule("v0", "v2");
   }
 
   private static Object logOf(SeatKeeper keeper) {

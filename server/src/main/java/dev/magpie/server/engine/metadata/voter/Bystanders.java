@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The members without a vote, as witnesses. Every answer of the store tells a node how far the
- * voters have committed. A bare quorum may have gone back without knowing, so it asks them.
+ * voters have committed. A quorum may have gone back without knowing, so its leader asks them.
  */
 final class Bystanders {
   @Peers.Named("voter.last-seen")

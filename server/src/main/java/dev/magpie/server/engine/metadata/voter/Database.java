@@ -9,17 +9,12 @@ import dev.magpie.server.contracts.cluster.Seat;
 import dev.magpie.server.engine.metadata.DurableFiles;
 import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.metadata.voter.Fingerprints.Print;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -29,10 +24,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.Adler32;
 import org.apache.jute.InputArchive;
 import org.apache.jute.OutputArchive;
 import org.apache.jute.Record;
@@ -40,8 +32,6 @@ import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
-import org.apache.zookeeper.server.persistence.SnapshotInfo;
-import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
@@ -52,11 +42,6 @@ import org.slf4j.LoggerFactory;
 /** A voter's database. Unlike ZooKeeper's own class, it notices damage and holes in its files. */
 final class Database extends ZKDatabase {
   private static final Logger LOG = LoggerFactory.getLogger(Database.class);
-  private static final Pattern NUMBERED =
-      Pattern.compile("(?:(?:new\\.|damaged\\.)?snapshot|log)\\.([0-9a-f]+)");
-  // A snapshot ends with the checksum of all that precedes it, and the string "/".
-  static final int SEAL_BYTES = Long.BYTES + Integer.BYTES + 1;
-  private static final int KEPT_SNAPSHOTS = 3;
   private static final int LEAST_ROOM_BYTES = 256 * 1024;
   // On a disk with less room, the log is kept short. At its usual length it swings by up to 24 MB.
   private static final long AMPLE_ROOM_BYTES = 128 << 20;
@@ -68,6 +53,7 @@ final class Database extends ZKDatabase {
   private static final long MAX_RECENT_BYTES = Runtime.getRuntime().maxMemory() / 200;
 
   private final FailStopFiles files;
+  private final DatabaseFolder folder;
   private final Fingerprints fingerprints = new Fingerprints();
   // The sizes of the writes in committedLog, and their sum. Guarded by logLock.
   private final Deque<Integer> recentSizes = new ArrayDeque<>();
@@ -77,6 +63,7 @@ final class Database extends ZKDatabase {
   // The files must reach this far whenever they are read again.
   private volatile long syncedZxid = NOT_READ;
   private volatile boolean serving;
+  private volatile boolean leading;
   private volatile boolean shortOfRoom;
   private final AtomicLong loggedSinceSnapshot = new AtomicLong();
   // The snapshots and logs at the last look, without those that were purged since.
@@ -101,6 +88,7 @@ final class Database extends ZKDatabase {
   private Database(FailStopFiles files, Path historyFile) {
     super(files);
     this.files = files;
+    folder = new DatabaseFolder(files);
     this.historyFile = historyFile;
     savedHistory = History.read(historyFile);
     history = new AtomicReference<>(savedHistory);
@@ -212,6 +200,24 @@ final class Database extends ZKDatabase {
   /** What a leader sends before it has a quorum may yet be dropped. */
   void stopServing() {
     serving = false;
+    leading = false;
+  }
+
+  /** Call before this voter's server takes requests as the leader of that epoch. */
+  void lead(long epoch) {
+    super.setlastProcessedZxid(ZxidUtils.makeZxid(epoch, 0));
+    leading = true;
+  }
+
+  /**
+   * A leader calls this when its server has started, with the last position that it has given out.
+   * That may by then be one of a write under way, which the tree would claim without holding it.
+   */
+  @Override
+  public void setlastProcessedZxid(long zxid) {
+    if (!leading) {
+      super.setlastProcessedZxid(zxid);
+    }
   }
 
   /** Nothing waits for this, and a failure leaves the earlier file, which is still true. */
@@ -268,7 +274,7 @@ final class Database extends ZKDatabase {
    */
   void saveRoom() throws IOException {
     shortOfRoom = isShortOfRoom(files);
-    if (shortOfRoom && snapshots().size() > KEPT_SNAPSHOTS) {
+    if (shortOfRoom && folder.snapshots().size() > DatabaseFolder.KEPT_SNAPSHOTS) {
       purge();
     }
   }
@@ -301,7 +307,7 @@ final class Database extends ZKDatabase {
    */
   void replaceDeletedFiles() {
     Set<File> present =
-        Stream.of(allFiles())
+        Stream.of(folder.allFiles())
             .filter(
                 file -> file.getName().startsWith("log.") || file.getName().startsWith("snapshot."))
             .collect(toCollection(HashSet::new));
@@ -314,118 +320,28 @@ final class Database extends ZKDatabase {
     }
     seen = present;
     long missing = missingUpTo.get();
-    if (missing > 0 && snapshots().stream().noneMatch(file -> zxidOf(file) >= missing)) {
+    if (missing > 0
+        && folder.snapshots().stream().noneMatch(file -> DatabaseFolder.zxidOf(file) >= missing)) {
       snapshotWanted = true;
     } else {
       missingUpTo.compareAndSet(missing, 0);
     }
   }
 
-  /** ZooKeeper's own purge trusts snapshots that it has not read, and prints to standard output. */
   void purge() throws IOException {
-    List<File> kept = soundSnapshots(KEPT_SNAPSHOTS);
-    if (kept.size() < KEPT_SNAPSHOTS) {
-      return;
-    }
-    files.write(() -> DurableFiles.sync(files.folder()));
-    long oldestZxid = zxidOf(kept.get(kept.size() - 1));
-    // First, or a log that begins meanwhile would seem needless if the snapshots are ahead of it.
-    File[] present = allFiles();
-    List<File> neededLogs = List.of(snapLog.getSnapshotLogs(oldestZxid));
-    for (File file : present) {
-      long zxid = zxidOf(file);
-      if (zxid >= 0 && zxid < oldestZxid && !neededLogs.contains(file)) {
-        files.write(() -> Files.deleteIfExists(file.toPath()));
-        seen.remove(file);
-      }
-    }
+    folder.purge(seen::remove);
   }
 
-  /** The newest first. */
-  private List<File> snapshots() {
-    return Stream.of(allFiles())
-        .filter(file -> file.getName().startsWith("snapshot.") && zxidOf(file) >= 0)
-        .sorted(Comparator.comparingLong(Database::zxidOf).reversed())
-        .toList();
+  boolean hasHoles() throws IOException {
+    return folder.hasHoles(history());
   }
 
-  private List<File> soundSnapshots(int most) throws IOException {
-    List<File> sound = new ArrayList<>();
-    for (File snapshot : snapshots()) {
-      if (sound.size() < most && isSound(snapshot)) {
-        sound.add(snapshot);
-      }
-    }
-    return sound;
-  }
-
-  private static boolean isSound(File snapshot) throws IOException {
-    try (DataInputStream in =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(snapshot.toPath())))) {
-      long left = Files.size(snapshot.toPath()) - SEAL_BYTES;
-      Adler32 checksum = new Adler32();
-      byte[] block = new byte[8192];
-      for (; left > 0; left -= Math.min(left, block.length)) {
-        int length = (int) Math.min(left, block.length);
-        in.readFully(block, 0, length);
-        checksum.update(block, 0, length);
-      }
-      return left == 0
-          && in.readLong() == checksum.getValue()
-          && in.readInt() == 1
-          && in.read() == '/';
-    } catch (IOException e) {
-      DurableFiles.throwUnlessBadBlock(snapshot.toPath(), e);
-      return false;
-    }
-  }
-
-  /** Where in the history a file belongs; -1 if nowhere. */
-  private static long zxidOf(File file) {
-    Matcher name = NUMBERED.matcher(file.getName());
-    return name.lookingAt() ? Long.parseLong(name.group(1), 16) : -1;
+  List<String> unlistedFiles() throws IOException {
+    return folder.unlistedFiles();
   }
 
   FailStopFiles files() {
     return files;
-  }
-
-  /**
-   * Whether a write is missing from those that were loaded. ZooKeeper takes zeros in a log for its
-   * end and goes on with the next, so the voter would have a late position without the data.
-   *
-   * <p>Where logs overlap, it applies old writes over newer ones. All the newer ones must then
-   * follow again, or they are missing too.
-   */
-  boolean hasHoles() throws IOException {
-    History chain = history();
-    SnapshotInfo loaded = snapLog.getLastSnapshotInfo();
-    long start = loaded == null ? 0 : loaded.zxid;
-    long previous = start;
-    long highest = start;
-    try (TxnIterator log = snapLog.readTxnLog(previous + 1)) {
-      for (boolean more = log.getHeader() != null; more; more = log.next()) {
-        long zxid = log.getHeader().getZxid();
-        if (zxid > previous
-            && (!chain.isNext(previous, zxid) || hidesAHole(chain, previous, zxid))) {
-          return true;
-        }
-        highest = Math.max(highest, zxid);
-        previous = highest == start ? start : zxid;
-      }
-    }
-    return previous < Math.max(highest, chain.leastEnd());
-  }
-
-  /**
-   * Where the chain no longer tells, a damaged snapshot between two writes may have filled a gap.
-   */
-  private boolean hidesAHole(History chain, long position, long write) {
-    return write != position + 1
-        && chain.hasForgotten(ZxidUtils.getEpochFromZxid(write))
-        && Stream.of(allFiles())
-            .filter(file -> file.getName().startsWith("damaged."))
-            .anyMatch(file -> zxidOf(file) > position && zxidOf(file) < write);
   }
 
   /**
@@ -437,60 +353,7 @@ final class Database extends ZKDatabase {
     DataNode definition = getNode(Metadata.DEFINITION_PATH);
     return (definition != null
             && OtherVoters.isStranger(clusterId, Metadata.clusterIdIn(definition.getData())))
-        || MixedFiles.areAmong(getDataTree(), logs());
-  }
-
-  /** The newest first. */
-  private List<Path> logs() {
-    return Stream.of(allFiles())
-        .filter(file -> file.getName().startsWith("log."))
-        .sorted(Comparator.comparingLong(Database::zxidOf).reversed())
-        .map(File::toPath)
-        .toList();
-  }
-
-  /**
-   * The names of the files that were loaded, but that this voter did not write. Call while the
-   * server does not run. Older files do not count: a purged one may return, after a power cut or
-   * from a backup that only ever adds files.
-   */
-  List<String> unlistedFiles() throws IOException {
-    List<String> unlisted = new ArrayList<>();
-    long from = 0;
-    for (File snapshot : soundSnapshots(1)) {
-      from = zxidOf(snapshot);
-      if (files.inventory().lacks(snapshot.toPath())) {
-        unlisted.add(snapshot.getName());
-      }
-    }
-    unlisted.addAll(unlistedLogsAfter(from));
-    return unlisted;
-  }
-
-  private List<String> unlistedLogsAfter(long position) throws IOException {
-    List<String> unlisted = new ArrayList<>();
-    for (File log : snapLog.getSnapshotLogs(position)) {
-      if (files.inventory().lacks(log.toPath())
-          && (zxidOf(log) > position || hasAWriteAfter(position, log))) {
-        unlisted.add(log.getName());
-      }
-    }
-    return unlisted;
-  }
-
-  private static boolean hasAWriteAfter(long position, File log) throws IOException {
-    AtomicLong last = new AtomicLong();
-    LogFile.visitWrites(
-        log.toPath(),
-        write -> {
-          last.set(write.zxid());
-          return write.zxid() <= position;
-        });
-    return last.get() > position;
-  }
-
-  private File[] allFiles() {
-    return Objects.requireNonNullElse(snapLog.getSnapDir().listFiles(), new File[0]);
+        || MixedFiles.areAmong(getDataTree(), folder.logs());
   }
 
   /** The server loads again when it starts, after we have done so to check. */
@@ -500,46 +363,34 @@ final class Database extends ZKDatabase {
       return getDataTreeLastProcessedZxid();
     }
     long expected = syncedZxid;
-    long snapshotZxid = skipDamagedSnapshots();
+    long snapshotZxid = folder.skipDamagedSnapshots();
     if (expected == NOT_READ) {
       for (File log : snapLog.getSnapshotLogs(snapshotZxid)) {
-        files.write(new LogFile(log.toPath(), zxidOf(log), history().leastEnd())::settle);
+        files.write(
+            new LogFile(log.toPath(), DatabaseFolder.zxidOf(log), history().leastEnd())::settle);
       }
     } else {
       checkNoneAppeared(unlistedFiles());
     }
     long reached = super.loadDataBase();
     checkReread(expected == NOT_READ || (reached >= expected && !hasHoles()));
-    fingerprints.load(logs(), ListFile.read(sentPrintsFile(), Print[].class), reached);
+    fingerprints.load(folder.logs(), ListFile.read(sentPrintsFile(), Print[].class), reached);
     lastLogged = getmaxCommittedLog();
     syncedZxid = reached;
     return reached;
-  }
-
-  /** Returns the position of the snapshot that ZooKeeper will now read. */
-  private long skipDamagedSnapshots() throws IOException {
-    List<File> snapshots = snapshots();
-    List<File> sound = soundSnapshots(1);
-    if (sound.isEmpty() && !snapshots.isEmpty()) {
-      throw new IOException("all its snapshots are damaged");
-    }
-    long from = sound.isEmpty() ? 0 : zxidOf(sound.get(0));
-    // ZooKeeper would pass over it too, but keep some of what it had read from it by then.
-    for (File damaged : snapshots.stream().filter(file -> zxidOf(file) > from).toList()) {
-      Path aside = damaged.toPath().resolveSibling("damaged." + damaged.getName());
-      files.write(() -> Files.move(damaged.toPath(), aside, StandardCopyOption.ATOMIC_MOVE));
-      LOG.warn("The snapshot {} is damaged, so this voter starts from an earlier one", damaged);
-    }
-    return from;
   }
 
   /** At the end of a term the server reads back what it has logged and not yet applied. */
   @Override
   public long fastForwardDataBase() throws IOException {
     long expected = syncedZxid;
-    checkNoneAppeared(unlistedLogsAfter(getDataTreeLastProcessedZxid()));
+    checkNoneAppeared(folder.unlistedLogsAfter(getDataTreeLastProcessedZxid()));
     long reached = super.fastForwardDataBase();
     checkReread(reached >= expected);
+    // The followers may have committed a write that the leader's stopped log was never handed.
+    if (reached == lastApplied && reached > syncedZxid) {
+      files.save(getDataTree(), getSessionWithTimeOuts(), true);
+    }
     return reached;
   }
 

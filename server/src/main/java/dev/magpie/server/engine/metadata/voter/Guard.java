@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nobody can tell such a disk from a good one, so every voter is unproven from its start until
  * it has caught up. At most one is really bad. A quorum of proven voters is therefore sound, and so
- * is any quorum plus one, since it stays a quorum without the bad one.
+ * is any {@linkplain OtherVoters#cover cover} plus one, since it meets every quorum without the bad
+ * one. Of four or six voters that is any quorum, so they depend on no proof.
  *
  * <p>A voter's earlier process may still be alive, and believe that it is proven. So only the
  * latest {@link VoterRun} of a voter is heard, and a run follows only a leader that knows it for
@@ -115,22 +116,38 @@ final class Guard {
   void awaitBackers(Term term) throws IOException, InterruptedException {
     CompletableFuture<Long> seenOutside = otherVoters.lastSeenByBystanders();
     Map<String, Standing> backers = awaitPromises(term);
-    if (!isPlusOne(backers) && !otherVoters.none() && !vouchedFor) {
-      otherVoters.witness().noteCommitted(seenOutside.join());
-    }
+    boolean certain = isPlusOne(backers) && provenAmong(backers, term) >= otherVoters.cover();
+    long seen = certain || otherVoters.none() || vouchedFor ? 0 : seenOutside.join();
+    otherVoters.witness().noteCommitted(seen);
     // One may have promised and come back with an old disk before the last one promised. It could
     // then have joined another leader, unseen by all. So each must still stand by its word.
     Map<String, Standing> again =
         otherVoters.hear(limitMs, now -> isSound(stillBacking(now, backers, term), term));
-    if (!isSound(stillBacking(again, backers, term), term)) {
+    Map<String, Standing> firm = stillBacking(again, backers, term);
+    if (!isSound(firm, term)) {
       throw new IOException("a voter has withdrawn");
     }
-    // Four of five can include two bad disks, and the fifth then has the only copy.
-    if (otherVoters.hasSpare() && !term.from().reaches(otherVoters.witness().committedInTouch())) {
+    if (!term.from().reaches(seen) || (otherVoters.hasSpare() && isOutdone(firm, term))) {
       throw new Opposed();
     }
     requireLatest(term.leader());
     noteAdmission(term.leader(), term.epoch());
+  }
+
+  /**
+   * Whether a further voter may have the only copy of a write, since two backers have bad disks. A
+   * voter that was killed has not noted its last writes as committed, so all that it has logged
+   * counts, unless the proven backers cover every quorum.
+   */
+  private boolean isOutdone(Map<String, Standing> backers, Term term) {
+    boolean covered = provenAmong(backers, term) >= otherVoters.cover();
+    Map<String, Standing> further = otherVoters.inTouch();
+    further.keySet().removeAll(backers.keySet());
+    return further.values().stream()
+        .anyMatch(
+            its ->
+                !term.from().reaches(its.history().committed())
+                    || (!covered && its.logged().isAfter(term.from())));
   }
 
   private Map<String, Standing> awaitPromises(Term term) throws IOException, InterruptedException {
@@ -156,7 +173,7 @@ final class Guard {
    * Returns the leader's answer, once this run may follow it. We are connected by now, so from its
    * answer on, the leader hangs up on us when it hears of our replacement.
    *
-   * <p>An unproven voter may have forgotten helping to depose this very leader, so a quorum of the
+   * <p>An unproven voter may have forgotten helping to depose this very leader, so a cover of the
    * others must also say that they have not. So they must if the leader seems to lack a committed
    * write.
    */
@@ -188,7 +205,7 @@ final class Guard {
     boolean trusted = proven() && (provenAt != null || bound.size() + 1 >= otherVoters.quorum());
     return bound.stream()
         .filter(other -> Objects.equals(other.run(), run))
-        .filter(its -> bound.size() >= otherVoters.quorum() || (trusted && its.holds(committed)))
+        .filter(its -> bound.size() >= otherVoters.cover() || (trusted && its.holds(committed)))
         .filter(its -> !otherVoters.versions().differs(its) && remembers(its, epoch, committed))
         .findAny();
   }
@@ -220,18 +237,20 @@ final class Guard {
     return other.run() != null && !otherVoters.roster().isReplaced(other.run());
   }
 
-  /**
-   * Whether these and this voter are a quorum even if any unproven one of them is left out. A proof
-   * is worth nothing for a leader that lacks what its holder has heard to be committed.
-   */
+  /** Whether these and this voter are a quorum, and meet every other without any unproven one. */
   private boolean isSound(Map<String, Standing> others, Term term) {
-    long provenOnes =
-        others.values().stream()
-                .filter(
-                    other -> other.proven() && term.from().reaches(other.testimony().committed()))
-                .count()
-            + (proven() && term.from().reaches(otherVoters.witness().committed()) ? 1 : 0);
-    return provenOnes >= otherVoters.quorum() || isPlusOne(others);
+    return provenAmong(others, term) >= otherVoters.quorum() || isPlusOne(others);
+  }
+
+  /**
+   * Among these and this voter. A proof is worth nothing for a leader that lacks what its holder
+   * has heard to be committed.
+   */
+  private long provenAmong(Map<String, Standing> others, Term term) {
+    return others.values().stream()
+            .filter(other -> other.proven() && term.from().reaches(other.testimony().committed()))
+            .count()
+        + (proven() && term.from().reaches(otherVoters.witness().committed()) ? 1 : 0);
   }
 
   /**
@@ -245,7 +264,7 @@ final class Guard {
   }
 
   private boolean isPlusOne(Map<String, Standing> others) {
-    return otherVoters.count(others) >= otherVoters.quorum();
+    return otherVoters.count(others) >= otherVoters.cover();
   }
 
   private boolean isOpposed(Map<String, Standing> heard, Term term) {

@@ -78,6 +78,8 @@ final class GuardedPeer extends QuorumPeer {
   private volatile long unreached;
   private volatile @Nullable Endpoint lastUnreached;
   private boolean standAside;
+  // Its last term as the leader ended before a quorum had connected.
+  private volatile boolean deserted;
   private @Nullable Term watchedTerm;
   private long watchedSinceNanos;
   private Guard.Moment watchedMoment;
@@ -188,8 +190,21 @@ final class GuardedPeer extends QuorumPeer {
   /** Whether it has heard of a committed write that neither it nor any of these voters has. */
   boolean missesAWrite(Collection<Standing> others) {
     long committed = otherVoters.witness().committed();
-    return !new Position(database().history().lastEpoch(), database().synced()).reaches(committed)
+    return !synced().reaches(committed)
         && others.stream().noneMatch(other -> other.holds(committed));
+  }
+
+  /** The ids of those in touch whose logs reach further. */
+  List<String> votersAhead() {
+    return otherVoters.inTouch().entrySet().stream()
+        .filter(its -> its.getValue().logged().isAfter(synced()))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  private Position synced() {
+    return new Position(database().history().lastEpoch(), database().synced());
   }
 
   /**
@@ -424,6 +439,17 @@ final class GuardedPeer extends QuorumPeer {
   }
 
   /**
+   * A leader to which nobody came may have its port blocked, so it loses the next tie. It is still
+   * its true position that the {@link Guard} goes by.
+   */
+  @Override
+  public long getLastLoggedZxid() {
+    long zxid = super.getLastLoggedZxid();
+    boolean voting = Thread.currentThread().equals(this) && getPeerState() == ServerState.LOOKING;
+    return deserted && voting ? Math.max(0, zxid - 1) : zxid;
+  }
+
+  /**
    * Votes are small, and pass over links that carry nothing else. A voter at the end of such a link
    * would win with its long history, or draw its followers back, and then fail to lead. So an
    * election first tries to do without it, and without one whose port for followers is blocked.
@@ -448,6 +474,7 @@ final class GuardedPeer extends QuorumPeer {
   @Override
   protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
     dialled = getCurrentVote().getId();
+    deserted = false;
     return new CheckedFollower(this, files, getZkDb(), this::promiseFromAfar);
   }
 
@@ -483,8 +510,15 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
+    deserted = true;
     return new GuardedLeader(
         new LeaderZooKeeperServer(files, this, getZkDb()) {
+          @Override
+          public synchronized void startup() {
+            database().lead(promisedEpoch);
+            super.startup();
+          }
+
           @Override
           public void checkACL(
               ServerCnxn from,
@@ -539,6 +573,7 @@ final class GuardedPeer extends QuorumPeer {
     public long getEpochToPropose(long voter, long accepted)
         throws IOException, InterruptedException {
       long epoch = super.getEpochToPropose(voter, otherVoters.highestEpoch(accepted));
+      deserted = false;
       if (accepted > epoch && serving()) {
         server.shutdown();
       }

@@ -91,7 +91,7 @@ final class Inventory {
   private static long checksumOf(Path snapshot) throws IOException {
     try (FileChannel channel = FileChannel.open(snapshot)) {
       ByteBuffer checksum = ByteBuffer.allocate(Long.BYTES);
-      channel.read(checksum, Math.max(0, channel.size() - Database.SEAL_BYTES));
+      channel.read(checksum, Math.max(0, channel.size() - DatabaseFolder.SEAL_BYTES));
       return checksum.getLong(0);
     }
   }

@@ -35,10 +35,14 @@ final class LogVersions {
     return ours.last();
   }
 
-  /** What the asker needs to compare its end with our log, and what it or both know committed. */
+  /** Ours at the asker's end, at what it or both know committed, and at our own end. */
   List<Fingerprints.Print> printsFor(Standing.Ask asker) {
     long committed = asker.history().committed();
-    return ours.at(asker.lastWrite(), committed, Math.min(committed, history.get().committed()));
+    return ours.at(
+        asker.lastWrite(),
+        committed,
+        Math.min(committed, history.get().committed()),
+        Long.MAX_VALUE);
   }
 
   void heard(String voter, Standing its) {

@@ -47,6 +47,7 @@ final class OtherVoters {
   private final AtomicLong highestEpoch = new AtomicLong();
   // By id: those whose last answer was of another cluster, or of another branch of this one.
   private final Map<String, Standing> conflicting = new ConcurrentHashMap<>();
+  private final Map<Long, Standing> lastAnswers = new ConcurrentHashMap<>();
   // The ids of those whose last answer had seats that were added to ours.
   private final Set<String> grown = new ConcurrentSkipListSet<>();
   private volatile @Nullable String clusterId;
@@ -129,9 +130,28 @@ final class OtherVoters {
     return holder != null && !detours.detoursTo(holder.peerAddress()).isEmpty();
   }
 
-  /** Whether a quorum plus one remains when a voter fails. */
+  /** Whether enough remain to outvote a bad disk when a voter fails. */
   boolean hasSpare() {
-    return bySeat().size() > quorum();
+    return bySeat().size() > cover();
+  }
+
+  /** So many voters include one of every quorum. Of an odd number, that is a quorum too. */
+  int cover() {
+    return seating.seats().size() - quorum() + 1;
+  }
+
+  /** By id, the last answers of the voters with which this one is in touch. */
+  Map<String, Standing> inTouch() {
+    Map<String, Standing> answers = new HashMap<>();
+    bySeat()
+        .forEach(
+            (seat, voter) -> {
+              Standing last = lastAnswers.get(seat);
+              if (last != null && witness.holderOf(seat).isPresent()) {
+                answers.put(voter.id(), last);
+              }
+            });
+    return answers;
   }
 
   int quorum() {
@@ -148,28 +168,39 @@ final class OtherVoters {
   }
 
   /**
-   * How many of these count towards a quorum plus one. That allows for one bad disk, so once the
+   * How many of these count towards a cover plus one. That allows for one bad disk, so once the
    * cluster has served, only one counts that is empty or has gone back, ours included.
    */
   int count(Map<String, Standing> heard) {
     Collection<History> all = historiesBySeat(heard).values();
     long empty = all.stream().filter(its -> its.lastEpoch() == 0).count();
     int behind = goneBack(heard).size();
+    if (needsEarlierVoters(heard)) {
+      return heard.size() - (int) empty - Math.max(0, behind - 1);
+    }
     // Added voters have forgotten nothing, if every earlier voter says that they are new.
     long earlier = all.stream().filter(History::hasJustGrown).count();
     boolean emptyAreNew =
-        earlier > 0 && earlier + SeatGrowth.ADDED >= seating.seats().size() && behind <= 1;
+        earlier > 0 && earlier + SeatGrowth.MOST_ADDED >= seating.seats().size() && behind <= 1;
     long bad = (emptyAreNew ? 0 : empty) + behind;
     return heard.size()
         - (all.stream().anyMatch(History::hasServed) ? (int) Math.max(0, bad - 1) : 0);
   }
 
   /**
+   * A seat that makes the number even needs no further backer, so its holder stands in for none.
+   */
+  boolean needsEarlierVoters(Map<String, Standing> heard) {
+    return cover() < quorum()
+        && historiesBySeat(heard).values().stream().anyMatch(History::hasJustGrown);
+  }
+
+  /**
    * Those of these and us that have data, but lack an epoch in which another has seen them. If a
    * whole quorum knows nothing of another's admission, all of it counts, also those that were given
-   * up. Either that took two bad disks, or the admission was in a copy of the cluster. A voter
-   * whose epochs are too old to compare with the other's chain must show that it knows of the
-   * admission.
+   * up. Either that took two bad disks, or the admission was in a copy of the cluster. So does a
+   * cover, until a voter that knows of it is heard. A voter whose epochs are too old to compare
+   * with the other's chain must show that it knows of the admission.
    */
   List<String> goneBack(Map<String, Standing> heard) {
     Map<Long, History> histories = historiesBySeat(heard);
@@ -197,7 +228,7 @@ final class OtherVoters {
                   unaware.add(seat);
                 }
               });
-          if (unaware.size() >= quorum()) {
+          if (unaware.size() >= (unaware.size() == heard.size() ? cover() : quorum())) {
             behind.addAll(unaware);
           }
         });
@@ -459,6 +490,7 @@ final class OtherVoters {
             standing -> {
               if (standing != null && standing.loaded() && standing.number() == seat) {
                 highestEpoch(standing.acceptedEpoch());
+                lastAnswers.put(seat, standing);
                 versions.heard(voter.id(), standing);
                 witness.heard(question, standing.testimony(), standing.history().committed());
                 if (standing.history().lastEpoch() == history.get().lastEpoch()) {

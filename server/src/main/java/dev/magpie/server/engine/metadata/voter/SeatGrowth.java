@@ -11,14 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Adds two seats on the disk of one stopped voter. Each of today's voters needs that.
+ * Adds one or two seats on the disk of one stopped voter. Each of today's voters needs that.
  *
- * <p>Voters that count different numbers of seats never count each other. The two new voters are
- * empty, so the first leader of the larger quorum needs every old voter as a backer. By then none
- * is left for the smaller quorum, and that leader has all that was committed.
+ * <p>Voters that count different numbers of seats never count each other. The new voters are empty,
+ * so the first leader among more seats needs as many old voters as a start of all did. By then too
+ * few are left for the old quorum, and that leader has all that was committed.
  */
 public final class SeatGrowth {
-  static final int ADDED = 2;
+  static final int MOST_ADDED = 2;
 
   private SeatGrowth() {}
 
@@ -43,10 +43,11 @@ public final class SeatGrowth {
         listed.containsAll(idsOf(seats)),
         "the configuration must list all of today's voters, which are " + idsOf(seats));
     boolean done = history.hasGrownTo(listed.size());
+    int added = listed.size() - history.seats();
     require(
-        done || listed.size() == history.seats() + ADDED,
-        "the cluster has %d voters, so the configuration must list %d more, but it lists %d in all"
-            .formatted(history.seats(), ADDED, listed.size()));
+        done || (added > 0 && added <= MOST_ADDED),
+        "the cluster has %d voters, so the configuration must list %s more, but it lists %d in all"
+            .formatted(history.seats(), history.seats() == 1 ? "2" : "1 or 2", listed.size()));
     require(
         done || history.lastServedEpoch() > history.grownAfter(),
         config.id() + " has not served since voters were last added; start the cluster first");

@@ -164,6 +164,13 @@ record Standing(
     return history.committed() >= committed || (term != null && term.from().reaches(committed));
   }
 
+  /** How far its log is known to reach, committed or not. */
+  Position logged() {
+    return new Position(
+        history.lastEpoch(),
+        prints.stream().map(Fingerprints.Print::zxid).reduce(history.leastEnd(), Math::max));
+  }
+
   /** Whether an election may get further by this answer than by the earlier one. */
   boolean isNewsAfter(@Nullable Standing earlier) {
     return earlier == null

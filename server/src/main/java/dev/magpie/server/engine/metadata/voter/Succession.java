@@ -29,7 +29,7 @@ final class Succession {
           IntStream.range(0, Math.min(seats.size(), earlier.size()))
               .filter(seat -> seats.get(seat).handover() > earlier.get(seat).handover())
               .count();
-      return outgrows(earlier.size()) || passedOn > earlier.size() / 2;
+      return outgrows(earlier.size()) || passedOn > (earlier.size() - 1) / 2;
     }
 
     /** Whether a voter that counts so many seats would serve alone although there are others. */

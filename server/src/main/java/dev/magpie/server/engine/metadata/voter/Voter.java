@@ -617,13 +617,13 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  /** Four of five allow for one bad disk. With the fifth, they outlast two. */
+  /** Those that suffice allow for one bad disk. With one more, they outlast two. */
   private void awaitTheLastVoter(GuardedPeer starting) throws InterruptedException {
     Predicate<Map<String, Standing>> needless =
         heard ->
-            heard.size() == otherVoters.bySeat().size()
+            heard.size() > otherVoters.cover()
                 || starting.guard().proven()
-                || heard.values().stream().filter(Standing::proven).count() >= otherVoters.quorum();
+                || heard.values().stream().filter(Standing::proven).count() >= otherVoters.cover();
     boolean founded =
         history().hasServed() || lastHeard.values().stream().anyMatch(Standing::hasHistory);
     if (otherVoters.hasSpare() && founded && !needless.test(lastHeard)) {
@@ -651,12 +651,15 @@ public final class Voter implements AutoCloseable {
       return false;
     }
     boolean proven = running.guard().proven();
-    int needed = otherVoters.quorum() - (proven ? 1 : 0);
+    int needed = proven ? otherVoters.quorum() - 1 : otherVoters.cover();
     Map<String, Standing> heard =
         otherVoters.hear(ROUND_MS, now -> otherVoters.count(now) >= needed);
     lastHeard = heard;
     if (otherVoters.count(heard) >= needed) {
-      reason.hearsEnough(running.unreachedLeader(), running.missesAWrite(heard.values()));
+      reason.hearsEnough(
+          running.unreachedLeader(),
+          running.missesAWrite(heard.values()),
+          proven ? List.of() : running.votersAhead());
       return true;
     }
     reason.hearsTooFew(heard, needed, proven, running.guard().hasLapsed());
@@ -675,7 +678,7 @@ public final class Voter implements AutoCloseable {
       Thread.sleep(ROUND_MS);
       return;
     }
-    int needed = overrule.vouchesForDisk() ? 1 : otherVoters.quorum();
+    int needed = overrule.vouchesForDisk() ? 1 : otherVoters.cover();
     // Before the cluster is founded, nobody has any data.
     boolean founded = history().hasServed() || Identity.of(config.dataDir()).isPresent();
     Predicate<Standing> hasCopy = other -> other.hasHistory() || !founded;

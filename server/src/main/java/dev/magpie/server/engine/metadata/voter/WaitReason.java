@@ -71,7 +71,7 @@ final class WaitReason {
             .formatted(String.join(", ", doubted)));
   }
 
-  void hearsEnough(@Nullable Endpoint unreachedLeader, boolean missesAWrite) {
+  void hearsEnough(@Nullable Endpoint unreachedLeader, boolean missesAWrite, List<String> ahead) {
     List<String> rivals = otherVoters.versions().rivals();
     if (!rivals.isEmpty()) {
       text =
@@ -83,6 +83,8 @@ final class WaitReason {
               .formatted(ELECTING, unreachedLeader.ports().quorum(), unreachedLeader.id()));
     } else if (missesAWrite) {
       text = ELECTING + ", and needs a voter that has the last writes which a node has seen";
+    } else if (!ahead.isEmpty()) {
+      text = "%s, and lacks writes that %s has".formatted(ELECTING, String.join(" or ", ahead));
     } else {
       text = ELECTING;
     }
@@ -107,6 +109,10 @@ final class WaitReason {
       return;
     }
     String missing = otherVoters.missingFrom(heard);
+    if (otherVoters.needsEarlierVoters(heard) && !missing.isEmpty()) {
+      waitBecause("waits for %s, since voters have just been added".formatted(missing));
+      return;
+    }
     if (heard.size() >= needed) {
       List<String> behind = otherVoters.goneBack(heard);
       waitBecause(

@@ -44,7 +44,7 @@ final class Witness {
   /** A question that is on its way, and what its answer must not be older than. */
   record Question(long seat, long askedMs, List<Sighting> known) {}
 
-  private record Answer(Testimony testimony, long askedMs, long committed) {}
+  private record Answer(Testimony testimony, long askedMs) {}
 
   private final long seat;
   private final int quorum;
@@ -98,7 +98,7 @@ final class Witness {
     noteCommitted(itsCommitted);
     answers.merge(
         question.seat(),
-        new Answer(its, question.askedMs(), itsCommitted),
+        new Answer(its, question.askedMs()),
         (last, next) -> next.askedMs() >= last.askedMs() ? next : last);
     activeMs.merge(question.seat(), question.askedMs(), Math::max);
     answers.values().stream()
@@ -135,15 +135,6 @@ final class Witness {
 
   synchronized void noteCommitted(long position) {
     committed = Math.max(committed, position);
-  }
-
-  /** The latest committed position in the databases of the voters that are in touch. */
-  synchronized long committedInTouch() {
-    return answers.values().stream()
-        .filter(last -> elapsedMs.getAsLong() - last.askedMs() <= OUT_OF_TOUCH_MS)
-        .mapToLong(Answer::committed)
-        .max()
-        .orElse(0);
   }
 
   /** For when this voter's own database has become the measure. */

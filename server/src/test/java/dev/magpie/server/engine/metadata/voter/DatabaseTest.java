@@ -95,6 +95,23 @@ class DatabaseTest {
     assertThat(failures).isNotEmpty();
   }
 
+  /** The followers may commit a write, and the term end, before the leader hands it to its log. */
+  @Test
+  void aWriteThatWasAppliedButNeverLoggedLeavesNoHole() throws IOException {
+    database.serveIn(2);
+    database.processTxn(
+        new TxnHeader(1, 21, zxidOf(21), timeMs, ZooDefs.OpCode.create),
+        new CreateTxn(pathOf(21), new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, false, 21),
+        null);
+    assertThat(database.fastForwardDataBase()).isEqualTo(zxidOf(21));
+    log(22);
+
+    reopen();
+    assertThat(database.hasHoles()).isFalse();
+    assertThat(database.hasForeignFiles(null)).isFalse();
+    assertThat(database.getNode(pathOf(21))).isNotNull();
+  }
+
   @Test
   void aLastWriteThatLacksASectorWasNeverFinished() throws IOException {
     loseASectorOf(20);

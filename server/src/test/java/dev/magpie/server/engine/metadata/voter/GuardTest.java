@@ -204,6 +204,24 @@ class GuardTest {
     guard.awaitBackers(OURS);
   }
 
+  /** Two of the four have old disks, and the fifth is silent. */
+  @Test
+  void votersThatAllStartDoNotGoOnWithoutAWriteThatANodeWithoutAVoteHasSeen() throws Exception {
+    OtherVoters voters = otherVoters(5);
+    Member sixth = new Member("n", "n", null, Set.of(), "", "n:1", "", Availability.READY);
+    voters.standFor(new Fingerprints(), () -> List.of(sixth));
+    Guard guard = new Guard(voters, 500);
+    List.of(2, 3, 4).forEach(voter -> answers.put(voter, () -> in(run(voter), OURS, false)));
+    seenOutside = SERVED.committed();
+    guard.awaitBackers(OURS);
+
+    seenOutside++;
+    assertThatThrownBy(() -> guard.awaitBackers(OURS)).isInstanceOf(Guard.Opposed.class);
+
+    guard.vouch();
+    guard.awaitBackers(OURS);
+  }
+
   @Test
   void aProofOutlastsAFailedWriteOnlyIfTheFilesHaveNotGoneBack() {
     KeptProof proof = new KeptProof(run(1), new Guard.Moment(0, 0), SERVED, 100, 7);
