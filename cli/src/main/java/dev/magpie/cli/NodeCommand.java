@@ -32,6 +32,7 @@ final class NodeCommand implements Callable<Integer> {
     NodeConfig settings = configuration.read();
     LogEncoder.speakFor(settings.id());
     Node node = Node.start(settings, InstantSource.system());
+    node.rereadVotersWith(configuration::voters);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     node.serve(configuration.firstMembers());
     return ExitCode.SOFTWARE;

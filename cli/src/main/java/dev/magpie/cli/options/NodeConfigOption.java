@@ -1,5 +1,6 @@
 package dev.magpie.cli.options;
 
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.Environment;
 import dev.magpie.server.config.FirstMembers;
 import dev.magpie.server.config.NodeConfig;
@@ -31,6 +32,15 @@ public final class NodeConfigOption {
       LoggerFactory.getLogger(NodeConfig.class).warn("{} is no setting, and is ignored", name);
     }
     return config;
+  }
+
+  /** Those that the settings list by now; none while they cannot be read. */
+  public List<Endpoint> voters() {
+    try {
+      return NodeConfig.read(file, new Environment(System.getenv())).voters();
+    } catch (IOException | IllegalArgumentException unreadable) {
+      return List.of();
+    }
   }
 
   public List<Member> firstMembers() throws IOException {

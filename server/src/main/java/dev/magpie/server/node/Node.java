@@ -2,6 +2,7 @@ package dev.magpie.server.node;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.api.port.ApiServer;
+import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SecurityFiles;
 import dev.magpie.server.contracts.cluster.Availability;
@@ -44,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -146,6 +148,11 @@ public final class Node implements AutoCloseable {
     }
     WarmUp.beginIfUseful(config);
     return new Node(config, wall);
+  }
+
+  /** A voter that comes back at an unknown address is accepted if that list has it there. */
+  public void rereadVotersWith(Supplier<List<Endpoint>> listedNow) {
+    seating.rereadWith(listedNow);
   }
 
   /**

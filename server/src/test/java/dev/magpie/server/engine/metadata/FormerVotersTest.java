@@ -221,7 +221,28 @@ class FormerVotersTest {
     }
   }
 
-  /** The first step of a rolling restart, after all voters were given other ports in every file. */
+  /** A rolling restart, after all voters were given other ports in every file. */
+  @Test
+  void newPortsForAllVotersAreRolledOutOnceTheyAreInEveryFile() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.awaitNoted("v0", "v1");
+      Stream.of(FOUNDERS).forEach(voter -> cluster.moveTo(voter, Rig.endpoint(voter)));
+      List<Endpoint> listed = Stream.of(FOUNDERS).map(cluster::endpoint).toList();
+      for (String voter : FOUNDERS) {
+        cluster.node(voter).seatKeeper.seating().rereadWith(() -> listed);
+      }
+
+      for (String voter : FOUNDERS) {
+        cluster.stop(voter);
+        cluster.start(voter);
+        cluster.write(voter, 5);
+        cluster.node(voter).join();
+      }
+      cluster.assertNothingLost(FOUNDERS);
+    }
+  }
+
+  /** The same, but the others' files are still the old ones. */
   @Test
   @ExpectedToFail(
       value = "A voter that has moved, and lists the others only elsewhere, looks like a copy",

@@ -371,6 +371,9 @@ public final class SeatKeeper implements AutoCloseable {
     Voter now = voter;
     if (now != null) {
       locate(now.takeCallers());
+      if (metadata == null && !serves()) {
+        now.members().forEach(this::askAtFormerAddress);
+      }
     }
     locate(Stream.concat(seating.holders().stream(), config.voters().stream()).toList())
         .thenAccept(
@@ -378,6 +381,18 @@ public final class SeatKeeper implements AutoCloseable {
               learnUndisputed(voters);
               noteReasons(voters);
             });
+  }
+
+  /**
+   * The configuration may be ahead of a voter, which then tells where it still is. It hears nothing
+   * of ours unless it accepts this node, which might be of a copy of the cluster.
+   */
+  private void askAtFormerAddress(Member member) {
+    String address = member.peerAddress();
+    Standing.Introduction own = seating.introductionTo(address);
+    if (own != null && seating.isVoter(member.id())) {
+      peers.ask(address, Standing.Ask.onlyIntroducing(own, 0), ASK_MS).thenRun(() -> ask(address));
+    }
   }
 
   private void noteReasons(List<Standing> voters) {

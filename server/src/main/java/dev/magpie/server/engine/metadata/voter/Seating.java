@@ -67,6 +67,7 @@ public final class Seating {
   private int grownCount;
   private volatile Supplier<List<Seat>> recorded = List::of;
   private volatile Supplier<History> history = () -> History.EMPTY;
+  private volatile Supplier<List<Endpoint>> listedNow = List::of;
   // By seat: the last handover that its holder has said to be in its database.
   private final Map<Long, Long> recordedByOthers = new HashMap<>();
 
@@ -133,6 +134,19 @@ public final class Seating {
 
   boolean isListed(String address) {
     return listed.contains(address);
+  }
+
+  /** {@code listedNow} reads the voters from the configuration again. */
+  public void rereadWith(Supplier<List<Endpoint>> listedNow) {
+    this.listedNow = listedNow;
+  }
+
+  /** May wait for the disk. */
+  boolean isListedNow(Standing.Introduction other) {
+    return listedNow.get().stream()
+        .anyMatch(
+            voter ->
+                voter.id().equals(other.node()) && voter.peerAddress().equals(other.address()));
   }
 
   /** The configuration may have another name for the host of the voter that answered there. */

@@ -31,7 +31,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +82,7 @@ public final class Voter implements AutoCloseable {
   private final LeaderFitness fitness;
   private final DiskWatch diskWatch = new DiskWatch();
   private final Overrule overrule;
+  private final Absences absences;
   private final WaitReason reason;
   private final Thread thread = Threads.daemon("voter", this::keep);
   // Apart from that thread, which may wait for the disk.
@@ -111,6 +111,8 @@ public final class Voter implements AutoCloseable {
     otherVoters =
         new OtherVoters(
             seating, place.number(), peers, this::history, roster, new Attendance(dir), elapsedMs);
+    otherVoters.provenWhile(this::isProven);
+    absences = new Absences(otherVoters, config.dataDir());
     overrule = new Overrule(config.id(), place, otherVoters, peers);
     reason = new WaitReason(otherVoters, () -> closed);
     fitness =
@@ -164,7 +166,7 @@ public final class Voter implements AutoCloseable {
 
   public boolean leads() {
     GuardedPeer now = peer;
-    return now != null && now.serving() && now.getPeerState() == ServerState.LEADING;
+    return now != null && now.leads();
   }
 
   @Override
@@ -297,22 +299,31 @@ public final class Voter implements AutoCloseable {
   }
 
   private CompletableFuture<Standing> answer(Standing.Ask ask) {
-    return isFromOutside(ask)
-        ? CompletableFuture.failedFuture(
-            new Refusal(
-                Refusal.FORBIDDEN,
-                null,
-                config.id() + " knows neither this node nor any voter in its configuration"))
-        : otherVoters
-            .learn(ask)
-            .thenApply(
-                sameSeats -> {
-                  if (sameSeats) {
-                    recordUnseenMove(ask);
-                    noteCallersAddress(ask);
-                  }
-                  return standing(ask);
-                });
+    Standing.Introduction asker = ask.introduction();
+    CompletableFuture<Void> admitted =
+        asker != null && isFromOutside(ask)
+            ? CompletableFuture.runAsync(() -> refuseUnlessListedNow(asker), disk)
+            : CompletableFuture.completedFuture(null);
+    return admitted
+        .thenCompose(ok -> otherVoters.learn(ask))
+        .thenApply(
+            sameSeats -> {
+              if (sameSeats) {
+                recordUnseenMove(ask);
+                noteCallersAddress(ask);
+              }
+              return standing(ask);
+            });
+  }
+
+  /** When all voters get new ports, our own file tells of that. A drill leaves it alone. */
+  private void refuseUnlessListedNow(Standing.Introduction asker) {
+    if (!otherVoters.seating().isListedNow(asker)) {
+      throw new Refusal(
+          Refusal.FORBIDDEN,
+          null,
+          config.id() + " knows neither this node nor any voter in its configuration");
+    }
   }
 
   /**
@@ -552,6 +563,7 @@ public final class Voter implements AutoCloseable {
       }
       database.replaceDeletedFiles();
       database.saveCommitted();
+      absences.review(running);
       otherVoters.attendance().save();
       noteMembership();
       if (running.serving()) {
