@@ -468,7 +468,9 @@ final class GuardedPeer extends QuorumPeer {
   public long getLastLoggedZxid() {
     long zxid = super.getLastLoggedZxid();
     boolean voting = Thread.currentThread().equals(this) && getPeerState() == ServerState.LOOKING;
-    return deserted && voting ? Math.max(0, zxid - 1) : zxid;
+    // ZooKeeper ignores a vote with -1.
+    long less = zxid == 0 ? Long.MIN_VALUE : zxid - 1;
+    return deserted && voting ? less : zxid;
   }
 
   /**
