@@ -74,6 +74,7 @@ Read these first:
 | [voter-disks](voter-disks.md) | What does a voter do when a write fails? | It takes no more writes, starts again, and first puts its log on disk anew. |
 | [changing-voters](changing-voters.md) | How is a voter replaced? | Seats are fixed, and their holders change. |
 | [five-voters](five-voters.md) | How many voters, and how does a cluster get more? | Five on five machines. Seats are added while all are stopped, which overturns their fixed number. |
+| [even-voters](even-voters.md) | Can voters outvote a resumed machine without witnesses? | Four and six can. That overturns the odd numbers of five-voters. |
 | [metadata-failover](metadata-failover.md) | How soon is ZooKeeper back? | In about a second, after five waits were cut. |
 | [external-stores](external-stores.md) | Keep the external BookKeeper and ZooKeeper? | No. Both lose data when their metadata goes back. `magpie migrate` moves a stopped cluster off them. |
 

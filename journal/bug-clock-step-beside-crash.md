@@ -1,6 +1,6 @@
 # A step of one voter's clock just before another is lost stops the metadata
 
-Status: open for three voters. [Five](five-voters.md), now the default on five machines, go on unless a zone with two of them is away too.
+Status: open. It is left for three voters, and for five while two are away. [Four or six](even-voters.md) go on.
 
 ## How it showed
 
@@ -26,7 +26,9 @@ Going on can lose data here. Take voters A, B and C, and two runs that are the s
 2. At t, a snapshot of B is taken, and A is frozen with its clocks. B and C commit writes for two seconds. Then C crashes, A wakes, and B is resumed with its clock brought up to date.
 
 A and B have the same memory and readings in both, and in the second they lack committed writes. So they wait. `status` says that B "has seen a machine go back in time", and names C.
-A fourth machine does not end the wait, since it need not have seen those writes.
+
+That covers three machines. For four in three zones, let the fourth machine share C's zone and fail with it, so that it is silent in both runs. For five voters, put two voters in A's place and two in C's.
+Four machines otherwise have four voters, and most larger clusters six, which depend on no proof.
 
 ## Cost
 

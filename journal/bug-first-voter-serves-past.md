@@ -35,6 +35,7 @@ Before a whole cluster is restored from before its growth, all nodes that know o
 
 While no node that knows of the growth reaches it, the first voter serves the past. It has the same files as a single voter after a power cut at the moment of the snapshot, with any other members down, and it hears the same.
 That one must resume by itself, so this one does too. It stops when the first such node reaches it. Delete the first machine's snapshots after adding voters.
+The argument does not depend on how many voters or zones the cluster has by then, since the snapshot knows of none of them.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A voter that is lost just after a pause of the others stops the metadata
 
-Status: open for three voters. [Five](five-voters.md), now the default on five machines, go on.
+Status: open. It is left for three voters, and for five while two are away. [Four or six](even-voters.md) go on.
 
 ## How it showed
 

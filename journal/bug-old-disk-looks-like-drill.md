@@ -1,6 +1,6 @@
 # One old disk beside a voter that was long away can need an operator
 
-Status: open, and narrowed.
+Status: partly fixed.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -19,11 +19,10 @@ Both are [how the disk of a drill is kept out](bug-drill-beside-stopped-cluster.
 
 ## Fix
 
-The second case is mostly fixed. Every voter of a drill has to be let in there, by a leader that no real voter has met. So if the voter that was away knows the leader that last let the third voter in, then the third's disk is not a drill's, however many elections it has seen since.
+The second case is fixed. Every voter of a drill has to be let in there, by a leader that no real voter has met. So if the voter that was away knows the leader that last let the third voter in, then the third's disk is not a drill's, however many elections it has seen since.
 That voter no longer counts as a bad disk.
 
-It knows that leader unless it has forgotten it too. So the wait remains if the third voter had already run through 255 elections without a restart when the other went down, and then through 255 more.
-That would end if a voter kept every epoch. But each question between voters carries the history, which would then grow without a bound while elections fail. That was not tried.
+Its own history may have forgotten that leader too, after 255 elections. So each voter also notes which leader let in each voter that it sees in its own epoch.
 
 The first case has no fix.
 
@@ -37,6 +36,8 @@ This holds for the first case. Take voters A, B and C, which are stopped, and a 
 The machines and their files are the same in both runs. In the first, C must be followed at once. In the second, following it replaces the real metadata with the drill's, and storage deletes what the drill had trimmed.
 Magpie waits, since a fault may cost time but never a right answer.
 
+That is for three voters. Of four or more, at least two know of the admission, so with all up they go on.
+
 ## Cost
 
 Until the operator has decided, the metadata has no quorum. [The table of conflicts](../docs/design/metadata.md#histories-that-conflict) says what to do.
@@ -44,7 +45,7 @@ Until the operator has decided, the metadata has no quorum. [The table of confli
 ## Test
 
 `GuardTest.aVoterThatWasAwayForThatLongIsNoSecondBadDisk` fails without the fix. In one run on real voters, with 265 epochs, all three waited without the fix and lost nothing with it. That run takes minutes, so it is no test.
-`BranchTest.aVoterThatWasGivenUpHelpsToMendADiskFromBeforeThat` and `GuardTest.aVoterThatHasForgottenHowTheThirdWasLetInIsNoSecondBadDisk` are expected to fail.
+`GuardTest.aVoterThatHasForgottenHowTheThirdWasLetInIsNoSecondBadDisk` has the forgotten leader, with the note and without. `BranchTest.aVoterThatWasGivenUpHelpsToMendADiskFromBeforeThat` is expected to fail.
 
 ## Review
 

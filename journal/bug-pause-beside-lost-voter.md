@@ -1,6 +1,6 @@
 # A pause of one voter just as another is lost needs an operator
 
-Status: open for three voters. [Five](five-voters.md), now the default on five machines, go on.
+Status: open. It is left for three voters, and for five while two are away. [Four or six](even-voters.md) go on.
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -30,6 +30,8 @@ Take voters A, B and C, and two runs that are the same up to a moment t.
 In both runs A has its memory and disk of t, and finds that a minute has passed. In both, B hears nothing from anybody for that minute. From then on the two exchange the same messages, so they act alike.
 Both runs have only faults that the guarantees allow, and the second has one machine with an old disk. If the two go on, the second run loses committed metadata, and with it saved events. If they wait, the first needs an operator.
 Magpie waits, since a fault may cost time but never a right answer.
+
+That covers three machines. For four in three zones, let the fourth machine share C's zone and fail with it. For five voters, put two voters in B's place and two in C's.
 
 ## Cost
 

@@ -1,6 +1,6 @@
-# New ports for all voters cannot be rolled out
+# New ports for all voters could not be rolled out
 
-Status: open.
+Status: fixed. The voter still waits if no other has its new file yet.
 
 ## How it showed
 
@@ -9,21 +9,22 @@ Restarting a second stopped the cluster until the third was restarted too. Nothi
 
 ## Cause
 
-Until a seat has moved, a node's configuration outranks the addresses on its disk. So the restarted voter looks for the others only at their future ports, and they look for it only at its old ones.
+Until a seat has moved, a node's configuration outranks the addresses on its disk. So the restarted voter looked for the others only at their future ports, and they looked for it only at its old ones.
 
 ## Fix
 
-None, and none was tried. The voter could go on asking at the addresses on its disk. But a voter at a new address that lists only new addresses is [what a copy of the cluster looks like](../docs/design/metadata.md#a-copy-of-the-cluster), so the others would refuse it, and must.
-A fix needs a sign that tells the two apart. That all hosts are unchanged is not enough, since a drill may run on the real machines. The running voters could read their own new files, which a drill does not touch.
+A voter that cannot join also introduces itself at the addresses in its database. A voter at a new address that lists only new addresses is [what a copy of the cluster looks like](../docs/design/metadata.md#a-copy-of-the-cluster).
+So before a running voter refuses it, it reads its own file again, which a drill does not touch. If that lists the asker at that address, it answers, and both record where they are.
 
-Without such a sign, going on would hand a real seat to a drill.
+## Why it waits for a file
 
-Until then, restart all voters together, or list in each file only the ports that have changed so far.
+Stop one voter, and start its disk with a list of new addresses. That is the first step of the change, or else of a drill from that disk, which may run on the same machines. While the other voters' files are unchanged, every node has the same in both.
+Going on would hand a real seat to the drill, whose other voters would then form a second quorum with it. This holds for any number of voters.
 
 ## Cost
 
-None.
+A drill's voters introduce themselves to the real ones once a second until they have a quorum. Each refusal reads one file.
 
 ## Test
 
-`FormerVotersTest.aVoterRejoinsThoughItListsTheOthersAtTheirFutureAddresses` is expected to fail.
+`FormerVotersTest.newPortsForAllVotersAreRolledOutOnceTheyAreInEveryFile`. `aVoterRejoinsThoughItListsTheOthersAtTheirFutureAddresses` is its first step without the others' files, and is expected to fail.

@@ -24,7 +24,7 @@ We decided against reminding removed founders for ever. Their addresses may go t
 
 ## Why the founders cannot tell
 
-What is left is that all three machines go back whole, notes included, and that no member that they know of both has a seat and answers. Compare a run in which the cluster lost power at the moment of the backups, and the three start again while any other members stay down.
+What is left is that all three machines start without knowing of the handovers, which [two bad ones can bring about](superseded-voters.md#what-remains), and that no member that they know of both has a seat and answers. Compare a run in which the cluster lost power at the moment of the backups, and the three start again while any other members stay down.
 They have the same files in both runs, and hear the same. A clock cannot help, since an outage may last any time. In the second run they must resume by themselves, so they do in the first.
 Waiting for every member that they know would not help either, since the heirs may have joined after the backups. Only an operator's word for every start of all voters would stop them, and that breaks the promise that Magpie resumes by itself.
 

@@ -1,6 +1,6 @@
 # A machine that is resumed from a snapshot stays trusted
 
-Status: partly fixed. Five voters outvote the machine whenever four take part.
+Status: partly fixed. Four or six voters always outvote the machine, and five whenever four take part.
 
 Found by the checks from outside of commit d1b29dd.
 
@@ -49,20 +49,24 @@ That argument assumes that only voters are asked. But every answer of the store 
 So a leader with a bare quorum now asks up to eight members without a vote what they have seen (`Bystanders`), and does not begin if it lacks that. This covers the frozen voter and the five seconds alike.
 It costs such an election up to 200 ms if one of those members is silent. `GuardTest.aBareQuorumDoesNotGoOnWithoutAWriteThatANodeWithoutAVoteHasSeen` shows the rule. No real resume was tried with it.
 
-| Deployment | Metadata can still be lost if |
-|---|---|
-| Three machines | either case above happens. Nobody else can be asked. |
-| Four | either happens, and the fourth machine is silent, has restarted, or has not seen the write. Or if B or A led at the snapshot and their connection outlasts the resume, so that no election is held. |
-| Five or more | two voters lag unknowingly, and both that hold the write are silent. With over five machines, the conditions of four apply too. |
-| Five or more in three zones | the same. One zone can hold both laggards, and another both silent voters. |
+Four machines now get four voters, and six or more get six. [Those need no witness](even-voters.md).
 
-Three further ways were weighed, and none was built:
+| Deployment | Voters | Metadata can still be lost if |
+|---|---|---|
+| Three machines | 3 | either case above happens. Nobody else can be asked. |
+| Four | 4 | never |
+| Four in three zones | 3 | either happens, and the fourth machine is silent, has restarted, or has not seen the write. Or if B or A led at the snapshot and their connection outlasts the resume, so that no election is held. |
+| Five, or more in three zones of which one has a single machine | 5 | two voters lag unknowingly, and both that hold the write are silent. With over five machines, the conditions of the last row apply too. |
+| Six or more otherwise, also in three zones | 6 | never |
+
+In each row that is left, two sets of machines must each go on alone, and share just one machine. A cluster that has kept three or five voters from before has the row of that number.
+
+Two further ways were weighed for three voters, and neither was built:
 
 - **Hold every write that lacks a voter until that one must have lapsed.** That closes the second case. But each crash of a voter would then delay its takeovers by the five seconds, and a result is due within six. The frozen case would stay.
 - **A shorter limit.** It narrows the second case, and closes nothing. Any stall of that length beside a crash then needs an operator.
-- **Four voters on four machines.** Two quorums of three share two voters, so one resumed machine would be outvoted. `setup`, the time's median and `add-voters` all assume an odd number. This is a fix that is left to try.
 
-A reviewer added that the argument covers exactly five voters. Six, with quorums of four, would outlast a zone and share two. That is untried too.
+So the second case is a trade, and no proof: a result's deadline after one crash against a snapshot that is taken and resumed within five seconds, beside a cut link and a crash. Storage on three machines has the same five seconds.
 
 ## Cost
 

@@ -21,6 +21,7 @@ A node whose seat passes on writes [a note beside its data folder](../docs/desig
 
 What is left is that all three machines are installed anew with the first configurations, and hear from no real voter. They then have the same files, byte for byte, as at the cluster's first start, and hear the same, so they do the same.
 A deliberate step for founding would not tell the runs apart either, since whoever repeats the first installation repeats that step. The new cluster has another id, so the real one, and every client that has met the real one, refuses it.
+The argument is the same for any number of voters. It takes as many new machines as a first start does: three of three or four founders, and four of five or six.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The rule behind all those proofs: if two sets of machines must each go on alone,
 | Five in three zones | all but one machine | three |
 | | {a1, a2, c} and {b1, b2, c} | one |
 
-So four machines had no excuse. Five in three zones have one only if a whole zone is frozen, a second is then lost, and the third is resumed. Five voters lie 2, 2 and 1 however many machines there are, so larger clusters have that case too.
+So four machines had no excuse. Five in three zones have one only if a whole zone is frozen, a second is then lost, and the third is resumed. Larger clusters avoid that with [six voters](even-voters.md).
 
 ## Four machines
 
@@ -92,7 +92,7 @@ Each case needs a second machine that has missed the entries, and a third that h
 | | The snapshot is resumed within five seconds of being taken, or dates from the first second of both a segment and the second member's silence. | [An attempt failed](#an-attempt-with-leases). |
 | | No mark that the voters still have shows the entries. | Not on three machines: the two that answer look as after a plain crash. |
 | Three zones, two of them with one machine | The same, but only for what is written while the large zone is away. | No. The two must go on alone, and so must the large zone with either of them. |
-| Four machines | They have three voters, so a resume can still [lose metadata](bug-reverted-machine-stays-proven.md). | Storage cannot. |
+| Four machines in three zones | They have three voters, so a resume can still [lose metadata](bug-reverted-machine-stays-proven.md). | Storage cannot. |
 | Four copies | Two bad disks and a fourth member that is silent for five seconds, if the entry was written while the third was away, and no fifth machine can tell of it. | [Not on four or five machines](spare-copy.md#the-bound). |
 
 ### The proof, for each default

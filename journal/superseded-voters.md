@@ -7,7 +7,7 @@ Only today's voters could stop them, and founders only before they had served. A
 
 ## The design
 
-Every node keeps the latest committed seats in the file `latest-voters`, with a voter's history from that time. They *supersede* earlier seats if those were a single one, or if most of them have passed on.
+Every node keeps the latest committed seats in the file `latest-voters`, with a voter's history from that time. They *supersede* earlier seats if those were a single one, or if at least half of them have passed on.
 
 - Once a second, each node compares seats with the first voter and the former voters: those that it lists, has used in this run, or finds among the members.
 - Each voter asks all members at its start, and then one a second.
@@ -38,10 +38,14 @@ A deliberate restore from before most voters were replaced must include every no
 In every deployment, the past is served until a node that knows the successors is reached. That takes a running node which the old voters have as a member, or which lists them, has used them, or has them as members.
 Without one, they have the files of a cluster after a power cut and hear the same, and that cluster must resume by itself. Receipts from before they are reached are lost to the real cluster.
 
-| Deployment | Machines that must start without knowing of the change |
-|---|---|
-| Grown from one voter | the first |
-| Three or four machines | all three earlier voters, of which two or more were replaced |
-| Five or more, also in three zones | four of five earlier voters, of which three or more were replaced |
+| Earlier voters | How many must start without knowing of the change | Of those, how many may only have been down |
+|---|---|---|
+| One | 1 | 0 |
+| Three | 3 | 1 |
+| Four | 3 | 1 |
+| Five, also in three zones | 4 | 2 |
+| Six, also in three zones | 4 | 2 |
 
-A reviewer showed that they need not all be restored. One may be empty, and one that has been down since before the handovers only has to start.
+We first claimed that all of them must be restored, and a reviewer refuted that. A handover reaches a quorum, and the rest may miss it. So two machines must have lost it, of which one may be empty, and the other is restored.
+That is one bad machine more than Magpie promises to bear. They see what they would after a power cut at the time of the backup, in which one disk was lost and the other voters stayed away, and there they must go on.
+Only the first row needs just one bad machine. Its snapshot is from a time when it had no other voter to ask, so no later rule can reach it.

@@ -28,7 +28,6 @@ A reviewer found that a sender which trickles late events 52 s after an outage o
 None of these was fixed, and none has a test.
 
 - By reading, the chart's Service empties when the voters lose their quorum, since `/-/ready` needs it. The launcher's heap ignores a container's limit.
-- With one `quorum_port` blocked and the leader killed, the other two voters elected nobody until the leader returned.
 - One disk from a drill that replaced most voters stops the real cluster, until `latest-voters` is deleted.
 - `MagpiePartialResults` misses partial results from before a restarted node's first scrape.
 - A killed `secrets` left a lock that made the next run exit with 1, in 2 of 6 kills.

@@ -138,7 +138,7 @@ public final class ClusterClock implements TimeOfDay {
    * Starts at once.
    *
    * @param rememberedMs the cluster's time when this node last ran, if it knows
-   * @param voters an odd number of nodes, the same on every node
+   * @param voters the same on every node
    * @param stretch by how much to lengthen the pause between polls
    */
   public ClusterClock(
