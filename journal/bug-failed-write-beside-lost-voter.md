@@ -37,7 +37,8 @@ An emptied A, or one with a disk from before the absence, has no note and waits 
 `status` says that the voter "cannot know that its disk is current", and names the one that it waits for.
 
 Three machines have these waits, and so do four in three zones. [Four or six voters](even-voters.md) have none. Five wait after a restart while two are away, as with a zone. Absences for two of five were not tried.
-The logs of three machines have [a wait of their own](bug-log-waits-for-absent-member.md).
+
+On three real nodes, the restarted one was ready after 5 s. But the logs that it had owned still [waited for the lost storage node](bug-log-waits-for-absent-member.md), so an operator is still needed for those.
 
 ## Cost
 
