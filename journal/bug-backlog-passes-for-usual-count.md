@@ -23,3 +23,4 @@ A true rise during a fault is learnt one window later.
 ## Test
 
 `RosterTest.aBacklogDoesNotBecomeTheUsualCountForTheNextOutage` failed before.
+The tester's script then no longer showed the bug on real nodes, in one run.

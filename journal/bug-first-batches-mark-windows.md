@@ -23,3 +23,4 @@ Another sender of that name without watermarks has its habits learnt anew.
 ## Test
 
 `RosterTest.theBatchesBeforeASessionsFirstWatermarkAreNoSenderOfTheirOwn` failed before.
+The tester's script then no longer showed the bug on real nodes, in one run.

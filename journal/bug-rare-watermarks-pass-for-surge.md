@@ -23,3 +23,4 @@ None known.
 ## Test
 
 `RosterTest.rareWatermarksMakeNoSurge` failed before.
+The tester's script then no longer showed the bug on real nodes, in one run.

@@ -23,3 +23,4 @@ Exporters have no sessions. If several share a name and their exports never over
 ## Test
 
 `RosterTest.aStrandedWorkerOwesForAsLongAsAnotherOfItsNameGoesOn` failed before.
+The tester's script then no longer showed the bug on real nodes, in one run.

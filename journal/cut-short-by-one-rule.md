@@ -112,6 +112,15 @@ That node excuses marks for one window, or for three with sparse senders. It fou
 **The aim of less code was missed again.** The files that do only this grew from 1,124 lines to about 1,380. We see no short rule that keeps both promises for senders without watermarks.
 Marking every window in doubt is short and never misses, but marks each takeover, and every window while a node is down. The rest of the code is there to excuse.
 
+Seeds 13000 to 13199 were new to both judges. The windows are those of the runs that passed.
+
+| Senders | Runs that failed | Short and unmarked | Short and marked | Whole | Whole, and marked during the fault |
+|---|---|--:|--:|--:|--:|
+| Steady | 2, with two false marks | 0 | 388 | 2,006 | 12 |
+| Uneven | 5, with six false marks | 0 | 496 | 2,860 | 205 |
+
+In seed 13000 a retried export passed for a second sender, which was mended afterwards. Seeds 13038, 13061, 13063, 13094, 13154 and 13156 were not. The figures from real nodes above are those of the first build.
+
 ## What it cannot know
 
 Marked, meaning "not shown to be whole":

@@ -138,7 +138,8 @@ final class Coverage {
     if (batch.size() > 0) {
       boolean fills =
           order == Order.OVERTAKEN || order == Order.LAST_MISSING || holes.contains(middleMs);
-      boolean overlaps = middleMs < latestEventMs && fromMs >= layout.startOf(oldestOpen);
+      // An old batch may be a retry whose hole is forgotten.
+      boolean overlaps = middleMs < latestEventMs && nowMs - toMs <= HELD_MS && fromMs >= layout.startOf(oldestOpen);
       sharedForMs =
           takesTurns(batch, nowMs) || (overlaps && !fills)
               ? RATE_MS + layout.windowMs()
