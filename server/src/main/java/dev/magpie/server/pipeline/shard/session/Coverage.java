@@ -139,7 +139,10 @@ final class Coverage {
       boolean fills =
           order == Order.OVERTAKEN || order == Order.LAST_MISSING || holes.contains(middleMs);
       // An old batch may be a retry whose hole is forgotten.
-      boolean overlaps = middleMs < latestEventMs && nowMs - toMs <= HELD_MS && fromMs >= layout.startOf(oldestOpen);
+      boolean overlaps =
+          middleMs < latestEventMs
+              && nowMs - toMs <= HELD_MS
+              && fromMs >= layout.startOf(oldestOpen);
       sharedForMs =
           takesTurns(batch, nowMs) || (overlaps && !fills)
               ? RATE_MS + layout.windowMs()
