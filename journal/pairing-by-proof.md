@@ -94,6 +94,9 @@ Node's SDK 2.12 with Fastify 5 and `@fastify/otel` 0.19, four services at once, 
 
 The 5,001 was unexpected, and its spans were not kept. Fourteen such services on four cores then made 4 of 35,000 inner spans that began 4 to 11 ms *after* their parent's end, presumably from a stall between the SDK's readings of its two clocks. That is the third row of the table above.
 
+The four shapes ran twice more, on three cores, once spans without `flags` were held and the shortcuts had gone. The second run had every count exact.
+The first had 5,001 nested requests with a `lower` of 5,000, and one service crashed as it shut its SDK down, with 4,217 counted. The second gave the exporters 25 s to finish, in place of 4 s.
+
 ## Cost
 
 - **The code grew by about 450 lines,** though the aim was less. The pairing by time and the guesses about stepped clocks went. Links, times, doubt and the reading of 0.4's records came.
