@@ -1,6 +1,6 @@
 # A restore drill that leaves out storage nodes fenced the real logs again and again
 
-Status: fixed. Found by an outside test of drills. 0.4.0 does it too.
+Status: partly fixed. Found by an outside test of drills. 0.4.0 does it too.
 
 ## How it showed
 
@@ -27,3 +27,11 @@ A probe and a read of the metadata before the first fence to a run that has not 
 
 `LiveCopyTest.aDrillNeitherListsNorFencesTheSegmentsOfNodesThatItLeftOut` and `norDoesItFenceOneThatWasOpenWhenTheCopyWasMade` both failed before.
 Beside five real nodes, a drill of their three voters stopped real writers 158 times in 70 s before the fix, and never after it.
+
+## What remains
+
+A tester started the drill while the real voters were still stopped for the copy. The real storage nodes had then left no new mark, and passed as the drill's own for the rest of their runs.
+The drill fenced them, and sent them its segments. The real cluster listed some of those as its own, and its logs then waited for an operator, in three runs of three.
+
+No fix was tried. A bookie could count as ours only once it has left a mark under the present voters, or its report could name those. Until then, start the real voters first, or close the real storage ports to the drill.
+`LiveCopyTest.norDoesItIfTheRealVotersHaveNotRunSinceTheCopy` is expected to fail.

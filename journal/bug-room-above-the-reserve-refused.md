@@ -20,10 +20,12 @@ The ballast counts as part of the reserve. Any room above the reserve counts onc
 
 ## Cost
 
-Up to 32 MB less lie idle on a full disk. One of under 640 MB that Magpie fills by itself now gives up its ballast as it reaches the reserve.
+Up to 32 MB less lie idle on a full disk. On one of under 640 MB, large checkpoints now wait as soon as it is full.
+
+At first such a disk also lost its ballast just as it became full. A tester showed that one write by another program then stopped the cluster. The ballast now goes later, by half its size. That script then saw results go on.
 
 The test still assumes that 25 MB of its 38 have not expired when its load ends. A machine that needs about twice the retention of 20 s for that load would break this, and the disks would be right to stay full.
 
 ## Test
 
-Both cases of `RoomTest` fail with the old rule. `SpentReserveIT` is unchanged. Beside the same busy loops it then passed, in one run: its load ended with all 38 MB of events still stored.
+Each case of `RoomTest` failed before its part of the fix. `SpentReserveIT` is unchanged. Beside the same busy loops it then passed, in one run: its load ended with all 38 MB of events still stored.

@@ -59,4 +59,4 @@ Five storage nodes, with the only voter paused, so that no mark was left. One me
 
 ## Tests
 
-`FourCopiesTest.aFifthMachineHasTheFourthAwaitedBeyondItsTimeBesideTwoOldDisks` and six of the eight cases of `SpareCopyTest` failed before. `itMakesNobodyWaitBesideOneOldDisk` shows that no wait was added.
+`FourCopiesTest.aFifthMachineHasTheFourthAwaitedBeyondItsTimeBesideTwoOldDisks` and six of the eight cases of `SpareCopyTest` failed before. `aFifthMachineMakesNobodyWaitBesideOneOldDisk` shows that no wait was added.

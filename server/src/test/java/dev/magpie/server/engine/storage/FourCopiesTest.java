@@ -103,8 +103,28 @@ class FourCopiesTest extends FourCopiesFixture {
     assertTheLogGoesOnWithAllThatWasAcknowledged();
   }
 
+  /** The objection is what d leaves when the two old disks held voters too. */
   @Test
-  void itMakesNobodyWaitBesideOneOldDisk() throws Exception {
+  void aFourthWhoseDiskIsAheadOfTheMetadataIsAwaitedBeyondItsTime() throws Exception {
+    acknowledgeTenWithoutCAndStopAll();
+    cluster.node("a").rollBack();
+    cluster.node("b").rollBack();
+    cluster.start("a", "b", "c");
+    Client next = cluster.client();
+    new Histories(next.documents)
+        .amendObjections(all -> all.put("d", Histories.Objection.METADATA_IS_OLDER))
+        .join();
+
+    for (int tries = 0; tries < 5; tries++) {
+      assertThatThrownBy(next.store.takeOver(LOG, 2)::join)
+          .hasMessageContaining("waiting for storage node");
+    }
+    cluster.start("d");
+    assertTheLogGoesOnWithAllThatWasAcknowledged();
+  }
+
+  @Test
+  void aFifthMachineMakesNobodyWaitBesideOneOldDisk() throws Exception {
     acknowledgeMoreWithoutCBesideEAndStopAll();
     cluster.node("a").rollBack();
     cluster.start("a", "b", "c", "e");

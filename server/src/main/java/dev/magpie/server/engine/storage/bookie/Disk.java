@@ -28,10 +28,10 @@ import java.util.stream.Stream;
  *
  * <p>Below the <em>reserve</em> the node says that it has no room, and only seals and results still
  * come. A ballast file is part of that reserve. With less than half of it free the disk is
- * <em>nearly full</em>: it deletes the ballast, and large checkpoints wait. Below a quarter, it
- * takes only what keeps the logs served. Events expire only while their log is served, so that is
- * what brings the space back. With a few megabytes left the disk is <em>spent</em>, and the logs'
- * owners ration even their seals and results.
+ * <em>nearly full</em>: it soon deletes the ballast, and large checkpoints wait. Below a quarter,
+ * it takes only what keeps the logs served. Events expire only while their log is served, so that
+ * is what brings the space back. With a few megabytes left the disk is <em>spent</em>, and the
+ * logs' owners ration even their seals and results.
  */
 public final class Disk implements AutoCloseable {
   private static final long MB = 1 << 20;
@@ -249,7 +249,9 @@ public final class Disk implements AutoCloseable {
 
   /** The size of entry that {@link #admit} will take for some time to come. */
   long fittingBytes() {
-    return isNearlyFull() ? Math.max(0, freeBytes.get()) / CHECKPOINT_PARTS : Long.MAX_VALUE;
+    long free = Math.max(0, freeBytes.get());
+    long besideBallast = inBallastBytes == 0 ? 0 : (free - reserveBytes / 4) / LAST_PARTS;
+    return isNearlyFull() ? Math.max(besideBallast, free / CHECKPOINT_PARTS) : Long.MAX_VALUE;
   }
 
   /**
@@ -334,7 +336,8 @@ public final class Disk implements AutoCloseable {
     Path ballast = ballast();
     long bytes = ballastBytes();
     long free = fileSystem.getUsableSpace();
-    if (free < reserveBytes / 2) {
+    // Events stop above this, so a disk that they have filled still has its ballast.
+    if (free < Math.max((reserveBytes - bytes) / 2, spentBelow() * 9 / 8)) {
       Files.deleteIfExists(ballast);
     } else if (free > reserveBytes * 5 / 4 + bytes && ballast.toFile().length() < bytes) {
       // Random, or a file system that compresses would not set the space aside.

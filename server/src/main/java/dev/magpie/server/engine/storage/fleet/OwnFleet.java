@@ -256,7 +256,8 @@ public final class OwnFleet implements Fleet {
                 .exceptionally(silent -> null));
       }
     }
-    return Futures.doneOrAfter(Futures.all(asked), loop, WITNESSES_MS);
+    return Futures.doneOrAfter(Futures.all(asked), loop, WITNESSES_MS)
+        .thenCompose(heard -> requireNonNull(witnesses).checkNoDiskIsAhead());
   }
 
   /** The next manifest forgets who has yet to hear of this one's open segment. */

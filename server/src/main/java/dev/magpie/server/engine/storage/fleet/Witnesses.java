@@ -205,6 +205,17 @@ public final class Witnesses {
                     : completedFuture(null));
   }
 
+  /** A node whose disk is ahead of the metadata is silent, but not absent, and may know more. */
+  CompletableFuture<Void> checkNoDiskIsAhead() {
+    return dispute(true)
+        .thenApply(dispute -> dispute.nodesWith(Objection.METADATA_IS_OLDER))
+        .thenCompose(
+            ahead ->
+                ahead.isEmpty()
+                    ? completedFuture(null)
+                    : LogException.failed(Recovery.waitingFor(ahead)));
+  }
+
   /**
    * Whether the bookie and the metadata agree on its last mark. If the bookie has a later one, the
    * metadata has gone back. If it has an earlier one, its machine was put back with its memory. In

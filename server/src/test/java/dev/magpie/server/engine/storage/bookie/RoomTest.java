@@ -29,6 +29,23 @@ class RoomTest {
   }
 
   @Test
+  void aDiskThatEventsHaveFilledKeepsItUntilAnotherProgramTakesTheRest(@TempDir Path folder)
+      throws IOException {
+    try (Disk disk = diskIn(folder)) {
+      Path ballast = disk.store().resolveSibling("ballast");
+      disk.tendBallast();
+
+      assertThat(hasRoomAt(0, 62, disk)).isFalse();
+      disk.tendBallast();
+      assertThat(ballast).exists();
+
+      usedMb = 75;
+      disk.tendBallast();
+      assertThat(ballast).doesNotExist();
+    }
+  }
+
+  @Test
   void littleRoomReturnsLateAndMuchAtOnce(@TempDir Path folder) throws IOException {
     try (Disk disk = diskIn(folder)) {
       assertThat(hasRoomAt(0, 61, disk)).isFalse();
