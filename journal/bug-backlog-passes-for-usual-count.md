@@ -14,7 +14,7 @@ A session's events are counted from one seal to the next. So the first backlog b
 
 ## Fix
 
-That count can rise only at a seal that comes on time, one window after the last, and if few of the events were redated.
+That count can rise only at a seal that comes on time, one window after the last, and only to the events that were not redated.
 
 ## Cost
 

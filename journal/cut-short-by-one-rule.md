@@ -119,7 +119,7 @@ Seeds 13000 to 13199 were new to both judges. The windows are those of the runs 
 | Steady | 2, with two false marks | 0 | 388 | 2,006 | 12 |
 | Uneven | 5, with six false marks | 0 | 496 | 2,860 | 205 |
 
-In seed 13000 a retried export passed for a second sender, which was mended afterwards. Seeds 13038, 13061, 13063, 13094, 13154 and 13156 were not. The figures from real nodes above are those of the first build.
+The failing seeds were 13000, 13038, 13061, 13063, 13094, 13154 and 13156, and none is mended. In the first, an exporter passed for several after the fault. Ignoring the overlaps of old batches did not help, and was taken back. The figures from real nodes above are those of the first build.
 
 ## What it cannot know
 
@@ -134,6 +134,7 @@ Marked, meaning "not shown to be whole":
 
 Not marked:
 
+- [A job whose runs last over 80 s](bug-long-job-unmarked.md), between them, and a small lack among [exporters that share a name](bug-shared-name-excused.md).
 - A sender that no running node has taken a batch from. A handshake says nothing of how many events wait behind it.
 - One that still backs off a minute after the cluster is well, or as long after a longer absence as that had lasted.
 - A [surge](bug-surge-owes-too-little.md) that begins after its sender was cut off, and the first few events of [a sparse sender](bug-quiet-senders-mark-windows.md).

@@ -138,10 +138,8 @@ final class Coverage {
     if (batch.size() > 0) {
       boolean fills =
           order == Order.OVERTAKEN || order == Order.LAST_MISSING || holes.contains(middleMs);
-      // An old batch may be a retry whose hole is forgotten.
       boolean overlaps =
           middleMs < latestEventMs
-              && nowMs - toMs <= HELD_MS
               && fromMs >= layout.startOf(oldestOpen);
       sharedForMs =
           takesTurns(batch, nowMs) || (overlaps && !fills)
@@ -364,8 +362,11 @@ final class Coverage {
     if (clear && established && !marked) {
       habits.noteClearWindow(countOf(0));
       sharedForMs = Math.max(0, sharedForMs - layout.windowMs());
+    } else if (!clear && isShared() && !habits.areKnown()) {
+      habits.raiseLeast(countOf(0));
     }
-    if (countOf(below - 1 - oldestOpen) >= habits.leastCount()) {
+    // Only spans are dealt by chance. A spike does not show that a session is back.
+    if (session == 0 && countOf(below - 1 - oldestOpen) >= habits.leastCount()) {
       usualCountMs = endMs - layout.windowMs() / 2;
     }
     punctual = !late && (punctual || clear);

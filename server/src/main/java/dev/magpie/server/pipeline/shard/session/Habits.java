@@ -61,6 +61,11 @@ final class Habits {
     }
   }
 
+  /** Until it has had clear windows, a fault can only have lowered the counts that were seen. */
+  void raiseLeast(long count) {
+    lastCount = Math.max(lastCount, count);
+  }
+
   void noteClearWindow(long count) {
     countBefore = lastCount;
     lastCount = count;

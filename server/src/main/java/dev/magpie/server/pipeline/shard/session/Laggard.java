@@ -14,7 +14,8 @@ public record Laggard(String source, long from, long usualEvents, @Nullable Wate
   /**
    * @param gapBelow the windows below this one may have events in a batch that is missing
    * @param leastEvents those of its smallest recent window
-   * @param unsentEvents by how many its events fall short of that
+   * @param mostEvents those of its largest, which it may owe again in doubt
+   * @param unsentEvents by how many its events fall short of the smallest
    * @param surgeEvents how many a window would have at its latest rate
    */
   record Watermark(
@@ -22,6 +23,7 @@ public record Laggard(String source, long from, long usualEvents, @Nullable Wate
       long timeMs,
       long gapBelow,
       long leastEvents,
+      long mostEvents,
       long unsentEvents,
       long surgeEvents,
       long heardWindow) {}

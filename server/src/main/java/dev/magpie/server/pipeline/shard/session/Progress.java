@@ -65,7 +65,7 @@ final class Progress {
   }
 
   Laggard asLaggard(Session session, String name, long window, Layout layout) {
-    long usual = eventsBeforeSilence();
+    long usual = heardWindow < window ? eventsBeforeSilence() : usualEvents();
     // Until it has been through a whole window, its events say little about its rate.
     long least = leastEvents();
     long unsent = eventsWindowBefore <= 0 ? usual : least - events;
@@ -76,7 +76,7 @@ final class Progress {
         doneBelow,
         usual,
         sendsWatermarks()
-            ? new Laggard.Watermark(name, markMs, gapBelow, least, unsent, surged, heardWindow)
+            ? new Laggard.Watermark(name, markMs, gapBelow, least, eventsBeforeSilence(), unsent, surged, heardWindow)
             : null);
   }
 
@@ -130,6 +130,7 @@ final class Progress {
             Math.min(sinceMs, nowMs),
             Long.MIN_VALUE,
             leastEvents(),
+            0,
             0,
             0,
             heardWindow);
@@ -226,9 +227,8 @@ final class Progress {
     punctual = (events > 0 ? !isLate() : punctual) && (!sendsWatermarks() || keptUp);
     // An idle sender may have had events again by the time that it is found missing.
     eventsWindowBefore = (int) Habits.mostOf(eventsWindowBefore, eventsLastWindow);
-    boolean mayRise =
-        (inStep && redatedEvents <= events / STRAGGLERS_ONE_IN) || eventsWindowBefore <= 0;
-    eventsLastWindow = mayRise ? events : Math.min(events, eventsWindowBefore);
+    int proven = eventsWindowBefore <= 0 ? events : inStep ? events - redatedEvents : 0;
+    eventsLastWindow = Math.max(proven, Math.min(events, eventsWindowBefore));
     events = 0;
     redatedEvents = 0;
     doubted = false;

@@ -434,6 +434,68 @@ class RosterTest {
     assertThat(owed()).isZero();
   }
 
+  @Test
+  void aJobWhoseRunsSpanSeveralWindowsIsExpectedAgain() {
+    long sequence = 0;
+    for (int i = 0; i < 180; i++) {
+      long fromMs = i % 10 * 1000L;
+      if (i % 60 < 25) {
+        BatchId id = new BatchId("job", "s", sequence++);
+        saveInSession(id, eventsAt(100, n -> fromMs + 10 * n), fromMs + 1000);
+      }
+      if (i % 10 == 9) {
+        seal();
+      }
+    }
+    doubt();
+    assertThat(owed()).isGreaterThan(500);
+  }
+
+  @Test
+  void aQuietSenderThatIsStillHeardOwesAnOldBurstOnlyInDoubt() {
+    for (int i = 0; i < 6; i++) {
+      seal();
+      Batch batch = Batch.of(new BatchId("api", "s", i), eventsAt(i == 2 ? 5000 : 2, n -> n));
+      saveInSession(batch.withWatermark(LAYOUT.startOf(window) + 6000), 6000);
+    }
+    assertThat(owed()).isLessThan(2);
+    doubt();
+    sessions.roster().enter(sessions.laggardsAt(window), window);
+    seal();
+    assertThat(owed()).isGreaterThan(1000);
+  }
+
+  @Test
+  void oneWithManyStragglersOwesWhatItHasGrownTo() {
+    for (int i = 0; i < 6; i++) {
+      int size = i < 3 ? 10 : 200;
+      saveInSession(new BatchId("api", "s", 2L * i), eventsAt(size / 4, n -> -20_000), 9000);
+      Batch batch = Batch.of(new BatchId("api", "s", 2L * i + 1), eventsAt(size, n -> 50 * n));
+      saveInSession(batch.withWatermark(LAYOUT.endOf(window)), 10_000);
+      seal();
+    }
+    assertThat(owed()).isGreaterThanOrEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStrandedWorkerOwesAfterASpikeAndThoughNoWindowWasClear(boolean alwaysInDoubt) {
+    for (int i = 0; i < 80; i++) {
+      long fromMs = i % 10 * 1000L;
+      for (int worker = i < 40 ? 0 : 1; worker < 5; worker++) {
+        List<Event> events = eventsAt(i == 55 && !alwaysInDoubt ? 40 : 8, n -> fromMs + n % 8 * 125);
+        saveInSession(new BatchId("api", "w" + worker, i), events, fromMs + 1000);
+      }
+      if (alwaysInDoubt || i >= 40) {
+        doubt();
+      }
+      if (i % 10 == 9 && i < 79) {
+        seal();
+      }
+    }
+    assertThat(owed()).isCloseTo(80, withinPercentage(5));
+  }
+
   /** The last of them stays open. */
   private void sendWithOneWatermarkInEachWindow(int windows) {
     for (int i = 0; i < 10 * windows; i++) {

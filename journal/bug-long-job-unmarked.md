@@ -1,0 +1,25 @@
+# A job with long runs was forgotten between them
+
+Status: fixed.
+
+Found on real nodes, by an outside test of [the second build of the rule](cut-short-by-one-rule.md#the-second-build).
+
+## How it showed
+
+It ran for 25 s of each minute. After its node was killed, three windows lacked 37 to 50% unmarked.
+
+## Cause
+
+A silent sender was kept for three of the pauses that it makes in every round, and some rounds had none.
+
+## Fix
+
+Its longest recent pause counts too.
+
+## Cost
+
+In doubt, such a job also owes during its pauses. One whose runs last over eight rounds is still forgotten.
+
+## Test
+
+`RosterTest.aJobWhoseRunsSpanSeveralWindowsIsExpectedAgain` failed before.

@@ -1,0 +1,25 @@
+# A stranded worker with a shared name was excused after a spike, or during an upgrade
+
+Status: fixed.
+
+Found on real nodes, by an outside test of [the second build of the rule](cut-short-by-one-rule.md#the-second-build).
+
+## How it showed
+
+After one busy second, six windows lacked 20% unmarked. In a rolling upgrade, six lacked up to half.
+
+## Cause
+
+One window with the usual count earned the allowance for chance. And a usual count was learnt only out of doubt, which an upgrade never was.
+
+## Fix
+
+Only spans get that allowance. Until a shared name has had two clear windows, its largest count in doubt is its usual one.
+
+## Cost
+
+Sessions that share a name mark more windows in doubt. Exporters that share one are still excused after a spike, and a spike still hides the lack in its own window.
+
+## Test
+
+`RosterTest.aStrandedWorkerOwesAfterASpikeAndThoughNoWindowWasClear` failed before.
