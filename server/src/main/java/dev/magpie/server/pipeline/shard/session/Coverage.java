@@ -138,9 +138,7 @@ final class Coverage {
     if (batch.size() > 0) {
       boolean fills =
           order == Order.OVERTAKEN || order == Order.LAST_MISSING || holes.contains(middleMs);
-      boolean overlaps =
-          middleMs < latestEventMs
-              && fromMs >= layout.startOf(oldestOpen);
+      boolean overlaps = middleMs < latestEventMs && fromMs >= layout.startOf(oldestOpen);
       sharedForMs =
           takesTurns(batch, nowMs) || (overlaps && !fills)
               ? RATE_MS + layout.windowMs()

@@ -76,7 +76,8 @@ final class Progress {
         doneBelow,
         usual,
         sendsWatermarks()
-            ? new Laggard.Watermark(name, markMs, gapBelow, least, eventsBeforeSilence(), unsent, surged, heardWindow)
+            ? new Laggard.Watermark(
+                name, markMs, gapBelow, least, eventsBeforeSilence(), unsent, surged, heardWindow)
             : null);
   }
 

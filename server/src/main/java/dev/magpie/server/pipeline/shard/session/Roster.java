@@ -153,7 +153,8 @@ public final class Roster {
         boolean pooled = entry.source.equals(OTHERS);
         ofOthers += pooled ? laggard.eventsPerWindow() : 0;
         entry.coverage.habits.assume(
-            pooled ? 0 : watermark.leastEvents(), pooled ? ofOthers : Math.max(watermark.mostEvents(), laggard.eventsPerWindow()));
+            pooled ? 0 : watermark.leastEvents(),
+            pooled ? ofOthers : Math.max(watermark.mostEvents(), laggard.eventsPerWindow()));
         entry.coverage.assume(
             layout.startOf(watermark.heardWindow()), pooled ? 0 : watermark.timeMs(), oldestOpen);
       }
@@ -290,7 +291,10 @@ public final class Roster {
       }
       coverage.noteSeal(oldestOpen, below, clear);
       // A silent sender is expected for a whole window, a round, and two of its turns.
-      long keptMs = Math.max(Habits.ROUND_MS, 3 * (coverage.habits.regularPauseMs() + coverage.habits.longestPauseMs()) / 2);
+      long keptMs =
+          Math.max(
+              Habits.ROUND_MS,
+              3 * (coverage.habits.regularPauseMs() + coverage.habits.longestPauseMs()) / 2);
       if (!isInDoubt(entry, below - 1)
           && coverage.heardMs < endMs - Math.max(layout.windowMs(), keptMs)) {
         entry.endedMs = coverage.heardMs + 1;

@@ -483,7 +483,8 @@ class RosterTest {
     for (int i = 0; i < 80; i++) {
       long fromMs = i % 10 * 1000L;
       for (int worker = i < 40 ? 0 : 1; worker < 5; worker++) {
-        List<Event> events = eventsAt(i == 55 && !alwaysInDoubt ? 40 : 8, n -> fromMs + n % 8 * 125);
+        List<Event> events =
+            eventsAt(i == 55 && !alwaysInDoubt ? 40 : 8, n -> fromMs + n % 8 * 125);
         saveInSession(new BatchId("api", "w" + worker, i), events, fromMs + 1000);
       }
       if (alwaysInDoubt || i >= 40) {
