@@ -27,9 +27,7 @@ A reviewer found that a sender which trickles late events 52 s after an outage o
 
 None of these was fixed, and none has a test.
 
-- By reading, the chart's Service empties when the voters lose their quorum, since `/-/ready` needs it. The launcher's heap ignores a container's limit.
+- By reading, the chart's Service empties when the voters lose their quorum, since `/-/ready` needs it. Keeping unready pods in it would send clients to dead ones, and the same probe paces upgrades and evictions.
 - One disk from a drill that replaced most voters stops the real cluster, until `latest-voters` is deleted.
-- `MagpiePartialResults` misses partial results from before a restarted node's first scrape.
-- A killed `secrets` left a lock that made the next run exit with 1, in 2 of 6 kills.
 - Small nodes refused batches of 5,000 events with 200 regions. Whether 0.4.0 does too is not known.
 - Results once stopped for 65 s after a clean restart, with `partial_after = "never"` on crowded processors.

@@ -46,8 +46,11 @@ groups:
           summary: "Most voters' clocks are {{ $value | humanizeDuration }} from the time of cluster {{ $labels.cluster }}."
           runbook: docs/reference/alerts.md#magpietimedisputed
 
+      # The counter misses those before a node's first scrape, and the time those of a long backlog.
       - alert: MagpiePartialResults
-        expr: max by (cluster) (increase(magpie_published_windows_total{status="partial"}[5m])) > 0
+        expr: >-
+          max by (cluster) (increase(magpie_published_windows_total{status="partial"}[5m])) > 0
+          or time() - max by (cluster) (magpie_published_partial_timestamp_seconds > 0) < 600
         labels: {severity: warning}
         annotations:
           summary: "Results were published without some shards."

@@ -75,6 +75,20 @@ tests:
           - exp_labels: {cluster: main, severity: warning}
             exp_annotations: {summary: "Results were published without some shards.", runbook: "docs/reference/alerts.md#magpiepartialresults"}
 
+  # The partial result came before a restarted node's first scrape.
+  - interval: 1m
+    input_series:
+      - {series: 'magpie_published_windows_total{cluster="main",instance="n1",status="partial"}', values: 0x3 stale _ 0x20}
+      - {series: 'magpie_published_partial_timestamp_seconds{cluster="main",instance="n1"}', values: 0x3 stale _ 280x20}
+    alert_rule_test:
+      - {alertname: MagpiePartialResults, eval_time: 3m}
+      - alertname: MagpiePartialResults
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {cluster: main, severity: warning}
+            exp_annotations: {summary: "Results were published without some shards.", runbook: "docs/reference/alerts.md#magpiepartialresults"}
+      - {alertname: MagpiePartialResults, eval_time: 15m}
+
   - interval: 1m
     input_series:
       - {series: 'magpie_published_cut_short_timestamp_seconds{cluster="main",instance="n1"}', values: 0x3 stale _ 280x20}

@@ -109,6 +109,24 @@ class LauncherTest {
     assertThat(launch(folder, "cache", "")).contains("-XX:+UseSerialGC");
   }
 
+  @Test
+  void theHeapLeavesRoomWithinAContainersLimit(@TempDir Path folder) throws Exception {
+    assertThat(launchWithin("1073741824", folder)).contains("-Xms384m -Xmx682m ");
+    assertThat(launchWithin("536870912", folder)).contains("-Xms256m -Xmx256m ");
+    assertThat(launchWithin("3221225472", folder)).contains("-Xmx2g ");
+    assertThat(launchWithin("max", folder)).contains("-Xmx2g ");
+  }
+
+  private static String launchWithin(String limit, Path folder) throws Exception {
+    Path cat = Files.createDirectories(folder.resolve("bin")).resolve("cat");
+    Files.writeString(
+        cat,
+        "#!/bin/sh\ncase $1 in /sys/fs/cgroup/*) echo %s ;; *) /bin/cat \"$@\" ;; esac\n"
+            .formatted(limit));
+    assertThat(cat.toFile().setExecutable(true)).isTrue();
+    return launch(folder, "cache", "");
+  }
+
   /** Nothing can be run from /proc, as from a folder that is mounted noexec. */
   @Test
   void theCacheStandsInForATemporaryFolderFromWhichNoLibraryLoads(@TempDir Path folder)
@@ -134,6 +152,7 @@ class LauncherTest {
     launcher.environment().put("JAVA_HOME", folder.toString());
     launcher.environment().put("CACHE_DIRECTORY", folder.resolve(cache).toString());
     launcher.environment().put("MAGPIE_JAVA_OPTS", javaOptions);
+    launcher.environment().put("PATH", folder.resolve("bin") + ":" + System.getenv("PATH"));
     launcher.environment().put("LC_ALL", "C.UTF-8");
     return new String(
         launcher.redirectErrorStream(true).start().getInputStream().readAllBytes(), UTF_8);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * counted. It reads them only when scraped. Thread-safe.
  *
  * <p>An outage cuts its windows short before any node can be scraped again. So the first scrape
- * also looks back, but only for the last such window.
+ * also looks back, but only for the last such window, and the last partial one.
  */
 public final class ResultTally {
   /** Gives published results from {@code from} on: at least one, and none after {@code to}. */
@@ -38,6 +38,7 @@ public final class ResultTally {
   private @Nullable WindowResult latest;
   private long firstCounted = NOT_SCRAPED;
   private long cutShortEndMs;
+  private long partialEndMs;
   private long cutShort;
   private long complete;
   private long partial;
@@ -105,6 +106,9 @@ public final class ResultTally {
       if (result.cutShort()) {
         cutShortEndMs = Math.max(cutShortEndMs, result.endMs());
       }
+      if (!result.complete()) {
+        partialEndMs = Math.max(partialEndMs, result.endMs());
+      }
       if (window >= firstCounted) {
         complete += result.complete() ? 1 : 0;
         partial += result.complete() ? 0 : 1;
@@ -125,6 +129,10 @@ public final class ResultTally {
     String help = "The cluster's results, as this node has seen them.";
     page.counter("published_windows", help, complete, "status", WindowResult.COMPLETE);
     page.counter("published_windows", help, partial, "status", WindowResult.PARTIAL);
+    page.gauge(
+        "published_partial_timestamp_seconds",
+        "When the last window ended whose result is partial, or 0 if this node knows of none.",
+        partialEndMs / 1e3);
     page.counter("published_cut_short_windows", "Those results that were cut short.", cutShort);
     page.gauge(
         "published_cut_short_timestamp_seconds",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.magpie.protocol.Change;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
@@ -78,6 +79,19 @@ class AnswerMetricsTest {
             "magpie_published_cut_short_timestamp_seconds 3.0",
             "magpie_published_cut_short_windows_total 0.0",
             "magpie_published_events_total 100.0");
+  }
+
+  @Test
+  void aPartialResultBeforeTheFirstScrapeStillShows() {
+    ResultTally tally =
+        new ResultTally(
+            (from, to) -> {
+              ObjectNode result = Json.MAPPER.valueToTree(result(from));
+              result.put("status", from == 6 ? WindowResult.PARTIAL : WindowResult.COMPLETE);
+              return completedFuture(List.of(Json.toBytes(result)));
+            });
+    tally.catchUp(0, 9, Runnable::run).join();
+    assertThat(linesOf(tally::writeTo)).contains("magpie_published_partial_timestamp_seconds 7.0");
   }
 
   @Test
