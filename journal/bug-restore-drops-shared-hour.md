@@ -1,5 +1,7 @@
 # A restore silently had no summaries for the hour in which the new cluster began
 
+Status: fixed.
+
 ## How it showed
 
 A tester who followed up leads let the old cluster's backups go on for 27 hours. The restored results of that hour had 500 events and its rollup 0, in 2 of 2 runs, with exit status 0.
@@ -12,21 +14,23 @@ The hour's summary reaches past the new cluster's first window, and was left out
 
 1. If the old results show that the rest of the hour had no events, its summary is restored for the shorter range.
 2. The folder keeps the windows of its last 25 hours *with events*. I first thought the first step enough. But senders move after the new cluster has begun, so the rest of that hour nearly always has events.
-3. Otherwise `restore` names the windows, and refuses before it sends anything. `--skip-damaged` goes on.
+3. That still failed if the old cluster had events for over a day after the change. A backup cannot know that another cluster has begun, but by default that one takes a restore for only 30 days. So the folder now keeps all windows' summaries that long. A restore still sends only the last 25 hours singly.
+4. Otherwise `restore` names the windows, and refuses before it sends anything. `--skip-damaged` goes on.
 
 My first form of the second step kept every window after the last events too. A month of idling would have cost a later restore 260,000 requests, so those are dropped as before.
 Old single windows that are followed by whole hours are restored only as hours, or a chart would ask for single windows all the way.
 
 ## Cost
 
+A busy cluster's folder grows by some 650 MB a day for 30 days, to about 20 GB, at the 77 KB that were measured for a window. Each run checks all those files. That was not timed.
 An idle cluster's folder keeps 25 hours of busy windows for good.
 
 ## Test
 
-In `RestoreCommandTest`, the tests of the shared hour. With the commands of 0.4.0 the idle hour lost its 300 events, and the busy one was not refused. `theSharedHourIsRestoredHoweverLongAgoTheSendersMoved` failed without the second step. The tester's script no longer shows the bug.
+In `RestoreCommandTest`, the tests of the shared hour. With the commands of 0.4.0 the idle hour lost its 300 events, and the busy one was not refused. `theSharedHourIsRestoredHoweverLongAgoTheSendersMoved` failed without the second step. `theSharedHourIsRestoredIfBothClustersHadEventsForOverADay` failed without the third. The tester's script no longer shows the bug.
 
-## What remains
+## What no backup can do
 
-If the old cluster gets events in the rest of that hour, and again over 25 hours later, and is backed up then, the hour cannot be split. Its results are restored, and its summary stays in the folder.
-A backup cannot know that another cluster has begun, so the only cure is to keep every window's summary: some 650 MB a day, at the 77 KB that were measured for a busy window.
-Restoring the whole hour under the shorter range would give a rollup events that its windows do not have. `theSharedHourIsRestoredIfBothClustersHadEventsForOverADay` is expected to fail.
+If no backup ran in the 25 hours after that hour, the old cluster itself has only the hour's summary. It cannot be split: swap two latencies between a window before the change and one after it, both well below the median.
+The results and the hour's histogram can stay the same, but the first part's histogram differs. `restore` then refuses, as in the fourth step, and the folder still has the hour.
+The same holds if both clusters get events for over 30 days, and the new one has a longer `results_retention`.

@@ -1,6 +1,6 @@
 # One token's holder could stop or displace another's
 
-Status: fixed, but for what tokens share by their settings. An outside test of the guards found that a holder could stop others. The ways below were then found by reading each budget of the port.
+Status: partly fixed. An outside test of the guards found that a holder could stop others. The ways below were then found by reading each budget of the port.
 
 | What one token could do | Cause | Now |
 |---|---|---|
@@ -26,3 +26,4 @@ A lone token gets 12 queries at once where it had 16, 24 different questions abo
 ## Test
 
 `SecuredApiTest.aTokenWithSeveralScopesCannotTakeEveryConnection`, `TokenPlacesTest`, `HeldBytesTest.onlyTheTokenThatHoldsTheMostLosesConnections` and `LargeAnswersTest.oneTokensReadersNeitherKeepOutNorDisplaceAnothers`.
+`HeapSharesTest.oneTokenCannotTakeAllReplaysOfASmallNode` is expected to fail.

@@ -53,7 +53,7 @@ None of these was timed.
 ## What remains
 
 A window that is still lost when its hour's first window is due stays lost, since its summary is then deleted wherever it lies.
-If one set of an hour's windows has come back while another is lost, the two summaries overlap and cannot be merged. The stored one stays.
+Windows that have come back while others are lost are [folded into the stored hour](bug-history-drops-returned-set.md).
 
 ## Two tests that were replaced
 

@@ -441,11 +441,11 @@ public final class RangeSummary {
         limits,
         folds,
         counters,
-        LATENCIES.wrap(latencies().withoutRanks()::writeTo));
+        LATENCIES.wrapMeasured(latencies().withoutRanks()::writeTo));
   }
 
   public byte[] toBytes() {
-    return ENVELOPE.wrap(this::writeTo);
+    return ENVELOPE.wrapMeasured(this::writeTo);
   }
 
   /**
@@ -561,7 +561,7 @@ public final class RangeSummary {
         limits,
         folds,
         counters.toBytes(),
-        LATENCIES.wrap(latencies::writeTo));
+        LATENCIES.wrapMeasured(latencies::writeTo));
   }
 
   private CounterSummary counters() {

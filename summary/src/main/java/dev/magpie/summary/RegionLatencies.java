@@ -216,7 +216,16 @@ final class RegionLatencies {
 
   RegionLatencies withoutRanks() {
     RegionLatencies histograms = new RegionLatencies();
-    byName.forEach((name, held) -> histograms.put(name, held.get().withoutRanks()));
+    byName.forEach(
+        (name, held) -> {
+          LatencySummary summary = held.get();
+          byte[] packed = held.packed();
+          if (packed != null && summary.settings().parts() == Parts.HISTOGRAM_ONLY) {
+            histograms.put(name, summary, 0, () -> packed);
+          } else {
+            histograms.put(name, summary.withoutRanks());
+          }
+        });
     return histograms;
   }
 

@@ -38,7 +38,7 @@ import picocli.CommandLine.Option;
     name = "restore",
     description = {
       "Gives a running cluster a backup's windows from before its own first.",
-      "It checks the backup first, and reads every result and hour back..",
+      "It checks the backup first, and reads every result and hour back.",
       "If it is interrupted, run it again. A cluster takes only one backup."
     },
     footer = "  magpie restore --from /backups/magpie")

@@ -45,8 +45,8 @@ final class RestorePlanner {
   }
 
   /**
-   * Readers take all from the first single window on for single windows. So old ones that are
-   * followed by whole hours go into their own hours only.
+   * Those of the last 25 hours. Older ones go into their own hours only. Readers take all from the
+   * first single window on for single windows, so no whole hour may follow one.
    */
   private static RangeSet<Long> singleWindowsOf(Holdings held) {
     RangeSet<Long> all = held.summarySpans();
@@ -58,9 +58,10 @@ final class RestorePlanner {
     long recent = summarized.span().upperEndpoint() - SummaryWriter.RETENTION_MS / held.windowMs();
     RangeSet<Long> inHoursOnly =
         WindowSets.minus(summarized, all).subRangeSet(Range.lessThan(recent));
-    return inHoursOnly.isEmpty()
-        ? all
-        : all.subRangeSet(Range.atLeast(inHoursOnly.span().upperEndpoint()));
+    long from = WindowSets.hourOf(Math.max(0, recent), held.windowMs()).lowerEndpoint();
+    return all.subRangeSet(
+        Range.atLeast(
+            inHoursOnly.isEmpty() ? from : Math.max(from, inHoursOnly.span().upperEndpoint())));
   }
 
   private static Run pieceOf(Kind kind, Range<Long> span) {

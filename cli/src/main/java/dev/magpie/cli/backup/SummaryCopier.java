@@ -24,15 +24,19 @@ import dev.magpie.server.Context;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
 import dev.magpie.server.pipeline.rollup.Hours;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 
 /**
  * Backs up each summary of an hour or a window that the cluster has and the folder lacks. Those of
- * windows are dropped after 25 hours, once the folder's history covers them.
+ * windows are dropped after a month, once the folder's history covers them.
  */
 final class SummaryCopier {
   private static final int SUMMARIES_FORMAT = 9;
+
+  /** For how long a new cluster takes a restore by default, and the hour in which it began. */
+  private static final long HEIR_MS = Duration.ofDays(30).plusHours(1).toMillis();
 
   private final ClusterApi cluster;
   private final Fetcher fetcher;
@@ -217,19 +221,23 @@ final class SummaryCopier {
   }
 
   /**
-   * The last 25 hours with events stay. A cluster whose senders have moved may be backed up for
-   * weeks, and its heir still needs the single windows of the hour in which it began.
+   * An heir may have begun in any hour, and needs the single windows of that one, since an hour's
+   * summary cannot be split. So they stay for as long as it can take a restore, and the last 25
+   * hours with events for good. Idle hours after those, and damaged files, are of no such use.
    */
   private void dropWindowsBefore(long oldestInCluster) throws IOException {
-    long kept = SummaryWriter.RETENTION_MS / windowMs;
-    long recent = Math.min(oldestInCluster, end - 1 - kept);
+    long day = SummaryWriter.RETENTION_MS / windowMs;
+    long recent = Math.min(oldestInCluster, end - 1 - day);
     long idleFrom = endOfTraffic();
+    long neededFrom = Math.min(idleFrom - day, end - HEIR_MS / windowMs);
     RangeSet<Long> history = backup.holdings().covered(Kind.HISTORY);
     backup.removeIf(
         (file, covered) ->
             file.run().kind() == Kind.SUMMARIES
                 && file.run().end() <= recent
-                && (file.run().end() <= idleFrom - kept || file.run().from() >= idleFrom)
+                && (file.run().end()
+                        <= (backup.damage().containsKey(file) ? idleFrom - day : neededFrom)
+                    || file.run().from() >= idleFrom)
                 && history.enclosesAll(covered));
   }
 }

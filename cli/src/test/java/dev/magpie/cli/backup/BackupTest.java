@@ -75,7 +75,30 @@ class BackupTest extends MemoryClusters {
     cluster.backUpTo(folder);
 
     assertRestores(folder, 7, 502);
+    publish(cluster, 28 * 24 * HOUR, 1);
+    cluster.backUpTo(folder);
+    assertThat(Folders.filesIn(folder.resolve("summaries"))).hasSizeGreaterThan(HOUR + 1);
+    publish(cluster, 31 * 24 * HOUR, 1);
+    cluster.backUpTo(folder);
     assertThat(Folders.filesIn(folder.resolve("summaries"))).hasSize(1);
+  }
+
+  @Test
+  void itHasBothSetsIfOneCameBackWhileAnotherWasLost() throws Exception {
+    MemoryCluster cluster = found(START, MONTH_MS);
+    publish(cluster, 2, 100);
+    cluster.lose(START, START + 1);
+    publish(cluster, HOUR - 2, 100);
+    publish(cluster, 2 * HOUR, 0);
+    cluster.backUpTo(folder);
+    cluster.stores.bringBack();
+    cluster.lose(START + 2, START + 3);
+    publish(cluster, 1, 0);
+    cluster.backUpTo(folder);
+
+    MemoryCluster heir = heirAt(START + 100 * HOUR);
+    heir.restoreFrom(folder);
+    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(100 * HOUR);
   }
 
   @Test

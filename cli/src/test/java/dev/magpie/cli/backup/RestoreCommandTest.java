@@ -23,7 +23,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore gives back, and what it says where it cannot. */
 class RestoreCommandTest extends MemoryClusters {
@@ -38,6 +37,15 @@ class RestoreCommandTest extends MemoryClusters {
     old.publish(eventsInFourthWindow);
     old.backUpTo(folder);
     publish(old, 27 * HOUR, eventsInLaterOnes);
+    old.backUpTo(folder);
+  }
+
+  /** The same, but the first backup comes when the cluster has that hour only as a whole. */
+  private void backUpOnlyADayAfter(int eventsInFourthWindow) throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    publish(old, 3, 100);
+    old.publish(eventsInFourthWindow);
+    publish(old, 27 * HOUR, 1);
     old.backUpTo(folder);
   }
 
@@ -67,9 +75,6 @@ class RestoreCommandTest extends MemoryClusters {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An hour's summary cannot be split, and its windows' own were dropped",
-      withExceptions = IllegalArgumentException.class)
   void theSharedHourIsRestoredIfBothClustersHadEventsForOverADay() throws Exception {
     backUpADayAfter(7);
 
@@ -118,14 +123,14 @@ class RestoreCommandTest extends MemoryClusters {
 
   @Test
   void theSharedHourIsRestoredIfTheOldClusterWasIdleForTheRestOfIt() throws Exception {
-    backUpADayAfter(0);
+    backUpOnlyADayAfter(0);
 
     assertSharedHourIsRestored();
   }
 
   @Test
   void aSharedHourThatCannotBeSplitIsNamedBeforeAnythingIsSent() throws Exception {
-    backUpADayAfter(7);
+    backUpOnlyADayAfter(7);
     MemoryCluster heir = heirAt(START + 3);
 
     assertThatThrownBy(() -> heir.restoreFrom(folder))
@@ -165,7 +170,7 @@ class RestoreCommandTest extends MemoryClusters {
 
   @Test
   void aRestoreThatAnotherHasReplacedFails() throws Exception {
-    backUpADayAfter(0);
+    backUpOnlyADayAfter(0);
     Path damaged = Folders.copy(folder, elsewhere.resolve("damaged"));
     Files.delete(Folders.filesIn(damaged.resolve("history")).get(0));
     MemoryCluster heir = heirAt(START + 30 * HOUR);

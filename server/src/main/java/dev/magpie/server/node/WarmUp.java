@@ -5,7 +5,6 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.Role;
-import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.contracts.runtime.Threads;
 import dev.magpie.server.pipeline.baseline.Baseline;
 import dev.magpie.server.pipeline.publish.Results;
@@ -84,9 +83,7 @@ final class WarmUp {
     Baseline baseline = new Baseline(layout, Map.of());
     Json.toBytes(baseline.assess(result, root.summaries(), root.suspects()));
     Baseline.fromBytes(baseline.toBytes(), layout, Map.of());
-    SummaryWriter.fit(
-            SummaryWriter.summaryOf(root.summaries(), root.counts(), HeapShares.ofThisProcess()))
-        .toBytes();
+    SummaryWriter.fit(SummaryWriter.summaryOf(root.summaries(), root.counts())).toBytes();
   }
 
   private static void run() {

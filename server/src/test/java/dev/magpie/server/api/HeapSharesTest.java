@@ -41,6 +41,18 @@ class HeapSharesTest {
         .isLessThan(heap.heapBytes());
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A small heap has room for one replay, and its reader never has to give way",
+      withExceptions = AssertionError.class)
+  void oneTokenCannotTakeAllReplaysOfASmallNode() {
+    Budget replays = new Budget(Limits.of(new HeapShares(120 << 20)).replays());
+    for (int tries = 0; tries < 100; tries++) {
+      replays.tryTake("flood", 1);
+    }
+    assertThat(replays.tryTake("other", 1)).isTrue();
+  }
+
   private static long sharesBesideQueries(HeapShares heap) {
     Limits limits = Limits.of(heap);
     return heap.groups()

@@ -292,6 +292,40 @@ class MemoryScenariosTest {
     assertThat(chunks[0]).isGreaterThan(4);
   }
 
+  @Test
+  void aSmallPublisherStoresALargeSummaryAndEveryNodeAnswersFromIt() {
+    Simulation world =
+        cluster(0, Plan.of(4, 10_000, 8000), node -> node == 3 ? 2000 * MB : 380 * MB);
+    Host large = world.hosts.get(3);
+    large.crash();
+    world.scheduler.runFor(21_000 - world.scheduler.timeOfDayMs() % 10_000);
+    long nowMs = world.scheduler.timeOfDayMs();
+    long window = world.plan.layout().windowOf(nowMs);
+    Source source = new Source(world, "wide", "t", 0);
+    world.sources.add(source);
+    List<Event> events =
+        IntStream.range(0, 16_000)
+            .mapToObj(i -> new Event(nowMs, "m" + i, "%0128d".formatted(i), 1, true))
+            .toList();
+    Lists.partition(events, 1000).forEach(source::send);
+    int[] chunks = {0};
+    world.logs.checker.onSecondCopy =
+        (log, writer) -> chunks[0] += log.equals("summaries-chunks") ? 1 : 0;
+    world.await("the large window is published", 30_000, () -> world.model.latest() >= window);
+    assertThat(chunks[0]).isGreaterThan(4);
+
+    world.start(large);
+    recover(world);
+    var result = world.model.published().get((int) (window - world.model.firstWindow)).result();
+    assertThat(result.events()).isGreaterThanOrEqualTo(events.size());
+    for (Host host : world.hosts) {
+      var read =
+          requireNonNull(host.core()).rollups().rollup(window, window, LatencyQuestion.USUAL);
+      world.await("it is read", 5000, read::isDone);
+      assertThat(Json.read(read.join().json(), Rollup.class).events()).isEqualTo(result.events());
+    }
+  }
+
   /** Up to 1,024 latencies a region are kept exactly, and these take five bytes each. */
   @Test
   void aPartThatIsLargerThanASliceArrivesWhole() {

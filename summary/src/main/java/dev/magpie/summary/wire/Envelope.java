@@ -1,7 +1,6 @@
 package dev.magpie.summary.wire;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,17 +16,34 @@ import java.util.zip.CRC32C;
  */
 public record Envelope(char kind, int version, int oldest) {
   private static final int HEADER_BYTES = 2;
+  private static final int MOST_UNMEASURED_BYTES = 1 << 20;
 
   public Envelope(char kind, int version) {
     this(kind, version, version);
   }
 
   public byte[] wrap(Consumer<WireWriter> body) {
-    WireWriter out = new WireWriter();
+    return withChecksum(write(body, new WireWriter()));
+  }
+
+  /** The same bytes. A large body is first run to measure it, so that no buffer has to grow. */
+  public byte[] wrapMeasured(Consumer<WireWriter> body) {
+    WireWriter out = write(body, new WireWriter(64, MOST_UNMEASURED_BYTES));
+    if (out.dropped() > 0) {
+      out = write(body, new WireWriter(out.dropped() + out.size(), Integer.MAX_VALUE));
+    }
+    return withChecksum(out);
+  }
+
+  private WireWriter write(Consumer<WireWriter> body, WireWriter out) {
     out.writeByte(kind);
     out.writeByte(version);
     body.accept(out);
-    byte[] bytes = Arrays.copyOf(out.toByteArray(), out.size() + Integer.BYTES);
+    return out;
+  }
+
+  private static byte[] withChecksum(WireWriter out) {
+    byte[] bytes = out.toByteArray(Integer.BYTES);
     ByteBuffer.wrap(bytes).putInt(out.size(), checksum(bytes, out.size()));
     return bytes;
   }

@@ -8,8 +8,25 @@ import java.util.Arrays;
 public final class WireWriter {
   private static final int MAX_VARINT_BYTES = 10;
 
-  private byte[] buffer = new byte[64];
+  private final int mostKept;
+  private byte[] buffer;
   private int size;
+  private int dropped;
+
+  public WireWriter() {
+    this(64, Integer.MAX_VALUE);
+  }
+
+  /** Beyond about {@code mostKept} bytes it only counts them. */
+  WireWriter(int expectedBytes, int mostKept) {
+    this.buffer = new byte[expectedBytes + MAX_VARINT_BYTES];
+    this.mostKept = mostKept;
+  }
+
+  /** The bytes that were only counted. They are no part of {@link #size}. */
+  int dropped() {
+    return dropped;
+  }
 
   /** Writes the low eight bits. */
   public void writeByte(int value) {
@@ -32,6 +49,10 @@ public final class WireWriter {
 
   /** Writes the bytes without their length. */
   public void writeBytes(byte[] bytes, int offset, int length) {
+    if (length > mostKept) {
+      dropped = Math.addExact(dropped, length);
+      return;
+    }
     reserve(length);
     System.arraycopy(bytes, offset, buffer, size, length);
     size += length;
@@ -54,7 +75,11 @@ public final class WireWriter {
   }
 
   public byte[] toByteArray() {
-    return Arrays.copyOf(buffer, size);
+    return toByteArray(0);
+  }
+
+  byte[] toByteArray(int spareBytes) {
+    return Arrays.copyOf(buffer, size + spareBytes);
   }
 
   private void writeBits(long bits) {
@@ -68,6 +93,16 @@ public final class WireWriter {
 
   private void reserve(int bytes) {
     if (buffer.length - size < bytes) {
+      grow(bytes);
+    }
+  }
+
+  private void grow(int bytes) {
+    if (size > mostKept) {
+      dropped = Math.addExact(dropped, size);
+      size = 0;
+      reserve(bytes);
+    } else {
       buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, Math.addExact(size, bytes)));
     }
   }

@@ -18,6 +18,8 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
   /** The largest entry unpacked, and its batches made again. */
   public static final int BYTES_PER_REPLAY = 8_000_000;
 
+  public static final long MOST_FOR_RANGE_FOLD = 64 << 20;
+
   public HeapShares(long heapBytes) {
     this(heapBytes, false);
   }
@@ -75,7 +77,7 @@ public record HeapShares(long heapBytes, boolean onlyShards) {
 
   /** The parts of one fold for a range. Two may run at once. */
   public long rangeFold() {
-    return Math.min(64 << 20, percent(5));
+    return Math.min(MOST_FOR_RANGE_FOLD, percent(5));
   }
 
   /**

@@ -13,6 +13,7 @@ import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -29,10 +30,13 @@ public final class LargeSummaries {
   /** A fold holds each of two summaries twice, and a table of their regions. */
   private static final long FOLD_FACTOR = 5;
 
+  /** The largest summary that any node handles. */
+  static final long MAX_BYTES = HeapShares.MOST_FOR_RANGE_FOLD / FOLD_FACTOR;
+
   /** A summary itself begins with {@code R}. */
   private static final byte POINTER = 'P';
 
-  private static final String BEYOND_HEAP = "this node has too little memory to read this range";
+  private static final String BEYOND_HEAP = "this node has too little memory to fold this range";
 
   private final Context context;
   private final OwnerTerm term;
@@ -50,14 +54,26 @@ public final class LargeSummaries {
     this.log = SideLog.onDemand(context, term, name, SideLog.PAST_ANY_SEGMENT);
   }
 
-  /** The largest summary that a node with this heap handles. */
+  /** The largest summary that a node with this heap reads and folds. */
   public static long maxBytes(HeapShares heap) {
     return foldBytes(heap) / FOLD_FACTOR;
   }
 
-  /** Whether a read has failed because this node could never hold its summary. */
+  public static Refusal beyondHeap() {
+    return Refusal.unavailable(BEYOND_HEAP);
+  }
+
+  /** Whether work has failed because this node could never hold its summaries. */
   public static boolean isBeyondHeap(Throwable failure) {
     return Loop.cause(failure) instanceof Refusal refusal && refusal.detail().equals(BEYOND_HEAP);
+  }
+
+  /** Gives nothing in place of such a failure. */
+  public static <T> CompletableFuture<Optional<T>> unlessBeyondHeap(CompletableFuture<T> work) {
+    return work.thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                isBeyondHeap(failure) ? completedFuture(Optional.empty()) : failedFuture(failure));
   }
 
   /** What it takes to fold two of those. On a heap under 400 MB that is more than a reader gets. */
@@ -106,7 +122,7 @@ public final class LargeSummaries {
     long first = pointer.unsigned();
     long bytes = pointer.unsigned();
     return bytes > maxBytes(context.heap())
-        ? failedFuture(Refusal.unavailable(BEYOND_HEAP))
+        ? failedFuture(beyondHeap())
         : new Chunks.Reader(context.logs(), Context.chunksLogOf(log), Long.BYTES)
             .read(first, (int) bytes);
   }

@@ -437,7 +437,7 @@ public final class Publisher {
       WindowResult result, Contribution best, WindowPart root) {
     return store(
         usual.baseline().assess(result, best, root.suspects(), root.counts().doubts()),
-        SummaryWriter.summaryOf(best, root.counts(), context.heap()));
+        SummaryWriter.summaryOf(best, root.counts()));
   }
 
   /** The result and the summary must come from one root. The summary is stored meanwhile. */

@@ -4,7 +4,6 @@ import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
-import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.shard.WindowCounts;
 import dev.magpie.summary.Contribution;
@@ -41,20 +40,18 @@ public final class SummaryWriter {
   private final OwnerTerm term;
   private final SideLog log;
   private final LargeSummaries large;
-  private final long largestBytes;
 
   SummaryWriter(Context context, OwnerTerm term) {
     this.term = term;
     this.log = new SideLog(context, term, Context.SUMMARIES_LOG, SideLog.PAST_ANY_SEGMENT);
     this.large = new LargeSummaries(context, term, Context.SUMMARIES_LOG);
-    this.largestBytes = LargeSummaries.maxBytes(context.heap());
   }
 
   /** A tuple takes about two bytes, so it is often plain that {@link #fit} would drop them. */
-  public static RangeSummary summaryOf(Contribution root, WindowCounts counts, HeapShares heap) {
-    long most = LargeSummaries.maxBytes(heap);
+  public static RangeSummary summaryOf(Contribution root, WindowCounts counts) {
+    long most = LargeSummaries.MAX_BYTES;
     if (root.heapBytes() > most && root.histogramBytes() > most) {
-      // It could not be folded, and to make it would take several copies of the root.
+      // No node could fold it.
       return RangeSummary.unknown(root.settings(), root.window());
     }
     if (2 * root.tuples() <= MAX_BYTES_WITH_RANKS) {
@@ -89,7 +86,8 @@ public final class SummaryWriter {
 
   /** Thread-safe. The future never fails, and completes unless the term ends. */
   CompletableFuture<SummaryRef> put(RangeSummary summary, int baselineBytes) {
-    byte[] bytes = fit(summary).toBytes();
+    // One that needs chunks was made without ranks, and is not copied again.
+    byte[] bytes = (summary.heapBytes() > MAX_BYTES ? summary : fit(summary)).toBytes();
     long window = summary.from();
     CompletableFuture<SummaryRef> ref = new CompletableFuture<>();
     term.schedule(0, () -> store(window, bytes, baselineBytes, ref));
@@ -103,7 +101,7 @@ public final class SummaryWriter {
       ref.complete(here);
     } else if (!term.hasRoom()
         || (bytes.length > MAX_BYTES && !large.canStore())
-        || bytes.length > largestBytes) {
+        || bytes.length > LargeSummaries.MAX_BYTES) {
       ref.complete(SummaryRef.nowhere(log.end()));
     } else if (bytes.length > MAX_BYTES) {
       large.store(window, bytes, pointer -> appendUntilDurable(pointer, ref));

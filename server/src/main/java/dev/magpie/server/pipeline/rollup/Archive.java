@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -79,6 +80,11 @@ final class Archive {
         .maximumWeight(maxBytes)
         .<K, V>weigher((key, value) -> Ints.saturatedCast(bytesOf.applyAsLong(value)))
         .build();
+  }
+
+  /** Thread-safe. */
+  Loop loop() {
+    return loop;
   }
 
   /** Thread-safe. */
@@ -166,7 +172,7 @@ final class Archive {
 
   /** A block that calls a window lost which has come back must be made again. */
   private CompletableFuture<Optional<RangeSummary>> find(Block block) {
-    return load(block)
+    return asStored(block)
         .thenCompose(
             found ->
                 block.level() > 0 && found.filter(Archive::hasLoss).isPresent()
@@ -178,8 +184,14 @@ final class Archive {
     RangeSummary cached = cache.getIfPresent(period);
     return cached != null && !hasLoss(cached)
         ? completedFuture(Optional.of(cached))
-        : Retry.within(PATIENCE_MS, loop, () -> history.read(period))
+        : patiently(() -> history.read(period))
             .thenApply(found -> found.map(summary -> keep(period, summary)));
+  }
+
+  /** Tries again for a while, unless the summary is too large for this node. */
+  private <T> CompletableFuture<T> patiently(Supplier<CompletableFuture<T>> attempt) {
+    return Retry.within(PATIENCE_MS, loop, () -> LargeSummaries.unlessBeyondHeap(attempt.get()))
+        .thenApply(read -> read.orElseThrow(LargeSummaries::beyondHeap));
   }
 
   private CompletableFuture<Boolean> isLossUnchanged(RangeSummary block) {
@@ -191,15 +203,13 @@ final class Archive {
     return summary.gaps().stream().anyMatch(RangeSummary.Gap::lost);
   }
 
-  private CompletableFuture<Optional<RangeSummary>> load(Block block) {
+  /** Even if windows that it calls lost have come back. */
+  CompletableFuture<Optional<RangeSummary>> asStored(Block block) {
     RangeSummary cached = cache.getIfPresent(block);
     if (cached != null || !isDurable(block)) {
       return completedFuture(Optional.ofNullable(cached));
     }
-    return Retry.within(
-            PATIENCE_MS,
-            loop,
-            () -> read(block).exceptionallyCompose(failure -> ifLost(block, failure)))
+    return patiently(() -> read(block).exceptionallyCompose(failure -> ifLost(block, failure)))
         .thenApplyAsync(bytes -> decode(block, bytes), loop);
   }
 

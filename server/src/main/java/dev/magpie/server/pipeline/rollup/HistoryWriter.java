@@ -1,19 +1,16 @@
 package dev.magpie.server.pipeline.rollup;
 
+import static dev.magpie.server.pipeline.rollup.PeriodSummaries.windowsOf;
 import static dev.magpie.server.pipeline.rollup.RangeLogWriter.NOT_STORED;
 
-import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import dev.magpie.server.Context;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.SideLog;
 import dev.magpie.server.pipeline.publish.SummaryHold;
 import dev.magpie.server.pipeline.rollup.PeriodSummaries.Encoded;
-import dev.magpie.summary.RangeSummary;
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,7 +109,11 @@ final class HistoryWriter {
             return;
           }
           RangeSet<Long> stillAbsent = windowsOf(fresh.get().absent());
-          if (stillAbsent.equals(absent) || !absent.enclosesAll(stillAbsent)) {
+          if (!absent.enclosesAll(stillAbsent)) {
+            // The stored hour was lost between the two reads. The next check sees that.
+            return;
+          }
+          if (stillAbsent.equals(absent)) {
             release(hour);
           } else if (writer.canStoreChunks()) {
             revise(hour, fresh.get());
@@ -132,12 +133,6 @@ final class HistoryWriter {
 
   private void release(Period hour) {
     hold.releaseBelow(hour.to() + 1);
-  }
-
-  private static RangeSet<Long> windowsOf(List<RangeSummary.Run> runs) {
-    RangeSet<Long> windows = TreeRangeSet.create();
-    runs.forEach(run -> windows.add(Range.closedOpen(run.from(), run.to() + 1)));
-    return windows;
   }
 
   /** Gives the time at which to try again. */

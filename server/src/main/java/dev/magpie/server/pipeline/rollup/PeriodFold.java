@@ -2,7 +2,8 @@ package dev.magpie.server.pipeline.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.magpie.protocol.Refusal;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import dev.magpie.server.Context;
 import dev.magpie.server.pipeline.publish.LargeSummaries;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
@@ -17,59 +18,116 @@ import java.util.concurrent.CompletableFuture;
  * parts at a time as this node's memory demands. Belongs to the archive's loop.
  */
 final class PeriodFold {
+  private final Context context;
   private final Archive archive;
-  private final RangeMerger merger;
-  private boolean tooLarge;
 
   private PeriodFold(Context context, Archive archive) {
+    this.context = context;
     this.archive = archive;
-    this.merger = RangeMerger.forHistory(context);
   }
 
-  /**
-   * Empty if it is too large for this node. An hour has a gap for the windows that have expired, as
-   * after an upgrade from 0.3.
-   */
+  /** Empty if it is too large for this node. An hour that is stored already loses no window. */
   static CompletableFuture<Optional<RangeSummary>> of(
       Period period, Context context, Archive archive) {
     PeriodFold fold = new PeriodFold(context, archive);
-    List<? extends LoggedRange> parts = period.children();
-    long keptFrom = Math.min(archive.oldestKept(), period.to() + 1);
-    if (period.level() == 0 && keptFrom > period.from()) {
-      fold.add(
-          RangeSummary.empty(
-              context.foldSettings(),
-              new RangeSummary.Gap(period.from(), keptFrom - 1, ShardSet.of())));
-      parts = Block.cover(keptFrom - context.firstWindow(), period.end(), Block.MAX_LEVEL);
-    }
-    return fold.addAll(parts)
-        .thenApply(
-            done ->
-                fold.tooLarge
-                    ? Optional.<RangeSummary>empty()
-                    : Optional.of(SummaryWriter.fit(fold.merger.fold()))
-                        .filter(all -> all.heapBytes() <= LargeSummaries.maxBytes(context.heap())));
+    HistoryLog history = archive.history();
+    CompletableFuture<RangeSummary> made =
+        period.level() > 0
+            ? fold.fold(List.of(), period.children())
+            : history.isDurable(period)
+                ? history
+                    .storedHour(period)
+                    .thenComposeAsync(
+                        stored -> fold.mend(stored, fold.foldWindows(period.from(), period.to())),
+                        archive.loop())
+                : fold.foldWindows(period.from(), period.to());
+    return made.thenApply(
+        all ->
+            Optional.of(all)
+                .filter(any -> all.heapBytes() <= LargeSummaries.maxBytes(context.heap())));
   }
 
-  private CompletableFuture<Void> addAll(List<? extends LoggedRange> parts) {
-    if (parts.isEmpty() || tooLarge) {
-      return completedFuture(null);
+  /** It has a gap for the windows that have expired, as after an upgrade from 0.3. */
+  private CompletableFuture<RangeSummary> foldWindows(long from, long to) {
+    long keptFrom = Math.max(from, Math.min(archive.oldestKept(), to + 1));
+    long first = context.firstWindow();
+    return fold(
+        keptFrom == from
+            ? List.of()
+            : List.of(
+                RangeSummary.empty(
+                    context.foldSettings(),
+                    new RangeSummary.Gap(from, keptFrom - 1, ShardSet.of()))),
+        Block.cover(keptFrom - first, to + 1 - first, Block.MAX_LEVEL));
+  }
+
+  private CompletableFuture<RangeSummary> fold(
+      List<RangeSummary> before, List<? extends LoggedRange> parts) {
+    RangeMerger merger = RangeMerger.forHistory(context, RangeSummary::fold);
+    before.forEach(merger::add);
+    return addAll(parts, merger).thenApply(done -> SummaryWriter.fit(merger.fold()));
+  }
+
+  private CompletableFuture<Void> addAll(List<? extends LoggedRange> parts, RangeMerger merger) {
+    CompletableFuture<Void> done = completedFuture(null);
+    for (LoggedRange part : parts) {
+      done =
+          done.thenCompose(before -> find(part))
+              .thenCompose(
+                  found -> {
+                    found.ifPresent(merger::add);
+                    return addAll(found.isPresent() ? List.of() : part.children(), merger);
+                  });
     }
+    return done;
+  }
+
+  private CompletableFuture<Optional<RangeSummary>> find(LoggedRange part) {
     return archive
-        .find(parts.subList(0, 1))
+        .find(List.of(part))
         .thenCompose(
-            found -> {
-              found.get(0).ifPresent(this::add);
-              return addAll(found.get(0).isPresent() ? List.of() : parts.get(0).children());
-            })
-        .thenCompose(done -> addAll(parts.subList(1, parts.size())));
+            found ->
+                found.get(0).isEmpty() && part instanceof Block block
+                    ? archive.asStored(block).thenCompose(stored -> mendIfAny(block, stored))
+                    : completedFuture(found.get(0)));
   }
 
-  private void add(RangeSummary part) {
-    try {
-      merger.add(part);
-    } catch (Refusal beyondMemory) {
-      tooLarge = true;
-    }
+  private CompletableFuture<Optional<RangeSummary>> mendIfAny(
+      Block block, Optional<RangeSummary> stored) {
+    return stored.isEmpty()
+        ? completedFuture(stored)
+        : mend(stored.get(), fold(List.of(), block.children())).thenApply(Optional::of);
+  }
+
+  /**
+   * Gives a stored summary the windows that have come back. It may be the last to have others, and
+   * cannot be taken apart, so those that it lacks are then folded into it.
+   */
+  private CompletableFuture<RangeSummary> mend(
+      RangeSummary stored, CompletableFuture<RangeSummary> madeAnew) {
+    RangeSet<Long> absent = absentFrom(stored);
+    return madeAnew.thenCompose(
+        fresh -> {
+          RangeSet<Long> stillAbsent = absentFrom(fresh);
+          if (absent.enclosesAll(stillAbsent)) {
+            return completedFuture(fresh);
+          }
+          RangeMerger merger = RangeMerger.forHistory(context, RangeSummary::interleave);
+          merger.add(stored);
+          CompletableFuture<Void> done = completedFuture(null);
+          for (Range<Long> gap : absent.asRanges()) {
+            if (!stillAbsent.encloses(gap)) {
+              done =
+                  done.thenCompose(
+                          before -> foldWindows(gap.lowerEndpoint(), gap.upperEndpoint() - 1))
+                      .thenAccept(merger::add);
+            }
+          }
+          return done.thenApply(all -> SummaryWriter.fit(merger.fold()));
+        });
+  }
+
+  private static RangeSet<Long> absentFrom(RangeSummary summary) {
+    return PeriodSummaries.windowsOf(PeriodSummaries.absentFrom(summary));
   }
 }

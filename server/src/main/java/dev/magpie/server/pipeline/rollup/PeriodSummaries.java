@@ -1,13 +1,13 @@
 package dev.magpie.server.pipeline.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
-import dev.magpie.server.contracts.cluster.ClusterView;
-import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 final class PeriodSummaries {
   /** With {@code stored}, the reply tells of the history's entry, and has no bytes. */
   @Peers.Named("rollup.hour")
-  record AskForHour(long hour, boolean stored, int offset) implements Peers.BulkyRequest<Slice> {}
+  record AskForHour(long hour, boolean stored, long durablePeriods, int offset)
+      implements Peers.BulkyRequest<Slice> {}
 
   @SuppressWarnings("ArrayRecordComponent")
   record Slice(List<Run> absent, int total, int checksum, byte[] bytes) {}
@@ -40,17 +41,12 @@ final class PeriodSummaries {
     static final Encoded NONE = new Encoded(List.of(), new byte[0]);
 
     static Encoded of(RangeSummary summary, byte[] bytes) {
-      return new Encoded(
-          summary.gaps().stream()
-              .filter(RangeSummary.Gap::whole)
-              .map(gap -> new Run(gap.from(), gap.to()))
-              .toList(),
-          bytes);
+      return new Encoded(absentFrom(summary), bytes);
     }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(PeriodSummaries.class);
-  private static final int SLICE_BYTES = 512 << 10;
+  static final int SLICE_BYTES = 512 << 10;
   private static final long TIMEOUT_MS = 60_000;
 
   private final Context context;
@@ -69,6 +65,19 @@ final class PeriodSummaries {
         .peers()
         .serve(
             AskForHour.class, asked -> completedFuture(asked).thenComposeAsync(this::slice, loop));
+  }
+
+  static List<Run> absentFrom(RangeSummary summary) {
+    return summary.gaps().stream()
+        .filter(RangeSummary.Gap::whole)
+        .map(gap -> new Run(gap.from(), gap.to()))
+        .toList();
+  }
+
+  static RangeSet<Long> windowsOf(List<Run> runs) {
+    RangeSet<Long> windows = TreeRangeSet.create();
+    runs.forEach(run -> windows.add(Range.closedOpen(run.from(), run.to() + 1)));
+    return windows;
   }
 
   /** Empty if it is too large. */
@@ -93,31 +102,24 @@ final class PeriodSummaries {
   }
 
   private CompletableFuture<Optional<Encoded>> hereOrElsewhere(Period period, boolean stored) {
-    return here(period, stored)
-        .exceptionallyCompose(
-            failure ->
-                LargeSummaries.isBeyondHeap(failure)
-                    ? completedFuture(Optional.empty())
-                    : failedFuture(failure))
+    return LargeSummaries.unlessBeyondHeap(here(period, stored))
+        .thenApply(made -> made.flatMap(any -> any))
         .thenCompose(
             made ->
                 made.isPresent() || period.level() > 0
                     ? completedFuture(made)
-                    : completedFuture(new AskForHour(period.firstHour(), stored, 0))
+                    : completedFuture(
+                            new AskForHour(
+                                period.firstHour(), stored, archive.history().durable(), 0))
                         .thenComposeAsync(this::elsewhere, loop));
   }
 
   private CompletableFuture<Optional<Encoded>> elsewhere(AskForHour asked) {
-    ClusterView view = context.directory().view();
-    List<Member> others =
-        view.members().values().stream()
-            .filter(member -> !member.small() && !member.id().equals(context.self()))
-            .filter(member -> view.present().contains(member.id()))
-            .toList();
+    List<String> others = LargerNodes.around(context);
     if (others.isEmpty()) {
       return completedFuture(Optional.empty());
     }
-    String address = others.get(Math.floorMod(turn++, others.size())).peerAddress();
+    String address = others.get(Math.floorMod(turn++, others.size()));
     return context
         .peers()
         .ask(address, asked, TIMEOUT_MS)
@@ -132,7 +134,9 @@ final class PeriodSummaries {
   private CompletableFuture<Optional<Encoded>> collect(
       String address, AskForHour asked, Slice slice, byte[] whole) {
     System.arraycopy(slice.bytes, 0, whole, asked.offset, slice.bytes.length);
-    AskForHour next = new AskForHour(asked.hour, asked.stored, asked.offset + slice.bytes.length);
+    AskForHour next =
+        new AskForHour(
+            asked.hour, asked.stored, asked.durablePeriods, asked.offset + slice.bytes.length);
     if (next.offset == slice.total) {
       // A deposed publisher may have had another hour folded meanwhile.
       return completedFuture(
@@ -150,6 +154,7 @@ final class PeriodSummaries {
       return completedFuture(sliceOfLent(asked.offset));
     }
     Period hour = new Period(Hours.of(context), asked.hour, 0);
+    archive.history().noteDurable(asked.durablePeriods);
     return archive
         .lookOutFor(hour.children())
         .thenCompose(known -> here(hour, asked.stored))

@@ -3,6 +3,7 @@ package dev.magpie.server.pipeline.rollup;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.pipeline.publish.LargeSummaries;
+import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.RangeSummary;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,12 @@ final class RangeMerger {
   /** What a region takes in a fold, beside its bytes. */
   private static final int REGION_WEIGHT = 300;
 
+  interface Fold {
+    RangeSummary of(List<RangeSummary> parts, FoldSettings settings);
+  }
+
   private final Context context;
+  private final Fold how;
   private final long maxFoldWeight;
   private final long memory;
   private final int maxRegions;
@@ -32,10 +38,11 @@ final class RangeMerger {
 
   /** For an answer, which is the same from every node that can give it. */
   RangeMerger(Context context) {
-    this(context, 2 * MAX_WEIGHT, context.heap().rangeFold(), MAX_REGIONS);
+    this(context, RangeSummary::fold, 2 * MAX_WEIGHT, context.heap().rangeFold(), MAX_REGIONS);
   }
 
-  private RangeMerger(Context context, long maxFoldWeight, long memory, int maxRegions) {
+  private RangeMerger(Context context, Fold how, long maxFoldWeight, long memory, int maxRegions) {
+    this.how = how;
     this.memory = memory;
     this.context = context;
     this.maxFoldWeight = maxFoldWeight;
@@ -43,9 +50,9 @@ final class RangeMerger {
   }
 
   /** Folds in smaller steps where this node's memory demands it, and takes any regions. */
-  static RangeMerger forHistory(Context context) {
+  static RangeMerger forHistory(Context context, Fold how) {
     long memory = LargeSummaries.foldBytes(context.heap());
-    return new RangeMerger(context, memory, memory, Integer.MAX_VALUE);
+    return new RangeMerger(context, how, memory, memory, Integer.MAX_VALUE);
   }
 
   /** Throws a {@link Refusal} if the fold, or what comes of it, would take too much memory. */
@@ -55,11 +62,11 @@ final class RangeMerger {
     }
     parts.add(part);
     long weight = weightOf(parts);
-    if (weight > maxFoldWeight) {
+    if (weight > maxFoldWeight && maxRegions == MAX_REGIONS) {
       throw tooManyRegions();
     }
     if (weight > memory) {
-      throw Refusal.unavailable("this node has too little memory to fold this range");
+      throw LargeSummaries.beyondHeap();
     }
     if (weight > MAX_WEIGHT) {
       parts.add(fold());
@@ -76,7 +83,7 @@ final class RangeMerger {
 
   /** Leaves it empty. */
   RangeSummary fold() {
-    RangeSummary all = RangeSummary.fold(parts, context.foldSettings());
+    RangeSummary all = how.of(parts, context.foldSettings());
     if (all.regionCount() > maxRegions) {
       throw tooManyRegions();
     }

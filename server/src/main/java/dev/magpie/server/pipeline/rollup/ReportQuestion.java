@@ -66,9 +66,14 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
     return grid.pointAt(span.keptEnd() - 1) - grid.pointAt(span.keptFrom()) + 1;
   }
 
+  /** For one answer's bytes. */
+  static long roomIn(HeapShares heap) {
+    return Math.max(LEAST_ROOM_BYTES, heap.rangeFold());
+  }
+
   /** Each row repeats its name, in which a control character takes six bytes. */
   private void checkBytes(List<KeyCount> top, long points, HeapShares heap) {
-    long room = Math.max(LEAST_ROOM_BYTES, heap.rangeFold());
+    long room = roomIn(heap);
     for (int fitting = 0; fitting < top.size(); fitting++) {
       String name = new String(top.get(fitting).key(), UTF_8);
       room -=

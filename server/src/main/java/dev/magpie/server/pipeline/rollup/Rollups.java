@@ -1,5 +1,6 @@
 package dev.magpie.server.pipeline.rollup;
 
+import static dev.magpie.server.pipeline.rollup.LatencyQuestion.USUAL;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
@@ -13,8 +14,10 @@ import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.pipeline.publish.LargeSummaries;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.restore.RestoredPast;
+import dev.magpie.server.pipeline.rollup.Asked.Kind;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -22,7 +25,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /**
  * Answers questions about ranges of windows. Thread-safe.
@@ -39,6 +41,7 @@ public final class Rollups {
 
   public static final int MAX_DAYS = 400;
   public static final int MAX_WAITING = 32;
+  static final String BUSY = "this node is busy with other ranges";
   private static final long ANSWER_CACHE_BYTES = 4 << 20;
 
   /** It is encoded once, here, however many readers ask or leave without waiting for it. */
@@ -59,6 +62,7 @@ public final class Rollups {
   private final RestoredPast past;
   private final Archive archive;
   private final PeriodSummaries periods;
+  private final LargerNodes larger;
 
   // These belong to the loop.
   private final Cache<Question<?>, Answer> answers;
@@ -75,6 +79,7 @@ public final class Rollups {
     this.feed = feed;
     this.archive = new Archive(context, documents, loop, feed, past);
     this.periods = new PeriodSummaries(context, archive, loop);
+    this.larger = new LargerNodes(context, loop, this::askHere);
   }
 
   /** Stores blocks and trims for as long as this node is the publisher. */
@@ -90,21 +95,21 @@ public final class Rollups {
 
   /** Both ends are included. */
   public CompletableFuture<Answer> rollup(long from, long to, LatencyQuestion latencies) {
-    return ask(from, to, span -> new RangeQuestion(span, latencies));
+    return ask(new Asked(Kind.ROLLUP, from, to, latencies));
   }
 
   /** Each point is at least as long as the step, apart from the first and the last. */
   public CompletableFuture<Answer> history(String merchant, long from, long to, Step leastStep) {
-    return ask(from, to, span -> new MerchantQuestion(span, merchant, leastStep));
+    return ask(new Asked(Kind.MERCHANT, from, to, leastStep, USUAL, merchant, 0));
   }
 
   public CompletableFuture<Answer> series(
       long from, long to, Step leastStep, LatencyQuestion latencies) {
-    return ask(from, to, span -> new SeriesQuestion(span, leastStep, latencies));
+    return ask(new Asked(Kind.SERIES, from, to, leastStep, latencies, "", 0));
   }
 
   public CompletableFuture<LatencyBuckets> buckets(long from, long to) {
-    return ask(from, to, LatencyBuckets.Of::new)
+    return ask(new Asked(Kind.BUCKETS, from, to, USUAL))
         .thenApply(answer -> Json.read(answer.json(), LatencyBuckets.class));
   }
 
@@ -113,11 +118,12 @@ public final class Rollups {
     if (merchants < 1 || merchants > MAX_REPORTED) {
       throw Refusal.invalid("top", "must be 1 to " + MAX_REPORTED);
     }
-    return ask(from, to, span -> new ReportQuestion(span, step, (int) merchants, asCsv));
+    Kind kind = asCsv ? Kind.CSV_REPORT : Kind.REPORT;
+    return ask(new Asked(kind, from, to, step, USUAL, "", (int) merchants));
   }
 
   public CompletableFuture<Answer> summary(long from, long to) {
-    return ask(from, to, SummaryQuestion::new);
+    return ask(new Asked(Kind.SUMMARY, from, to, USUAL));
   }
 
   /** In windows. */
@@ -125,8 +131,19 @@ public final class Rollups {
     return TimeUnit.DAYS.toMillis(MAX_DAYS) / layout.windowMs() + 1;
   }
 
-  private <A> CompletableFuture<Answer> ask(
-      long from, long to, Function<WindowRuns, Question<A>> about) {
+  private CompletableFuture<Answer> ask(Asked asked) {
+    return askHere(asked)
+        .exceptionallyComposeAsync(
+            failure ->
+                LargeSummaries.isBeyondHeap(failure)
+                    ? larger.ask(asked)
+                    : CompletableFuture.failedFuture(failure),
+            loop);
+  }
+
+  private CompletableFuture<Answer> askHere(Asked asked) {
+    long from = asked.from();
+    long to = asked.to();
     WindowRuns.checkStart(from, context.layout());
     if (to < from || to - from >= longestRange(context.layout())) {
       throw Refusal.invalid(
@@ -141,18 +158,17 @@ public final class Rollups {
     // "Not published" is never said from a view that may lag.
     return (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
         .thenCompose(latest -> past.lookFor(from))
-        .thenComposeAsync(earliest -> answer(from, to, about), loop);
+        .thenComposeAsync(earliest -> answer(asked), loop);
   }
 
   /** If windows expire while they are read, a second try names them as expired. */
-  private <A> CompletableFuture<Answer> answer(
-      long from, long to, Function<WindowRuns, Question<A>> about) {
+  private CompletableFuture<Answer> answer(Asked asked) {
     long oldest = archive.oldestKept();
-    return share(about.apply(spanOf(from, to)))
+    return share(asked.about(spanOf(asked.from(), asked.to())))
         .exceptionallyCompose(
             failure ->
-                archive.oldestKept() > Math.max(from, oldest)
-                    ? share(about.apply(spanOf(from, to)))
+                archive.oldestKept() > Math.max(asked.from(), oldest)
+                    ? share(asked.about(spanOf(asked.from(), asked.to())))
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -176,7 +192,7 @@ public final class Rollups {
       return underWay;
     }
     if (waiting.size() >= MAX_WAITING) {
-      throw Refusal.overloaded("this node is busy with other ranges");
+      throw Refusal.overloaded(BUSY);
     }
     CompletableFuture<Answer> outcome = new CompletableFuture<>();
     ArchiveWalk walk = new ArchiveWalk(archive, loop);

@@ -54,6 +54,40 @@ class EveryHourIsKeptTest {
   }
 
   @Test
+  void windowsThatCameBackWhileOthersOfTheirHourWereLost() {
+    rig.archive();
+    rig.lostWindows.add(Range.singleton(rig.firstWindow));
+    rig.lostWindows.add(Range.singleton(rig.firstWindow + 2));
+    publishHours(8);
+    rig.lostWindows.clear();
+    rig.lostWindows.add(Range.singleton(rig.firstWindow + 1));
+    restart();
+    publishHours(30);
+    restart();
+
+    assertHasAll(6);
+    assertFirstWindowHasExpired();
+  }
+
+  @Test
+  void windowsThatCameBackWhileOthersOfTheirBlockWereLost() {
+    rig =
+        new ArchiveRig(Hours.HOUR_MS / 16, Timestamps.parseMs("2026-12-20T00:00:00Z"), retentionMs);
+    rig.archive();
+    rig.lostWindows.add(Range.singleton(rig.firstWindow + 2));
+    publishWindows(10);
+    rig.lostWindows.clear();
+    rig.lostWindows.add(Range.singleton(rig.firstWindow + 5));
+    restart();
+    publishWindows(27 * 16);
+    restart();
+
+    assertThat(firstWindows(16).missing()).isEmpty();
+    assertThat(firstWindows(16).events()).isEqualTo(16);
+    assertFirstWindowHasExpired();
+  }
+
+  @Test
   void anHourWhoseOwnEntryWasLostInItsFirstDay() {
     rig.archive();
     publishHours(8);
@@ -181,7 +215,11 @@ class EveryHourIsKeptTest {
   }
 
   private void publishHours(int hours) {
-    for (int i = 0; i < hours * PER_HOUR; i++) {
+    publishWindows(hours * PER_HOUR);
+  }
+
+  private void publishWindows(int windows) {
+    for (int i = 0; i < windows; i++) {
       rig.publish(shard -> shard.add("m", "r0", 5));
     }
     rig.runFor(5000);

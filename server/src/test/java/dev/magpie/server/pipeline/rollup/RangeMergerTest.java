@@ -8,20 +8,20 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.pipeline.publish.ArchiveRig;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardRecorder;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class RangeMergerTest {
   private final ClusterSettings settings =
       new ClusterSettings(Layout.of(10_000, 1, 1), "auto", "auto", 0, 8000, 3_600_000);
 
-  private Context context = withHeap(2L << 30);
+  private final Context context = withHeap(2L << 30);
 
   @SuppressWarnings("NullAway")
   private Context withHeap(long bytes) {
@@ -30,13 +30,26 @@ class RangeMergerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Parts are folded only once they weigh more than such a node allows",
-      withExceptions = Refusal.class)
-  void aNodeWithOnlyTheRoleApiFoldsWhatOthersDo() {
-    context = withHeap(512 << 20);
+  void aNodeWithOnlyTheRoleApiAnswersWhatOthersDo() {
+    ArchiveRig rig = new ArchiveRig(10_000, 1_800_000_000_000L, Hours.HOUR_MS, 512 << 20);
+    for (int window = 0; window < 79; window++) {
+      rig.publish(
+          shard -> {
+            for (int region = 0; region < 4096; region++) {
+              shard.add("m", "r" + region, 5);
+            }
+          });
+    }
+    long from = rig.firstWindow + 1;
+    long to = rig.latest();
+    assertThatThrownBy(() -> rig.ask(node -> node.rollup(from, to, LatencyQuestion.USUAL)))
+        .hasMessageContaining("too little memory");
 
-    assertThat(fold(120, window -> 0).regionCount()).isEqualTo(1024);
+    Rollups large = rig.addLargeNode();
+
+    assertThat(rig.ask(node -> node.rollup(from, to, LatencyQuestion.USUAL)))
+        .hasSizeGreaterThan(PeriodSummaries.SLICE_BYTES)
+        .isEqualTo(rig.ask(node -> large.rollup(from, to, LatencyQuestion.USUAL)));
   }
 
   @Test
