@@ -19,6 +19,8 @@ Each user of the heap is bounded, but several have a least size that exceeds the
 
 Two answers are bounded by the number of regions only, and have no share while they are made: a scrape of about 10 MB, and a series of up to 16 MB. They concern any small node with the role `api`.
 
+A range and the maker of blocks also read eight summaries at once, of up to 4 MiB each, before they weigh them.
+
 ## What was tried
 
 - It now works on one range at a time, and its cache of answers follows the heap. With two unbounded queues mended too, the peak fell from 113 MB.

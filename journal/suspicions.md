@@ -29,5 +29,5 @@ None of these was fixed, and none has a test.
 
 - By reading, the chart's Service empties when the voters lose their quorum, since `/-/ready` needs it. Keeping unready pods in it would send clients to dead ones, and the same probe paces upgrades and evictions.
 - One disk from a drill that replaced most voters stops the real cluster, until `latest-voters` is deleted.
-- Small nodes refused batches of 5,000 events with 200 regions. Whether 0.4.0 does too is not known.
+- Small nodes refused batches of 5,000 events with 200 regions. By reading, 0.4.0 does too: `BatchSize`, `WindowCharge` and `GroupMemory`, which set that limit, have not changed. It was not run.
 - Results once stopped for 65 s after a clean restart, with `partial_after = "never"` on crowded processors.

@@ -25,7 +25,7 @@ final class EditLock implements Closeable {
   private static final int TRIES = 500;
 
   /** A process loses its lock on a file when any of its threads closes that file. */
-  private static final Semaphore IN_THIS_PROCESS = new Semaphore(1, true);
+  private static final Semaphore IN_THIS_PROCESS = new Semaphore(1);
 
   private final Path lock;
   private final Closer channels = Closer.create();
@@ -34,20 +34,11 @@ final class EditLock implements Closeable {
     this.lock = lock;
   }
 
-  /** Waits for other processes for about ten seconds at most. */
+  /** Waits for about ten seconds at most. */
   static EditLock on(Path file) throws IOException {
     EditLock edit = new EditLock(file.resolveSibling(file.getFileName() + ".lock"));
     for (int tries = 0; tries < TRIES; tries++) {
-      boolean taken = false;
-      IN_THIS_PROCESS.acquireUninterruptibly();
-      try {
-        taken = edit.tryTake();
-      } finally {
-        if (!taken) {
-          edit.release();
-        }
-      }
-      if (taken) {
+      if (edit.tryTake()) {
         return edit;
       }
       Uninterruptibles.sleepUninterruptibly(PAUSE);
@@ -58,6 +49,21 @@ final class EditLock implements Closeable {
   }
 
   private boolean tryTake() throws IOException {
+    if (!IN_THIS_PROCESS.tryAcquire()) {
+      return false;
+    }
+    boolean taken = false;
+    try {
+      taken = tryLockFile();
+      return taken;
+    } finally {
+      if (!taken) {
+        release();
+      }
+    }
+  }
+
+  private boolean tryLockFile() throws IOException {
     try {
       return channels.register(FileChannel.open(lock, CREATE, WRITE)).tryLock() != null
           && isStillNamed();
