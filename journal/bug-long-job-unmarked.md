@@ -23,3 +23,4 @@ In doubt, such a job also owes during its pauses. One whose runs last over eight
 ## Test
 
 `RosterTest.aJobWhoseRunsSpanSeveralWindowsIsExpectedAgain` failed before.
+The tester's case then no longer showed the bug on real nodes, in one run.

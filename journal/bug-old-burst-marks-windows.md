@@ -23,3 +23,4 @@ The burst's own window and the next are still marked, as are those in which such
 ## Test
 
 `RosterTest.aQuietSenderThatIsStillHeardOwesAnOldBurstOnlyInDoubt` failed before.
+The tester's case then no longer showed the bug on real nodes, in one run.

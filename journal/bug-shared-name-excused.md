@@ -23,3 +23,4 @@ Sessions that share a name mark more windows in doubt. Exporters that share one 
 ## Test
 
 `RosterTest.aStrandedWorkerOwesAfterASpikeAndThoughNoWindowWasClear` failed before.
+The tester's case then no longer showed the bug on real nodes, in one run.

@@ -23,3 +23,4 @@ None known.
 ## Test
 
 `RosterTest.oneWithManyStragglersOwesWhatItHasGrownTo` failed before.
+The tester's case then no longer showed the bug on real nodes, in one run.

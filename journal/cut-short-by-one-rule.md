@@ -109,7 +109,7 @@ That node excuses marks for one window, or for three with sparse senders. It fou
 - Time skipped by a batch that was logged together with later ones was neither a pause nor a hole, and a job's pause was learnt as 2 ms.
 - The backlog of a fault took the allowance for chance from sparse senders for a minute.
 
-**The aim of less code was missed again.** The files that do only this grew from 1,124 lines to about 1,380. We see no short rule that keeps both promises for senders without watermarks.
+**The aim of less code was missed again.** The files that do only this grew from 1,124 lines to 1,395. We see no short rule that keeps both promises for senders without watermarks.
 Marking every window in doubt is short and never misses, but marks each takeover, and every window while a node is down. The rest of the code is there to excuse.
 
 Seeds 13000 to 13199 were new to both judges. The windows are those of the runs that passed.
