@@ -1,6 +1,6 @@
 # Spans were doubtful without need, and some retries counted again
 
-Status: fixed. Found by a check of [the new pairing](pairing-by-proof.md), before its release.
+Status: partly fixed. Found by a check of [the new pairing](pairing-by-proof.md), before its release.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A restore silently had no summaries for the hour in which the new cluster began
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node with a small heap refuses ranges that others answer
 
-Status: fixed. An outside test of the answers noted it by reading. On real nodes, 100 regions and 174 windows were still answered.
+Status: partly fixed. An outside test of the answers noted it by reading. On real nodes, 100 regions and 174 windows were still answered.
 
 `RangeMerger` folds its parts once they weigh 32 MiB, but a node allows a fold only 5% of its heap. With 512 MB, as a node with only the role `api` has, a heavier range got 503 for good.
 

@@ -1,4 +1,4 @@
-# Three wrong answers on crowded processors are not traced
+# Two of three wrong answers on crowded processors are not traced
 
 Status: open. Found by recorded fault runs. None has a test that fails every time.
 

@@ -91,7 +91,7 @@ Each case needs a second machine that has missed the entries, and a third that h
 | Two of three | The second member was frozen with its clocks. | Not on three machines. |
 | | The snapshot is resumed within five seconds of being taken, or dates from the first second of both a segment and the second member's silence. | [An attempt failed](#an-attempt-with-leases). |
 | | No mark that the voters still have shows the entries. | Not on three machines: the two that answer look as after a plain crash. |
-| Three zones, two of them with one machine | The same, but only for what is written while the large zone is away. | No. The two must go on alone, and so must the large zone with either of them. |
+| Three zones, two of them with one machine | The same, but only for what is written while the large zone is away. | Not on four machines. The two must go on alone there, and so must the large zone with either of them. |
 | Four machines in three zones | They have three voters, so a resume can still [lose metadata](bug-reverted-machine-stays-proven.md). | Storage cannot. |
 | Four copies | Two bad disks and a fourth member that is silent for five seconds, if the entry was written while the third was away, and no fifth machine can tell of it. | [Not on four or five machines](spare-copy.md#the-bound). |
 
@@ -104,7 +104,7 @@ The memory, disks and clocks of a and c are the same in both runs. They must go 
 |---|---|
 | Three machines | Yes, so the loss stays. |
 | Four, or five and more outside three zones | No. Every receipt takes three copies, and storage loses nothing. |
-| Three zones, of which two have one machine | Yes. Take those two for a and b, and the large zone for c. The loss stays for what is written while that zone is away. |
+| Three zones, of which two have one machine | Yes. Take those two for a and b, and the large zone for c. The loss stays for what is written while that zone is away. A reviewer showed that this is forced only on four machines. On more, the large zone holds most voters, so the two need not go on alone, and a fix is left to try. |
 | Three zones otherwise | Only if a is a whole zone's machines, or a second zone is lost. One resumed machine beside one silent one loses nothing. |
 
 ### An attempt with leases
