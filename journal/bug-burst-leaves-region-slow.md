@@ -22,3 +22,4 @@ After lasting growth, both averages follow the new traffic over some ten windows
 ## Tests
 
 `BaselineTest.ordinaryTrafficIsNoChangeAfterABurstOfFastRequests` failed in all four cases before, as did `ordinaryFailuresAreNoChangeAfterABurstWithoutAny`.
+On real nodes, none of the 24 windows now lists a change. `OrdinaryTrafficTest` then named nobody and showed no change with the seeds 0 to 9,999.
