@@ -11,13 +11,15 @@ In a larger region the burst took the average over by its weight. The share of f
 
 ## Fix
 
-Only a higher p99 replaces a settled one. In both averages a window counts for at most two usual ones.
+Only a higher p99 replaces a settled one. In both averages, a window that is over a third lower counts for at most two usual ones.
+
+The first version capped every window, at twice the usual count. A tester found that a job raises that count sevenfold in four windows, so that twelve still halved the p99. The cap now comes from the weights in the average itself.
 
 We did not cap a fall of the p99 as a rise is capped. A slow warm-up would then hide changes for long.
 
 ## Cost
 
-After lasting growth, both averages follow the new traffic over some ten windows instead of at once. A job that runs for many minutes still becomes the usual.
+After lasting growth with faster requests, the averages follow more slowly. By arithmetic, a job of over about 25 windows still halves the usual p99, as any lasting traffic must.
 
 ## Tests
 

@@ -35,7 +35,8 @@ final class RegionBaseline {
 
   private static final int MANY_MORE = 4;
 
-  /** A window counts for at most so many usual ones, so that no burst takes the average over. */
+  // A window that is so many times below an average counts for at most so many usual ones.
+  private static final double FAR_BELOW = 1.5;
   private static final double MAX_WEIGHT = 2;
 
   /** A limit stays while it is this near the usual p99, so a group that misses news seldom errs. */
@@ -121,17 +122,18 @@ final class RegionBaseline {
     lastSeen = root.window();
   }
 
-  /** For how many events this window counts in that average. */
-  private double weightOf(Region region, Average average) {
+  /** For how many events a window with this figure counts in that average. */
+  private double weightOf(Region region, double now, Average average) {
     double count = (double) region.events();
-    return isSettled() && average.weight() > 0
-        ? Math.min(count, Math.max(1, MAX_WEIGHT * events.value()))
+    return isSettled() && now * FAR_BELOW < average.value()
+        ? Math.min(count, Math.max(1, MAX_WEIGHT * average.weight() / events.weight()))
         : count;
   }
 
   private void learnFailures(Region region, Average before) {
-    double count = weightOf(region, before);
-    failedShare = before.plusShare(count * region.failedEvents() / region.events(), count);
+    double share = (double) region.failedEvents() / region.events();
+    double count = weightOf(region, share, before);
+    failedShare = before.plusShare(share * count, count);
   }
 
   private void forgetLatency() {
@@ -145,7 +147,7 @@ final class RegionBaseline {
     if (isOutgrownBy(region.events()) && (!isSettled() || nowUs > p99.value())) {
       forgetLatency();
     }
-    double count = weightOf(region, p99);
+    double count = weightOf(region, nowUs, p99);
     p99 = isSettled() ? p99.plusCapped(nowUs, count, noiseUs(count)) : p99.plus(nowUs, count);
     sample = sample.plus(count, count);
   }

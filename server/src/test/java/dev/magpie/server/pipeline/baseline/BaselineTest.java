@@ -314,7 +314,13 @@ class BaselineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 10000, 1", "500, 10000, 1", "500, 10000, 6", "1200, 300000, 1"})
+  @CsvSource({
+    "20, 10000, 1",
+    "500, 10000, 1",
+    "500, 10000, 6",
+    "500, 45000, 15",
+    "1200, 300000, 1"
+  })
   void ordinaryTrafficIsNoChangeAfterABurstOfFastRequests(int usual, int burst, int length) {
     Windows windows = new Windows(new Mix(5, 1, 1, 0, 0), 1);
     windows.run(90, usual, USUAL);
