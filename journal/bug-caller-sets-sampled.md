@@ -38,4 +38,4 @@ So either a caller can take `certain`, or this is missed. `samplingIsSeenBesideA
 
 `ExportTest.aTraceStateThatMayBeTheCallersIsNoSignOfSampling` failed before. `aSpanIsSampledIfItStatesAProbabilityBelowOne` still shows a service's own sampling.
 The two tests `aTraceStateIsBelievedIf…` failed after the first fix.
-`aTraceStateInSmallExportsIsBelievedUnlessTheProcessLatelyLackedIt` and `aHealthCheckWithoutAMerchantDoesNotHideSampling` failed after the second. Since then the first test shows the node a plain request beforehand, as without one its exports are also those of a sampler.
+`aTraceStateInSmallExportsIsBelievedUnlessTheProcessLatelyLackedIt` and `aHealthCheckWithoutAMerchantDoesNotHideSampling` failed after the second. Since then the first test is expected to fail, as its exports are also those of a sampler. We kept the fix, because a false `certain` is worse than a lost one. `aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest` shows what still holds.

@@ -45,7 +45,7 @@ Until the operator has decided, the metadata has no quorum. [The table of confli
 ## Test
 
 `GuardTest.aVoterThatWasAwayForThatLongIsNoSecondBadDisk` fails without the fix. In one run on real voters, with 265 epochs, all three waited without the fix and lost nothing with it. That run takes minutes, so it is no test.
-`GuardTest.aVoterThatHasForgottenHowTheThirdWasLetInIsNoSecondBadDisk` has the forgotten leader, with the note and without. `BranchTest.aVoterThatWasGivenUpHelpsToMendADiskFromBeforeThat` is expected to fail.
+`GuardTest.aVoterThatHasNotedHowTheThirdWasLetInIsNoSecondBadDisk` has the forgotten leader and the note. A voter that lacks the note still waits, as after an upgrade, so `aVoterThatHasForgottenHowTheThirdWasLetInIsNoSecondBadDisk` is still expected to fail. `BranchTest.aVoterThatWasGivenUpHelpsToMendADiskFromBeforeThat` is expected to fail.
 
 ## Review
 

@@ -282,8 +282,28 @@ class ExportTest {
 
   @ParameterizedTest
   @ValueSource(ints = {REMOTE, UNSTATED})
-  void aTraceStateThatMayBeTheCallersIsNoSignOfSampling(int flags) {
+  void aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest(int flags) {
     read(GOOD);
+    assertACallersTraceStateIsIgnored(flags);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first requests that a node sees of a process look like those of a sampler",
+      withExceptions = AssertionError.class)
+  void aTraceStateThatMayBeTheCallersIsNoSignOfSampling() {
+    assertACallersTraceStateIsIgnored(REMOTE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first requests that a node sees of a process look like those of a sampler",
+      withExceptions = AssertionError.class)
+  void norIsItWithoutFlags() {
+    assertACallersTraceStateIsIgnored(UNSTATED);
+  }
+
+  private void assertACallersTraceStateIsIgnored(int flags) {
     String state = ", 'traceState': 'ot=th:8'";
     String inner = span(2, "m", under(1, LOCAL) + state);
 

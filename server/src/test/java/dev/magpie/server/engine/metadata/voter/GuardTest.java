@@ -519,7 +519,23 @@ class GuardTest {
 
   /** As before, but voter 3 had already run through as many elections when we went down. */
   @Test
+  @ExpectedToFail(
+      value = "We have forgotten the admission of voter 3, so its chain might be that of a copy",
+      withExceptions = AssertionError.class)
   void aVoterThatHasForgottenHowTheThirdWasLetInIsNoSecondBadDisk() throws Exception {
+    ours = historyUpTo(300, 0);
+    Standing ahead =
+        third(
+            historyUpTo(600, 0),
+            new Attendance.Notes(
+                List.of(new Attendance.Entry(2, 600)), new Attendance.Promise(2, 42), List.of()));
+
+    assertThat(otherVoters(3).goneBack(Map.of("v2", in(run(2), OURS, false), "v3", ahead)))
+        .containsExactly("v2");
+  }
+
+  @Test
+  void aVoterThatHasNotedHowTheThirdWasLetInIsNoSecondBadDisk() throws Exception {
     ours = historyUpTo(300, 0);
     Standing ahead =
         third(
