@@ -187,7 +187,16 @@ class StutterScenariosTest {
     assertAnHeirSealsInTimeAfterItsOwnStall(4000);
   }
 
+  @Test
+  void anHeirSealsInTimeThoughTheDeadOwnersSessionExpiresMeanwhile() {
+    assertAnHeirSealsInTime(1100, 6300);
+  }
+
   private static void assertAnHeirSealsInTimeAfterItsOwnStall(long stallMs) {
+    assertAnHeirSealsInTime(stallMs, 6700);
+  }
+
+  private static void assertAnHeirSealsInTime(long stallMs, long crashMs) {
     Simulation steady = withPunctualSenders(10_000);
     steady.hosts.forEach(host -> host.busyPerLog = 0.33);
     steady.scheduler.runFor(1000 + Math.floorMod(3000 - steady.scheduler.timeOfDayMs(), 10_000));
@@ -197,7 +206,7 @@ class StutterScenariosTest {
     steady.scheduler.runFor(5000);
     steady.sources.forEach(sender -> sender.strandAt(owner, 15_000));
     steady.scheduler.after(1400, () -> owner.groupsHang.lastFor(4300));
-    steady.scheduler.after(6700, owner::crash);
+    steady.scheduler.after(crashMs, owner::crash);
     assertCompleteFor(steady, 16_000, PROMISED_MS);
   }
 

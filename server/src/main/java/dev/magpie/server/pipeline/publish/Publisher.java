@@ -52,6 +52,9 @@ public final class Publisher {
   /** A gap this long between ticks means that the publisher was away, not the shards. */
   private static final long PAUSED_MS = 1000;
 
+  /** Storage nodes are silent for this long before they count as out of reach. */
+  private static final long NOTICED_MS = 1000;
+
   private static final long LATE_MS = 500;
 
   /**
@@ -87,6 +90,8 @@ public final class Publisher {
   private long hedgeFromMs;
   // When the results log was last within reach.
   private long inReachMs;
+  // The last result whose wait has met an outage of the log.
+  private long outageIndex = -1;
   private boolean folding;
 
   private Publisher(
@@ -212,6 +217,11 @@ public final class Publisher {
       for (long[] sinceMs : List.of(awaitedSinceMs, progressMs)) {
         Arrays.setAll(sinceMs, group -> Math.min(nowMs, sinceMs[group] + stoppedMs));
       }
+    }
+    // The outage began before it was noticed. This is done once, so that every wait ends.
+    if (!inReach && outageIndex < term.nextIndex()) {
+      outageIndex = term.nextIndex();
+      Arrays.setAll(awaitedSinceMs, group -> Math.min(nowMs, awaitedSinceMs[group] + NOTICED_MS));
     }
     if (inReach) {
       inReachMs = nowMs;

@@ -169,7 +169,7 @@ final class BatchSaver {
           added = earlier == null ? batch : null;
         }
         if (added != null) {
-          sealer.noteArrival(batch, open, nowMs);
+          sealer.noteArrival(added, open, nowMs);
           entry.add(added);
         } else if (!batch.spans().beginsWith(SpanIds.Use.NAMELESS)) {
           sealer.noteRepeat(batch);

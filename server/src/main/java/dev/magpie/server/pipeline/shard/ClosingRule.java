@@ -51,8 +51,11 @@ final class ClosingRule {
   /** A client's longest pause. It is enough where a try at the failed node ends at once. */
   private static final long ONE_TRY_MS = 2000;
 
-  /** After a window's end. Its result is promised half a second later. */
-  private static final long DEADLINE_MS = 10_500;
+  /** A result is promised this long after its window's end. */
+  private static final long PROMISED_MS = 11_000;
+
+  /** It leaves time to publish the result. */
+  private static final long DEADLINE_MS = PROMISED_MS - 500;
 
   /** After a longer outage, a sender without watermarks may have begun to back off in earnest. */
   private static final long LONG_OUTAGE_MS = 2500;
@@ -167,7 +170,7 @@ final class ClosingRule {
     long lateMs = lastArrivalMs(window) - dueMs(window);
     boolean shrinks = window >= backlogWindow && lateMs < backlogMs * 9 / 10;
     // A window that began after the trouble passes its wait on only if the backlog shrinks.
-    if (lateMs > 0 && (lastTroubleMs() >= layout.startOf(window) || shrinks)) {
+    if (lateMs > 0 && (!beganAfterTrouble(window) || shrinks)) {
       backlogWindow = layout.windowOf(nowMs);
       backlogMs = lateMs;
     }
@@ -245,6 +248,10 @@ final class ClosingRule {
     return latestMs;
   }
 
+  boolean beganAfterTrouble(long window) {
+    return lastTroubleMs() < layout.startOf(window);
+  }
+
   private boolean followsTrouble(long window) {
     return lastTroubleMs() + PATIENCE_MS >= layout.startOf(window);
   }
@@ -293,8 +300,9 @@ final class ClosingRule {
   private long endOfWait(long window, long fromMs, long leastMs, long wantedMs) {
     long untilMs = fromMs + Math.max(leastMs, wantedMs);
     long deadlineMs = layout.endOf(window) + DEADLINE_MS;
-    boolean canKeep = Math.max(dueMs(window), fromMs + leastMs) <= deadlineMs;
-    return canKeep ? Math.min(untilMs, deadlineMs) : untilMs;
+    long soonestMs = Math.max(dueMs(window), fromMs + leastMs);
+    boolean canKeep = soonestMs < layout.endOf(window) + PROMISED_MS;
+    return canKeep ? Math.min(untilMs, Math.max(deadlineMs, soonestMs)) : untilMs;
   }
 
   /** A batch may need a group that nobody serves, for which the result waits anyway. */

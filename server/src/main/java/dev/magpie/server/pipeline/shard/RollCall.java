@@ -315,6 +315,8 @@ public final class RollCall {
     faultMs = Math.max(faultMs, closed ? nowMs : nowMs - answer.openForMs());
     awayMs = someAreAway ? nowMs : awayMs;
     failed = Set.copyOf(answer.failed());
+    // A dead node is not asked once its session has expired, but its senders may still be missing.
+    boolean dead = !failed.isEmpty() || (someAreAway && followsLastCall && findings.onlyDead());
     findings =
         new Findings(
             calledMs,
@@ -322,6 +324,6 @@ public final class RollCall {
             answer.silent() || unservedForMs > TAKEOVER_MS ? nowMs : findings.outageMs(),
             unserved ? nowMs : findings.unservedMs(),
             unserved ? unservedForMs : findings.unservedForMs(),
-            !answer.silent() && !failed.isEmpty());
+            !answer.silent() && dead);
   }
 }

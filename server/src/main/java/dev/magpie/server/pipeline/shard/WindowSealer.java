@@ -129,11 +129,22 @@ final class WindowSealer {
     boolean punctual =
         Fingerprint.namesSpans(batch.id())
             ? state.sessions().roster().wasPunctual(batch.id().source())
+                && !isStraggler(batch, open)
             : state.sessions().wasPunctual(batch.id());
     if (batch.size() > 0 && punctual) {
       long window = Math.max(open.oldest(), layout.windowOf(batch.earliestMs()));
       rule.noteArrival(window, batch.earliestMs(), nowMs);
     }
+  }
+
+  /**
+   * Its windows have closed, and its exporter has sent later events. So it leads no backlog, and
+   * the like of it cannot belong to a window that began after the trouble.
+   */
+  private boolean isStraggler(Batch batch, OpenWindows open) {
+    return batch.latestMs() < layout.startOf(open.oldest())
+        && rule.beganAfterTrouble(open.oldest())
+        && state.sessions().roster().hasPassed(batch.id().source(), batch.latestMs());
   }
 
   void note(RefusalReports.Report report) {

@@ -49,6 +49,14 @@ class ClosingRuleTest {
     assertThat(closeAt(ALWAYS_LATE, 300, nowMs -> {})).isEqualTo(300 + 500);
   }
 
+  /** Its senders get half of the outage, which leaves less than the usual time to publish. */
+  @Test
+  void aLateHeirKeepsThePromiseForAsLongAsItCan() {
+    rule.setWaits(5000, 360_000, 8000);
+    outage(5000, 8800);
+    assertThat(closeAt(UNMARKED, 8800, nowMs -> {})).isEqualTo(8800 + 1900);
+  }
+
   /** A sender can cause these at will, by keeping the thread or the disks busy. */
   @ParameterizedTest
   @ValueSource(longs = {100, 600, 2000})

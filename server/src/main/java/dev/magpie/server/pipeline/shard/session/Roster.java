@@ -239,6 +239,12 @@ public final class Roster {
     return entry != null && entry.coverage.punctual;
   }
 
+  /** Whether a source without watermarks has sent events of a later time. */
+  public boolean hasPassed(String source, long eventMs) {
+    Entry entry = entries.get(senderOf(source));
+    return entry != null && entry.coverage.coveredMs > eventMs;
+  }
+
   /** Whether further doubt would add to what this window lacks. */
   public boolean wouldOweMore(long window, long oldestOpen, long nowMs) {
     return entries.values().stream()
