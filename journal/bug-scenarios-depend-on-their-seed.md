@@ -1,6 +1,6 @@
 # Some scenarios pass only with their own random numbers
 
-Status: open for the cases in the last section.
+Status: partly fixed. The last section has the latest sweep.
 
 A simulation draws all delays from one generator. So one more request to the voters, anywhere, gives every later step other numbers.
 At cde0c247, readers of windows before the cluster's first asked the voters in another way and waited longer for them. Four tests that have nothing to do with that then failed:
@@ -46,8 +46,8 @@ These tests were wrong:
 
 ## Still open
 
-None of these was traced: `Watermark.afterACrashOfAll...` (1 of 3 salts; it passed once the numbers had shifted again), `ResultsLogOutage.afterALongOutage...` (two salts), `Failover.theHeirsOfAPublisherThatHung...` and `Restore` (one each).
-`FailoverRulesTest` and the scenarios of clocks, exports, storage and elasticity have had no whole sweep.
+None of these was traced: `Watermark.afterACrashOfAll...` (1 of 3 salts; it passed once the numbers had shifted again), `Failover.theHeirsOfAPublisherThatHung...` and `Restore` (one each).
+`FailoverRulesTest` has had no sweep.
 
 ## Seen since
 
@@ -68,3 +68,31 @@ That delays such results by up to 1.75 s.
 
 The dead owner on full processors passed 24 runs before these changes, and 60 after them. The two slowest closed after 2.7 s. A punctual sender's event came 1.9 s after the window's end, and the group waited three quarters of its outage for more.
 The test's senders keep trying the dead node at random, with pauses of up to 2 s, so such an event can come at any time. That probably explains the 3,121 ms. We changed nothing, and the test can still fail.
+
+## A sweep of all scenarios
+
+Every salt had failures. Seven were run, where the aim is fifty.
+
+| Commit | Cases | Failures by salt |
+|---|---|---|
+| About 107a84c8 | 1,543 | 101: 8, 102: 4, 103: 5, 104: 6 |
+| About 187df73d | 1,562 | 201: 4, 202: 6, 203: 8 before it was stopped |
+
+The sweep was not repeated after the fixes. These are its 41 failures:
+
+| Scenario | Failures | Finding |
+|---|---|---|
+| `Export` and `NestedSpan`, random faults | 21 | [Fixed](bug-retried-export-holds-later-window.md) where traced. Two still fail and are not traced: `spansThatAreRegrouped...` case 18 with salt 201, and `eachRequestCountsOnce...` case 1 with 203 |
+| `Stutter` | 8 | [Fixed](bug-heir-gives-the-deadline-up.md) |
+| `ResultsLogOutage.afterALongOutage...` | 3 | [Fixed](bug-unnoticed-outage-counts-against-groups.md) |
+| `Failover.anOwnerWhoseGroupsHangBriefly...` | 1 | [Open](bug-hung-thread-holds-batches.md) |
+| `ShortWindow.anySendersMeetAnyFault` | 2 | Both at a clean stop, and not traced. Case 2 with salt 101 still has a false mark. Case 36 with 103 **missed a mark**, and passes since the rule for `cut_short` was rebuilt |
+| `CutShort.aRequestThatWaitedAtANodeWhichHasDied...` | 1 | A false mark with salt 202. It still fails, and is not traced |
+| `SourceCount.anExporterIsBehind...` | 1 | With salt 202, a result was not at hand. It still fails, and is not traced |
+| `Failure.aCleanRestartOfEveryNode...` | 1 | Open: 3 of 600 further cases miss the 1.5 s. In the one traced, a sender's retry came 1.4 s after the window's end, and the window waited 500 ms more |
+| `Export.aFloodOfSpans...` | 1 | Open. With salt 201 the owner reported a stall of 1,180 ms, and lost a log |
+| `Overload.aStruggleOfMostMachines...` | 1 | 6,369 ms of 6,000, with salt 104. Not traced |
+| `BusyProcessors.aSenderWhoseWatermarksHaveAlwaysLagged...` | 1 | Too few prompt results with salt 203. Not traced |
+
+Two of 720 further cases of `Export` fail in another way: case 24 with salt 102, and case 80 with 103. After an outage of 41 s, the test repeats its exports in random order, so new spans of the open windows still arrive 20 s later.
+The windows wait for them, as they must, and the test allows 20 s. We left it unchanged.

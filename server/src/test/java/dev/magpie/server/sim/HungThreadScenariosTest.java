@@ -14,13 +14,17 @@ class HungThreadScenariosTest {
   private final Simulation world = settled(1, Plan.of(3, 1000, 8000));
 
   @Test
-  @ExpectedToFail(value = "Batches wait for the hung thread, which also forwards them", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Batches wait for the hung thread, which also forwards them",
+      withExceptions = AssertionError.class)
   void aBatchThatWaitedForTheThreadGoesToTheHeir() {
     assertAReceiptForABatchThatComesAfter(100);
   }
 
   @Test
-  @ExpectedToFail(value = "Batches wait for the hung thread, which also forwards them", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Batches wait for the hung thread, which also forwards them",
+      withExceptions = AssertionError.class)
   void soDoesOneThatComesAfterTheTakeover() {
     assertAReceiptForABatchThatComesAfter(5000);
   }
