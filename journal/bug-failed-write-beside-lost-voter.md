@@ -1,6 +1,6 @@
 # A failed write beside a lost voter needed an operator
 
-Status: partly fixed. Known from the limits of 0.4.0. Who first saw it was not recorded.
+Status: fixed for a failed write. After a restart the wait stays. Known from the limits of 0.4.0. Who first saw it was not recorded.
 
 ## How it showed
 
@@ -16,36 +16,38 @@ The process remembers its last synced write, its epoch and its promise (`KeptPro
 
 A new run with the old proof was turned down: it would outrank a replacement that had started meanwhile.
 
-## A restart
-
-Once a voter of three has been silent for five seconds and is not connected, the leader begins its *absence*. The other voter agrees when it holds all that the absent one can have acknowledged, and both note it on disk (`Absences`).
-A voter that hears of its own absence loses its proof, whatever its clock says. It then needs both others, and counts neither until that one has ended the absence on its disk.
-
-So while an honest voter says that the absence lasts, every write and every epoch has needed it. If both say so, one of them is honest, and they go on. One must also be proven, since a voter that was down may have been given up meanwhile.
-
-Two simpler rules were turned down on paper. The running voter's word alone fails if its machine is resumed from a snapshot of that time. Trusting the third to lapse by its own clock fails if it was frozen.
-
-## What still waits
+## Why a restart still waits
 
 Take voters A, B and C, and two runs.
 
 1. C is lost, and A restarts.
 2. B is cut off, and A and C commit writes. C is lost, and A restarts with a disk from before those writes.
 
-A has the same files in both. B knows the same too, if A went down before the two had agreed on the absence. Going on then loses the writes.
-An emptied A, or one with a disk from before the absence, has no note and waits too. So do both if B has restarted as well: C may have returned meanwhile, and an operator given B up.
-`status` says that the voter "cannot know that its disk is current", and names the one that it waits for.
+A has the same files in both. If B has restarted too, it also knows the same, and going on loses the writes. If B has run all along and stayed in touch, it might vouch for A, but our one attempt at that lost data.
+`status` says that the voter "cannot know that its disk is current", and names the one that it waits for. Five voters go on, unless two are away, as with a zone. [Four or six](even-voters.md) go on.
 
-Three machines have these waits, and so do four in three zones. [Four or six voters](even-voters.md) have none. Five wait after a restart while two are away, as with a zone. Absences for two of five were not tried.
+## A failed attempt: absences
 
-On three real nodes, the restarted one was ready after 5 s. But the logs that it had owned still [waited for the lost storage node](bug-log-waits-for-absent-member.md), so an operator is still needed for those.
+Once a voter of three had been silent for five seconds, the other two noted its *absence* on disk. It could return only after both had ended that note.
+So while an honest voter said that the absence lasted, every write had needed that voter. Two with the same note went on after a restart, if one of them was still proven. We built this without a model.
+
+On three real nodes, the restarted voter was ready after 5 s. Then a tester of the change split a cluster with one old disk:
+
+1. C is down for 14 s, and B's disk is backed up, with the note.
+2. A is cut off. C returns, A gets a stand-in, and the three confirm a region.
+3. B restarts from the backup, and reaches only the old A.
+
+Within 6 s, B and the old A served without the region. Both sides confirmed writes, and still differed 30 s after the links had healed. With `give-up` in place of the stand-in, the region was lost and C was shut out.
+
+The rule took A's proof to show that A had been neither replaced nor given up. But silence ends no proof while the third voter seems to be down, so A kept its proof and a stale note on a good disk.
+A limit on the time since A last heard B would only narrow this, since a stand-in joins within seconds. The rule cured only a wait, so we took it out. In both cases, B now waits and gives no answer.
+
+Two simpler rules were turned down on paper. The running voter's word alone fails if its machine is resumed from a snapshot of that time. Trusting the third to lapse by its own clock fails if it was frozen.
 
 ## Cost
 
-A voter that was away joins up to half a second later, and only while both others can write to their disks. Absences begin with format 10.
+None.
 
 ## Test
 
-`VoterDisksIT.twoVotersGoOnAfterAFailedWrite`, and `GuardTest.aProofOutlastsAFailedWriteOnlyIfTheFilesHaveNotGoneBack`.
-For a restart, `LostVoterTest.twoOfThreeRestartInTurnBesideALostVoterThoughOneDiskIsOld`, and in `GuardTest` `aVoterThatWasAwayReturnsOnlyOnceBothOthersHaveEndedItsAbsence` and `aRestartedVoterNeedsOnlyAProvenOneWhileBothSayThatTheThirdIsAway`.
-`LostVoterTest.twoOfThreeWaitAndANodeWithoutAVoteSaysForWhom` asserts the wait.
+`VoterDisksIT.twoVotersGoOnAfterAFailedWrite`, and `GuardTest.aProofOutlastsAFailedWriteOnlyIfTheFilesHaveNotGoneBack`. `LostVoterTest.twoOfThreeWaitAndANodeWithoutAVoteSaysForWhom` asserts the wait.

@@ -41,6 +41,7 @@ The rule trusts the manifest. If an operator put the metadata back to such a seg
 
 `LeftOutMemberTest` has both cases that go on, which failed before, and shows that b is awaited again once it has been back.
 With a voter on a node of its own, we killed one of three real storage nodes, and 35 s later the others in turn. Results and receipts went on after each restart.
+On just three machines, the same three also vote, and [the voters still wait](bug-failed-write-beside-lost-voter.md#why-a-restart-still-waits) for the lost one. So such a cluster still needs an operator after the restart.
 
 ## In three zones
 

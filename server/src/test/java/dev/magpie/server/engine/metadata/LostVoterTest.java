@@ -1,7 +1,6 @@
 package dev.magpie.server.engine.metadata;
 
 import static dev.magpie.server.engine.metadata.Rig.await;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -108,31 +107,6 @@ class LostVoterTest {
                       .count()
                   == 2);
       assertThat(reasons(cluster)).contains("voter v0 does not answer");
-    }
-  }
-
-  @Test
-  void twoOfThreeRestartInTurnBesideALostVoterThoughOneDiskIsOld() throws Exception {
-    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
-      cluster.stop("v0");
-      for (String id : List.of("v1", "v2")) {
-        Path notes = cluster.dataDir(id).resolve("voter/attendance");
-        await(
-            id + " has noted the absence",
-            () -> Files.readString(notes, ISO_8859_1).contains("\"lasts\":true"));
-      }
-
-      for (String id : List.of("v1", "v2")) {
-        Path old = cluster.backUp(id);
-        cluster.write(id, 5);
-        cluster.stop(id);
-        Rig.copy(old, cluster.dataDir(id));
-        cluster.start(id);
-        cluster.assertNothingLost("v1", "v2");
-      }
-
-      cluster.start("v0");
-      cluster.assertNothingLost("v0");
     }
   }
 

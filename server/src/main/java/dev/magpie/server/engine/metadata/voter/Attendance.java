@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,18 +27,6 @@ final class Attendance {
     }
   }
 
-  /**
-   * A time in which one of three voters takes no part. {@link Absences} has the rules.
-   *
-   * @param mark random
-   * @param after it can have acknowledged no write after this one
-   */
-  record Absence(long seat, long mark, long after, boolean lasts) {
-    Absence ended() {
-      return new Absence(seat, mark, after, false);
-    }
-  }
-
   /** An epoch, and the lot of the run that led it. No copy of the cluster has that run. */
   record Promise(long epoch, long leader) {}
 
@@ -50,19 +36,9 @@ final class Attendance {
    * @param admission the first epoch that this voter entered after its last start. It needed the
    *     promises of a quorum of the others for that, or an overrule in place of those missing
    * @param promises its last to each leader, unless it has served in that epoch or a later one
-   * @param absence the last to which it has agreed
    */
-  record Notes(
-      List<Entry> entries, Promise admission, List<Promise> promises, @Nullable Absence absence) {
+  record Notes(List<Entry> entries, Promise admission, List<Promise> promises) {
     static final Notes NONE = new Notes(List.of(), new Promise(0, 0), List.of());
-
-    Notes(List<Entry> entries, Promise admission, List<Promise> promises) {
-      this(entries, admission, promises, null);
-    }
-
-    boolean isAway(long seat) {
-      return absence != null && absence.lasts() && absence.seat() == seat;
-    }
 
     /** Whether this voter has data, but has gone back to before that, or has been away since. */
     boolean lacks(Promise admitted, History own) {
@@ -89,9 +65,6 @@ final class Attendance {
   private final Path file;
   private final Map<Long, Entry> bySeat = new ConcurrentSkipListMap<>();
   private volatile Notes saved = Notes.NONE;
-  // Never held while waiting for the disk.
-  private final Object absenceLock = new Object();
-  private @Nullable Absence absence;
 
   Attendance(Path databaseDir) {
     file = databaseDir.resolve("attendance");
@@ -101,41 +74,20 @@ final class Attendance {
       LOG.debug("A file that cannot be read counts as none", e);
     }
     saved.entries().forEach(entry -> bySeat.put(entry.seat(), entry));
-    absence = saved.absence();
   }
 
   Notes notes() {
     Notes last = saved;
-    return notesWith(last.admission(), last.promises());
-  }
-
-  private Notes notesWith(Promise admission, List<Promise> promises) {
-    synchronized (absenceLock) {
-      return new Notes(List.copyOf(bySeat.values()), admission, promises, absence);
-    }
+    return new Notes(List.copyOf(bySeat.values()), last.admission(), last.promises());
   }
 
   void note(Entry seen) {
     bySeat.put(seen.seat(), seen);
   }
 
-  /** Nobody gets these notes between the finding and its beginning. Null begins nothing. */
-  void begin(Supplier<@Nullable Absence> finding) {
-    synchronized (absenceLock) {
-      Absence found = finding.get();
-      absence = found == null ? absence : found;
-    }
-  }
-
-  /** Nobody hears of the end before it is on disk. */
-  synchronized void end(Absence lasting) throws IOException {
-    write(new Notes(notes().entries(), saved.admission(), saved.promises(), lasting.ended()));
-    begin(lasting::ended);
-  }
-
   /** Call before the database takes anything of that epoch. */
   synchronized void admit(Promise admission) throws IOException {
-    write(notesWith(admission, saved.promises()));
+    write(new Notes(notes().entries(), admission, saved.promises()));
   }
 
   /** Call before anybody hears of the promise. */
@@ -143,7 +95,7 @@ final class Attendance {
     List<Promise> open = new ArrayList<>(saved.promises());
     open.removeIf(old -> old.epoch() <= lastServedEpoch || old.leader() == promise.leader());
     open.add(promise);
-    write(notesWith(saved.admission(), List.copyOf(open)));
+    write(new Notes(notes().entries(), saved.admission(), List.copyOf(open)));
   }
 
   /** Nothing waits for this, and the earlier file is still true. */

@@ -199,14 +199,13 @@ final class Guard {
     VoterRun run = otherVoters.roster().latest(leader);
     List<Standing> bound =
         heard.values().stream()
-            .filter(other -> run != null && counts(other) && other.isIn(run, epoch))
+            .filter(other -> run != null && isLatest(other) && other.isIn(run, epoch))
             .toList();
     // An admission needs a quorum's promises even after an overrule, ours among them.
     boolean trusted = proven() && (provenAt != null || bound.size() + 1 >= otherVoters.quorum());
-    boolean covered = bound.size() >= otherVoters.cover() || otherVoters.isPair(bound);
     return bound.stream()
         .filter(other -> Objects.equals(other.run(), run))
-        .filter(its -> covered || (trusted && its.holds(committed)))
+        .filter(its -> bound.size() >= otherVoters.cover() || (trusted && its.holds(committed)))
         .filter(its -> !otherVoters.versions().differs(its) && remembers(its, epoch, committed))
         .findAny();
   }
@@ -234,11 +233,8 @@ final class Guard {
     }
   }
 
-  /** Whether it is that voter's latest run, and does not rely on our being away. */
-  private boolean counts(Standing other) {
-    return other.run() != null
-        && !otherVoters.roster().isReplaced(other.run())
-        && !other.attendance().isAway(otherVoters.number());
+  private boolean isLatest(Standing other) {
+    return other.run() != null && !otherVoters.roster().isReplaced(other.run());
   }
 
   /** Whether these and this voter are a quorum, and meet every other without any unproven one. */
@@ -281,7 +277,7 @@ final class Guard {
 
   private Map<String, Standing> backers(Map<String, Standing> heard, Term term) {
     Map<String, Standing> backers = new HashMap<>(heard);
-    backers.values().removeIf(other -> !counts(other) || !other.backs(term));
+    backers.values().removeIf(other -> !isLatest(other) || !other.backs(term));
     backers.values().removeIf(otherVoters.versions()::isRival);
     return backers;
   }

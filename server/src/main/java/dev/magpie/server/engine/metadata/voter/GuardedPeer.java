@@ -235,34 +235,12 @@ final class GuardedPeer extends QuorumPeer {
   void hangUpOn(long voter) {
     Leader leading = leader;
     if (leading != null) {
-      connections(leading, voter).forEach(LearnerHandler::shutdown);
+      for (LearnerHandler follower : leading.getLearners()) {
+        if (Long.valueOf(voter).equals(follower.getLearnerHandlerInfo().get("sid"))) {
+          follower.shutdown();
+        }
+      }
     }
-  }
-
-  /**
-   * The position of this leader's last proposal; 0 if that voter is connected, or another leads.
-   */
-  long lastProposedWithout(long voter) {
-    Leader leading = leader;
-    ZooKeeperServer server = getActiveServer();
-    return leading != null && server != null && leads() && connections(leading, voter).isEmpty()
-        ? server.getZxid()
-        : 0;
-  }
-
-  private static List<LearnerHandler> connections(Leader leading, long voter) {
-    return leading.getLearners().stream()
-        .filter(follower -> Long.valueOf(voter).equals(follower.getLearnerHandlerInfo().get("sid")))
-        .toList();
-  }
-
-  boolean leads() {
-    return serving() && getPeerState() == ServerState.LEADING;
-  }
-
-  /** Whether it serves, and has synced that write. */
-  boolean holds(long write) {
-    return serving() && synced().reaches(write);
   }
 
   void open(NodeConfig config) throws IOException {

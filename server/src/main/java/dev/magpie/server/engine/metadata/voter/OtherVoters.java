@@ -19,7 +19,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -53,7 +52,6 @@ final class OtherVoters {
   private final Set<String> grown = new ConcurrentSkipListSet<>();
   private volatile @Nullable String clusterId;
   private volatile Supplier<List<Member>> members = List::of;
-  private volatile BooleanSupplier proven = () -> false;
   private int turn;
 
   OtherVoters(
@@ -122,10 +120,6 @@ final class OtherVoters {
     this.members = members;
   }
 
-  void provenWhile(BooleanSupplier proven) {
-    this.proven = proven;
-  }
-
   CompletableFuture<Long> lastSeenByBystanders() {
     return Bystanders.lastSeen(members.get(), seating, peers);
   }
@@ -178,9 +172,6 @@ final class OtherVoters {
    * cluster has served, only one counts that is empty or has gone back, ours included.
    */
   int count(Map<String, Standing> heard) {
-    if (isPair(heard.values())) {
-      return cover();
-    }
     Collection<History> all = historiesBySeat(heard).values();
     long empty = all.stream().filter(its -> its.lastEpoch() == 0).count();
     int behind = goneBack(heard).size();
@@ -247,25 +238,6 @@ final class OtherVoters {
         .map(seat -> holders.get(seat.intValue() - 1).id())
         .sorted()
         .toList();
-  }
-
-  /**
-   * Whether that is one voter which agrees with this one that the third is away. One of the two
-   * must be proven, since a voter that was down may have been given up meanwhile.
-   */
-  boolean isPair(Collection<Standing> heard) {
-    Attendance.Notes own = attendance.notes();
-    Attendance.Absence absence = own.absence();
-    if (heard.size() != 1 || absence == null || !absence.lasts() || hasSpare()) {
-      return false;
-    }
-    Standing its = heard.iterator().next();
-    History ours = history.get();
-    return absence.equals(its.attendance().absence())
-        && (its.proven() || proven.getAsBoolean())
-        && ours.hasOriginOf(its.history())
-        && !own.lacks(its.attendance().admission(), ours)
-        && !its.attendance().lacks(own.admission(), its.history());
   }
 
   private Map<Long, History> historiesBySeat(Map<String, Standing> heard) {
@@ -534,10 +506,6 @@ final class OtherVoters {
       boolean real = ours.hasLastEpochOf(its.history()) && admission.epoch() <= ours.lastEpoch();
       attendance.note(
           new Attendance.Entry(its.number(), real ? admission.leader() : 0, ours.lastEpoch()));
-    }
-    Attendance.Absence absence = its.attendance().absence();
-    if (absence != null && absence.seat() == number) {
-      witness.wasAway(absence.mark());
     }
   }
 

@@ -31,6 +31,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +83,6 @@ public final class Voter implements AutoCloseable {
   private final LeaderFitness fitness;
   private final DiskWatch diskWatch = new DiskWatch();
   private final Overrule overrule;
-  private final Absences absences;
   private final WaitReason reason;
   private final Thread thread = Threads.daemon("voter", this::keep);
   // Apart from that thread, which may wait for the disk.
@@ -111,8 +111,6 @@ public final class Voter implements AutoCloseable {
     otherVoters =
         new OtherVoters(
             seating, place.number(), peers, this::history, roster, new Attendance(dir), elapsedMs);
-    otherVoters.provenWhile(this::isProven);
-    absences = new Absences(otherVoters, config.dataDir());
     overrule = new Overrule(config.id(), place, otherVoters, peers);
     reason = new WaitReason(otherVoters, () -> closed);
     fitness =
@@ -166,7 +164,7 @@ public final class Voter implements AutoCloseable {
 
   public boolean leads() {
     GuardedPeer now = peer;
-    return now != null && now.leads();
+    return now != null && now.serving() && now.getPeerState() == ServerState.LEADING;
   }
 
   @Override
@@ -563,7 +561,6 @@ public final class Voter implements AutoCloseable {
       }
       database.replaceDeletedFiles();
       database.saveCommitted();
-      absences.review(running);
       otherVoters.attendance().save();
       noteMembership();
       if (running.serving()) {

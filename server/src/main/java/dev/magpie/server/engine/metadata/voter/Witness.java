@@ -2,7 +2,6 @@ package dev.magpie.server.engine.metadata.voter;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +53,6 @@ final class Witness {
   private final Map<Long, Answer> answers = new HashMap<>();
   // By seat: when that voter last asked us or answered.
   private final Map<Long, Long> activeMs = new HashMap<>();
-  private final Set<Long> ownAbsences = new HashSet<>();
   private long serial;
   private long committed;
   private long inTouchMs;
@@ -109,13 +107,6 @@ final class Witness {
         .skip(Math.max(0, quorum - 2))
         .findFirst()
         .ifPresent(withAQuorumMs -> inTouchMs = Math.max(inTouchMs, withAQuorumMs));
-  }
-
-  /** The others have gone on without this voter, whatever its clock says. */
-  synchronized void wasAway(long mark) {
-    if (ownAbsences.add(mark)) {
-      lapses++;
-    }
   }
 
   /** The process in another seat, if we are in touch with it. */

@@ -222,65 +222,6 @@ class GuardTest {
     guard.awaitBackers(OURS);
   }
 
-  /** We were frozen with our clocks, while voters 2 and 3 agreed that we are away. */
-  @Test
-  void aVoterThatWasAwayReturnsOnlyOnceBothOthersHaveEndedItsAbsence() throws Exception {
-    Guard guard = guard(3);
-    guard.prove();
-    Term theirs = new Term(run(2), 7, HERE);
-    Attendance.Absence absence = new Attendance.Absence(1, 42, 100, true);
-    answers.put(2, () -> noting(absence.ended(), 2, theirs, true));
-    assertThatIOException().isThrownBy(() -> guard.awaitCompany(run(1), 2, 7));
-
-    answers.put(3, () -> noting(absence, 3, theirs, true));
-    assertThatIOException().isThrownBy(() -> guard.awaitCompany(run(1), 2, 7));
-
-    answers.put(3, () -> noting(absence.ended(), 3, theirs, true));
-    guard.awaitCompany(run(1), 2, 7);
-  }
-
-  @Test
-  void aRestartedVoterNeedsOnlyAProvenOneWhileBothSayThatTheThirdIsAway() throws Exception {
-    Attendance.Absence absence = new Attendance.Absence(3, 42, 100, true);
-    Attendance disk = new Attendance(dir);
-    disk.begin(() -> absence);
-    disk.save();
-    answers.put(2, () -> noting(absence, 2, OURS, false));
-    assertThatIOException().isThrownBy(() -> guard(3).awaitBackers(OURS));
-    // Our disk has gone back.
-    answers.put(2, () -> noting(absence.ended(), 2, OURS, true));
-    assertThatIOException().isThrownBy(() -> guard(3).awaitBackers(OURS));
-
-    answers.put(2, () -> noting(absence, 2, OURS, true));
-    guard(3).awaitBackers(OURS);
-
-    // Its machine has gone back.
-    new Attendance(dir).end(absence);
-    assertThatIOException().isThrownBy(() -> guard(3).awaitBackers(OURS));
-  }
-
-  private static Standing noting(
-      Attendance.Absence absence, long voter, Term term, boolean proven) {
-    Attendance.Notes notes =
-        new Attendance.Notes(List.of(), Attendance.Notes.NONE.admission(), List.of(), absence);
-    return new Standing(
-        voter,
-        List.of(),
-        0,
-        null,
-        run(voter),
-        List.of(run(voter)),
-        true,
-        SERVED,
-        proven,
-        term.epoch(),
-        term,
-        NOTHING,
-        notes,
-        List.of(),
-        List.of());
-  }
-
   @Test
   void aProofOutlastsAFailedWriteOnlyIfTheFilesHaveNotGoneBack() {
     KeptProof proof = new KeptProof(run(1), new Guard.Moment(0, 0), SERVED, 100, 7);
