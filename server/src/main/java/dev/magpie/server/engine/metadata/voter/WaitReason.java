@@ -72,6 +72,7 @@ final class WaitReason {
   }
 
   void hearsEnough(@Nullable Endpoint unreachedLeader, boolean missesAWrite, List<String> ahead) {
+    String electing = ELECTING + lack(missesAWrite, ahead);
     List<String> rivals = otherVoters.versions().rivals();
     if (!rivals.isEmpty()) {
       text =
@@ -80,14 +81,17 @@ final class WaitReason {
     } else if (unreachedLeader != null) {
       waitBecause(
           "%s, and could not reach the quorum_port %d of %s"
-              .formatted(ELECTING, unreachedLeader.ports().quorum(), unreachedLeader.id()));
-    } else if (missesAWrite) {
-      text = ELECTING + ", and needs a voter that has the last writes which a node has seen";
-    } else if (!ahead.isEmpty()) {
-      text = "%s, and lacks writes that %s has".formatted(ELECTING, String.join(" or ", ahead));
+              .formatted(electing, unreachedLeader.ports().quorum(), unreachedLeader.id()));
     } else {
-      text = ELECTING;
+      text = electing;
     }
+  }
+
+  private static String lack(boolean missesAWrite, List<String> ahead) {
+    if (missesAWrite) {
+      return ", and needs a voter that has the last writes which a node has seen";
+    }
+    return ahead.isEmpty() ? "" : ", and lacks writes that " + String.join(" or ", ahead) + " has";
   }
 
   void awaitsTheLastVoter(Map<String, Standing> heard) {

@@ -223,6 +223,16 @@ class GuardTest {
   }
 
   @Test
+  void aLeaderThatWasOnceMissedDoesNotHideTheVoterThatIsAhead() throws Exception {
+    OtherVoters others = otherVoters(5);
+    WaitReason reason = new WaitReason(others, () -> false);
+
+    reason.hearsEnough(others.bySeat().get(2L), false, List.of("v5"));
+
+    assertThat(reason.text()).contains("quorum_port", "lacks writes that v5 has");
+  }
+
+  @Test
   void aProofOutlastsAFailedWriteOnlyIfTheFilesHaveNotGoneBack() {
     KeptProof proof = new KeptProof(run(1), new Guard.Moment(0, 0), SERVED, 100, 7);
 
