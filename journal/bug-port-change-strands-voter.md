@@ -1,6 +1,6 @@
 # New ports for all voters could not be rolled out
 
-Status: fixed. The voter still waits if no other has its new file yet.
+Status: partly fixed. A voter still waits if no other has its new file yet, and so does a node without a vote that is restarted first.
 
 ## How it showed
 
@@ -21,6 +21,14 @@ So before a running voter refuses it, it reads its own file again, which a drill
 Stop one voter, and start its disk with a list of new addresses. That is the first step of the change, or else of a drill from that disk, which may run on the same machines. While the other voters' files are unchanged, every node has the same in both.
 Going on would hand a real seat to the drill, whose other voters would then form a second quorum with it. This holds for any number of voters.
 
+## What remains
+
+A tester of the fix changed all ports of four nodes with three voters, installed every file, and restarted the node without a vote first. In both runs it was not ready after 100 s, and said that each voter "does not answer".
+The voters then answered `/-/safe-to-stop` with 503, so a scripted rollout stops. Nothing is lost, and the rollout passes if the voters go first.
+
+Only a voter has the former addresses in a database, and a running voter admits only an asker that its new file lists as a voter.
+A fix must tell other nodes where to look, and admit any asker that lists a voter of that file. That widens the check which keeps drills out, and was not tried.
+
 ## Cost
 
 A drill's voters introduce themselves to the real ones once a second until they have a quorum. Each refusal reads one file.
@@ -28,4 +36,5 @@ A drill's voters introduce themselves to the real ones once a second until they 
 ## Test
 
 `FormerVotersTest.newPortsForAllVotersAreRolledOutOnceTheyAreInEveryFile`. `aVoterRejoinsThoughItListsTheOthersAtTheirFutureAddresses` is its first step without the others' files, and is expected to fail.
+So is `aRolloutOfNewPortsMayBeginWithANodeWithoutAVote`.
 On three real nodes, each was ready within 8 s of its restart.

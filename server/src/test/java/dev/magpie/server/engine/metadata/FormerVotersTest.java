@@ -260,6 +260,28 @@ class FormerVotersTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Only a voter looks for the voters at their former addresses",
+      withExceptions = AssertionError.class)
+  void aRolloutOfNewPortsMayBeginWithANodeWithoutAVote() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.start("plain");
+      cluster.node("plain").join();
+      Stream.of("v0", "v1", "v2", "plain").forEach(id -> cluster.moveTo(id, Rig.endpoint(id)));
+      List<Endpoint> listed = Stream.of(FOUNDERS).map(cluster::endpoint).toList();
+      for (String voter : FOUNDERS) {
+        cluster.node(voter).seatKeeper.seating().rereadWith(() -> listed);
+      }
+
+      cluster.stop("plain");
+      cluster.start("plain");
+
+      RunningTime.sleep(2 * OUT_OF_TOUCH_MS);
+      assertThat(cluster.node("plain").seatKeeper.votersWaitFor()).isEmpty();
+    }
+  }
+
   /** It has just started, so it must hear both others before it may vote. */
   @Test
   void aVoterThatWasDownLearnsAnAddressThatTheOthersHaveFromTheirConfigurations() throws Exception {
