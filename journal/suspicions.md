@@ -31,3 +31,8 @@ None of these was fixed, and none has a test.
 - One disk from a drill that replaced most voters stops the real cluster, until `latest-voters` is deleted.
 - Small nodes refused batches of 5,000 events with 200 regions. By reading, 0.4.0 does too: `BatchSize`, `WindowCharge` and `GroupMemory`, which set that limit, have not changed. It was not run.
 - Results once stopped for 65 s after a clean restart, with `partial_after = "never"` on crowded processors.
+- After a crash of all nodes for 18 s, beside senders that always date 2% of their events late, no result came for 50 to 100 s. `status` named nothing.
+- A punctual exporter without a source had its first two to six windows marked `cut_short`, in 3 of 4 runs. 0.4.0 marked none.
+- With shared source names, some whole windows were marked for up to 30 s after a restart.
+- By reading, a new node of 0.4.0 can join between the list of members and the write of `upgrade --finalize`.
+- By reading, `/-/safe-to-stop` ignores a draining node that is down, even if its drain has not ended.

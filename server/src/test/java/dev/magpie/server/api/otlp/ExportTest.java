@@ -403,6 +403,25 @@ class ExportTest {
         .containsExactly("real");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A span without a name takes the place of the first request within it",
+      withExceptions = AssertionError.class)
+  void aConnectionsSpanReplacesNoneOfItsRequests() {
+    SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
+    groups.keepsHolding = true;
+    String within = under(1, UNSTATED);
+    String connection = span(1, "m", "'status': {'code': 2}").replace("merchant.id", "peer");
+
+    groups.save(read(span(2, "m", within + ", 'endTimeUnixNano': '1700000000002000000'")));
+    groups.save(read(span(3, "m", within + ", 'startTimeUnixNano': '1700000000005000000'")));
+    groups.save(read(connection));
+    groups.countHeld();
+
+    assertThat(groups.saved.stream().map(saved -> saved.event().failed()))
+        .containsExactly(false, false);
+  }
+
   private List<String> countedBesideAFallback(String attribute, String... spans) {
     SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
     groups.keepsHolding = true;
