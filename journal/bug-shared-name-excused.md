@@ -1,6 +1,6 @@
 # A stranded worker with a shared name was excused after a spike, or during an upgrade
 
-Status: fixed.
+Status: partly fixed. See [what remains](#what-remains).
 
 Found on real nodes, by an outside test of [the second build of the rule](cut-short-by-one-rule.md#the-second-build).
 
@@ -18,9 +18,14 @@ Only spans get that allowance. Until a shared name has had two clear windows, it
 
 ## Cost
 
-Sessions that share a name mark more windows in doubt. Exporters that share one are still excused after a spike, and a spike still hides the lack in its own window.
+Sessions that share a name mark more windows in doubt.
 
 ## Test
 
 `RosterTest.aStrandedWorkerOwesAfterASpikeAndThoughNoWindowWasClear` failed before.
 The tester's case then no longer showed the bug on real nodes, in one run.
+
+## What remains
+
+Exporters that share a name are still excused after a spike, for up to five times the square root of their usual count. That is a quarter of 400 spans.
+No fix has been tried. `RosterTest.aStrandedExporterOwesAfterASpike` is expected to fail. A spike also still hides the lack in its own window, which that test does not show.

@@ -1,6 +1,6 @@
 # A node that stood still again and again held a window for as long as that went on
 
-Status: partly fixed.
+Status: partly fixed. See [what remains](#what-remains).
 
 Found by one of those who fixed, reviewed or checked the code after commit d1b29dd. Unless this entry says which, that was not recorded.
 
@@ -53,4 +53,10 @@ A second engineer simulated 200 stuttering owners, most with patient standbys an
 A third engineer only read the second part. It cannot lose or double an event, but it also ends the wait where all nodes pause twice in a row, which [was a bug](bug-second-pause-ends-wait.md). So that part has been taken out.
 
 A fourth engineer attacked the deadline with 400 random runs of one faulty node, with other windows and graces, slow disks, links and folds, and stranded senders. That and directed runs found [an escape from it](bug-reopened-log-escapes-deadline.md) and [needless takeovers](bug-common-stall-moves-logs.md), both now fixed.
-So are [an heir that was not calm](bug-troubled-heir-seals-late.md) and [a longer grace](bug-grace-puts-deadline-off.md). Still open is [the backlog that the deadline redates](bug-deadline-cuts-backlog.md).
+So are [an heir that was not calm](bug-troubled-heir-seals-late.md) and [a longer grace](bug-grace-puts-deadline-off.md). [The backlog that the deadline redated](bug-deadline-cuts-backlog.md) was fixed later.
+
+## What remains
+
+[The closing rule](closing-rule.md) has since been replaced, and an heir no longer seals after 10 s whatever is owed. If the old owner hangs but is not dead, windows wait 4.5 s after the takeover for punctual senders that it has stranded.
+After a takeover at 6.9 s, that is beyond the promised 11 s. In the simulation, one result came after 11.7 s, with all its shards. A shorter wait would redate more of those senders' events, and has not been tried.
+`StutterScenariosTest.aLateHangHoldsNoWindowForLongThoughItStrandsPunctualSenders` is expected to fail.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One owner stalls again and again, while the processors of all nodes are full, so that its
@@ -207,6 +208,21 @@ class StutterScenariosTest {
     steady.sources.forEach(sender -> sender.strandAt(owner, 15_000));
     steady.scheduler.after(1400, () -> owner.groupsHang.lastFor(4300));
     steady.scheduler.after(crashMs, owner::crash);
+    assertCompleteFor(steady, 16_000, PROMISED_MS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a late takeover, the wait for stranded senders ends beyond the promised time",
+      withExceptions = AssertionError.class)
+  void aLateHangHoldsNoWindowForLongThoughItStrandsPunctualSenders() {
+    Simulation steady = withPunctualSenders(10_000);
+    steady.hosts.forEach(host -> host.busyPerLog = 0.33);
+    steady.scheduler.runFor(6000 + Math.floorMod(3000 - steady.scheduler.timeOfDayMs(), 10_000));
+    Host owner = steady.ownerOf(Context.groupLog(15));
+    steady.sources.forEach(sender -> sender.strandAt(owner, 15_000));
+    steady.scheduler.after(1400, () -> owner.groupsHang.lastFor(4300));
+    steady.scheduler.after(6700, () -> owner.groupsHang.lastFor(60_000));
     assertCompleteFor(steady, 16_000, PROMISED_MS);
   }
 

@@ -7,6 +7,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import java.util.List;
@@ -495,6 +496,65 @@ class RosterTest {
       }
     }
     assertThat(owed()).isCloseTo(80, withinPercentage(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 4000})
+  void aStrandedExporterOwesThoughAllOfItsNameLag(long lagMs) {
+    exportWithOneOfFiveStranded(lagMs, 8);
+    assertThat(owed()).isCloseTo(80, withinPercentage(5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After one window with the usual count, a lack of spans passes for chance",
+      withExceptions = AssertionError.class)
+  void aStrandedExporterOwesAfterASpike() {
+    exportWithOneOfFiveStranded(1000, 40);
+    assertThat(owed()).isCloseTo(80, withinPercentage(5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A pause is forgotten after eight rounds without one",
+      withExceptions = AssertionError.class)
+  void aJobWhoseRunsLastOver80SecondsIsExpectedAgain() {
+    long sequence = 0;
+    for (int i = 0; i < 3 * 160; i++) {
+      long fromMs = i % 10 * 1000L;
+      if (i % 160 < 120) {
+        BatchId id = new BatchId("job", "s", sequence++);
+        saveInSession(id, eventsAt(100, n -> fromMs + 10 * n), fromMs + 1000);
+      }
+      if (i % 10 == 9) {
+        seal();
+      }
+    }
+    doubt();
+    assertThat(owed()).isGreaterThan(500);
+  }
+
+  /**
+   * They share a name, and their exports of eight spans overlap. The last window stays open.
+   *
+   * @param spike the size of their exports in one second after the fault
+   */
+  private void exportWithOneOfFiveStranded(long lagMs, int spike) {
+    for (int i = 0; i < 80; i++) {
+      long fromMs = i % 10 * 1000L;
+      long atMs = LAYOUT.startOf(window) + fromMs + 1000 + lagMs;
+      for (int exporter = i < 40 ? 0 : 1; exporter < 5; exporter++) {
+        List<Event> spans = eventsAt(i == 55 ? spike : 8, n -> fromMs + n % 8 * 125);
+        Batch batch = Batch.of(Fingerprint.toId("api", new byte[32]), spans);
+        sessions.roster().noteSaved(batch, false, Coverage.Order.UNKNOWN, window, atMs);
+      }
+      if (i >= 40) {
+        doubt();
+      }
+      if (i % 10 == 9 && i < 79) {
+        seal();
+      }
+    }
   }
 
   /** The last of them stays open. */
