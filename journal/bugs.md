@@ -6,26 +6,14 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Open
 
-- [A restore drill that leaves out storage nodes fences the real logs again and again](bug-drill-fences-real-logs.md)
-- [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
-- [One late span can mark a whole window of a healthy cluster](bug-late-span-marks-healthy-window.md)
+- [Nested spans in separate exports can count for the resource's merchant](bug-split-spans-wrong-merchant.md)
+- [A node whose group thread hangs goes on taking batches, and answers none](bug-hung-thread-holds-batches.md)
+- [A connection's rejected span takes the place of its first request](bug-connection-replaces-request.md)
 - [A window closed unmarked while a node held the first batches of new senders](bug-new-senders-held-unseen.md)
 - [A window does not wait for a batch at a paused node, if later ones have overtaken it](bug-overtaken-batches-not-awaited.md)
-- [The window in which a paused node returns lacks what its client dropped, and is not marked](bug-paused-node-overflow-unmarked.md)
-- [While a node is down, one punctual periodic job marks every window](bug-punctual-job-marks-windows.md)
-- [A limit from quiet windows sticks while all busy ones are cut short](bug-quiet-start-limit-sticks.md)
-- [Some scenarios pass only with their own random numbers](bug-scenarios-depend-on-their-seed.md)
-- [While one node is down, the loss of another leaves windows half empty and unmarked](bug-second-fault-spares-sparse-senders.md)
 - [A small node's limits add up to more than its heap](bug-small-limits-exceed-heap.md)
-- [A node with a small heap refuses ranges that others answer](bug-small-node-refuses-heavy-range.md)
-- [A window that lacks an irregular sender's burst is not marked](bug-uneven-bursts-unmarked.md)
-- [Three wrong answers on crowded processors are not traced](bug-untraced-wrong-answers.md)
-- [uvicorn's graceful stop loses a Python client's last events](bug-uvicorn-stop-loses-events.md)
-- [Two voters found holes in their logs after a plain restart](bug-voters-holes-when-starved.md)
-- [Some whole windows are still marked around a fault](bug-whole-windows-still-marked.md)
-- [`--since now` skips oddly dated records that come while the bridge starts](bug-bridge-since-now-gap.md)
+- [Two of three wrong answers on crowded processors are not traced](bug-untraced-wrong-answers.md)
 - [New spans and batches are refused if they look like forgotten retries](bug-late-new-data-refused.md)
-- [Python and Node date events too early after some suspends](bug-stopped-clock-dates-events-early.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
 - [After a suspension of all machines the time is behind for five minutes](bug-all-machines-suspended.md)
 - [A step of one voter's clock just before another is lost stops the metadata](bug-clock-step-beside-crash.md)
@@ -33,26 +21,36 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [After an outage of days, results take minutes to catch up](bug-long-outage-slow-catch-up.md)
 - [A voter that is lost just after a pause of the others stops the metadata](bug-loss-before-election.md)
 - [Without a quorum of voters, a range that includes a lost window gets 503](bug-lost-range-needs-quorum.md)
-- [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
 - [A pause of one voter just as another is lost needs an operator](bug-pause-beside-lost-voter.md)
-- [New ports for all voters cannot be rolled out](bug-port-change-strands-voter.md)
 - [When folds become slow on every node, the logs go round once](bug-slow-folds-go-round-once.md)
 
 ## Partly fixed
 
+- [Some whole windows are still marked around a fault](bug-whole-windows-still-marked.md)
+- [Python and Node date events too early after some suspends](bug-stopped-clock-dates-events-early.md)
+- [A node with a small heap refuses ranges that others answer](bug-small-node-refuses-heavy-range.md)
+- [A stranded worker with a shared name was excused after a spike, or during an upgrade](bug-shared-name-excused.md)
+- [Some scenarios pass only with their own random numbers](bug-scenarios-depend-on-their-seed.md)
+- [New ports for all voters could not be rolled out](bug-port-change-strands-voter.md)
+- [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
+- [Spans were doubtful without need, and some retries counted again](bug-needless-doubts.md)
+- [When answers to senders were lost, a window was published empty and unmarked](bug-lost-answers-unmarked-window.md)
+- [A job with long runs was forgotten between them](bug-long-job-unmarked.md)
+- [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
+- [With nearly half of its memory full, a group refused a backlog and made no room](bug-full-memory-stalls-backlog.md)
+- [A restore drill that leaves out storage nodes fenced the real logs again and again](bug-drill-fences-real-logs.md)
+- [One caller's `tracestate` took `certain` from the whole cluster](bug-caller-sets-sampled.md)
+- [`--since now` skips oddly dated records that come while the bridge starts](bug-bridge-since-now-gap.md)
 - [A new cluster kept three copies until enough of its machines had joined](bug-absent-founder-three-copies.md)
-- [The bridge counted records again once its offsets were gone](bug-bridge-lost-offsets-count-again.md)
 - [A failed write beside a lost voter needed an operator](bug-failed-write-beside-lost-voter.md)
 - [Voters that start with fast clocks publish windows of the future](bug-fast-clocks-at-a-start.md)
 - [Idle logs stop while half of the storage and the voters' quorum are away](bug-half-away-stops-idle-logs.md)
 - [An inner span's latency and status stood for its request](bug-inner-span-stands.md)
-- [A node that was refused had already changed its folder](bug-refused-node-changes-folder.md)
 - [A batch can get 400 although another try of it is saved](bug-retired-region-refuses-saved-batch.md)
 - [One token's holder could stop or displace another's](bug-token-displaces-others.md)
 - [Two bad disks can lose metadata, even among five voters](bug-two-bad-voter-disks.md)
 - [A voter whose quorum port is blocked keeps winning elections](bug-unreachable-leader-wins-again.md)
 - [A first voter with an old disk served alone beside the grown cluster](bug-first-voter-serves-past.md)
-- [A summary of over 3 MiB was not stored](bug-large-summary-not-stored.md)
 - [A restore silently had no summaries for the hour in which the new cluster began](bug-restore-drops-shared-hour.md)
 - [With two copies of three, a resumed writer lost entries beside a link that had been cut](bug-resumed-writer-beside-cut-link.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
@@ -77,6 +75,39 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 
 ## Fixed
 
+- [A fuller try saved events after its batch was withdrawn](bug-withdrawal-not-final.md)
+- [Two voters found holes in their logs after a plain restart](bug-voters-holes-when-starved.md)
+- [uvicorn's graceful stop lost a Python client's last events](bug-uvicorn-stop-loses-events.md)
+- [The first second of the publisher's outage counts against the groups](bug-unnoticed-outage-counts-against-groups.md)
+- [A window that lacks an irregular sender's burst is not marked](bug-uneven-bursts-unmarked.md)
+- [A sender with many late events kept its first count for ever](bug-stragglers-freeze-usual-count.md)
+- [Windows lacked a stranded worker unmarked, if another had its source name](bug-shared-name-unmarked.md)
+- [While one node is down, the loss of another leaves windows half empty and unmarked](bug-second-fault-spares-sparse-senders.md)
+- [A disk refused events although it had more than its reserve](bug-room-above-the-reserve-refused.md)
+- [One retried export holds a later window for three seconds](bug-retried-export-holds-later-window.md)
+- [A node that was refused had already changed its folder](bug-refused-node-changes-folder.md)
+- [A tiny sender with one watermark in each window marked windows when it ended](bug-rare-watermarks-pass-for-surge.md)
+- [A limit from quiet windows sticks while all busy ones are cut short](bug-quiet-start-limit-sticks.md)
+- [A quiet region's incident became its baseline at once](bug-quiet-region-learns-incident.md)
+- [While a node is down, one punctual periodic job marks every window](bug-punctual-job-marks-windows.md)
+- [The window in which a paused node returns lacks what its client dropped, and is not marked](bug-paused-node-overflow-unmarked.md)
+- [One burst of a quiet sender marked a healthy cluster's windows for minutes](bug-old-burst-marks-windows.md)
+- [A fourth member that objected to the metadata was taken for absent](bug-objecting-fourth-skipped.md)
+- [A port that was missed once hid why the voters wait](bug-missed-port-hides-lacking-writes.md)
+- [One late span can mark a whole window of a healthy cluster](bug-late-span-marks-healthy-window.md)
+- [A summary of over 3 MiB was not stored](bug-large-summary-not-stored.md)
+- [Exporters that shared a name and lagged by over 3 s passed for one](bug-lagging-exporters-unmarked.md)
+- [A killed `secrets` or `token` kept the next one out](bug-killed-command-leaves-lock.md)
+- [The history lacked windows if one lost set came back while another was lost](bug-history-drops-returned-set.md)
+- [A late heir gives up the 11 s, though it could keep them](bug-heir-gives-the-deadline-up.md)
+- [The launcher's heap ignored a container's limit](bug-heap-ignores-container.md)
+- [A session's batches before its first watermark marked whole windows](bug-first-batches-mark-windows.md)
+- [The doubt fell on a request's own span, and the inner one was certain](bug-doubt-on-wrong-span.md)
+- [After one burst of fast requests, ordinary traffic was listed as slow](bug-burst-leaves-region-slow.md)
+- [The bridge looked for further nodes only when it started](bug-bridge-seeks-nodes-once.md)
+- [The bridge counted records again once its offsets were gone](bug-bridge-lost-offsets-count-again.md)
+- [After a second outage, windows that got their whole backlog were marked](bug-backlog-passes-for-usual-count.md)
+- [`MagpiePartialResults` missed results from before a node's first scrape](bug-alert-misses-early-partial-result.md)
 - [A voter that was down does not learn that another has moved](bug-absent-voter-misses-move.md)
 - [No critical alert fires for a dead cluster beside a live one](bug-alert-misses-dead-cluster.md)
 - [`MagpieSequencesReused` misses a token's first refusals](bug-alert-misses-first-refusals.md)
@@ -172,7 +203,6 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [While the cluster was away, the bridge filled its heap and exited](bug-bridge-outage-fills-heap.md)
 - [Records with many refused regions stalled the bridge](bug-bridge-refused-regions-stall.md)
 - [After Kafka had lost a partition's last records, the bridge skipped as many new ones](bug-bridge-skips-after-truncation.md)
-- [One caller's `tracestate` took `certain` from the whole cluster](bug-caller-sets-sampled.md)
 - [Two threads hung for ever in the initializers of two classes](bug-class-init-deadlock.md)
 - [Readers of CSV reports made a node run out of memory](bug-csv-reports-exhaust-heap.md)
 - [A test took ordinary writes for a repair](bug-damage-test-takes-writes-for-repair.md)
@@ -182,7 +212,6 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [The servlet filter never recorded a stream that broke](bug-filter-misses-broken-streams.md)
 - [A fourth member that had once been awaited was never awaited again](bug-fourth-member-not-awaited.md)
 - [A segment stayed short for as long as one member was full](bug-full-member-never-replaced.md)
-- [With nearly half of its memory full, a group refused a backlog and made no room](bug-full-memory-stalls-backlog.md)
 - [`give-up` accepted a node that was running](bug-give-up-takes-running-node.md)
 - [After a shorter retention, the cluster never became whole again](bug-history-log-never-whole.md)
 - [With many regions, an hour was left out of the history for good](bug-hour-never-stored.md)
@@ -194,10 +223,8 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A voter that had waited alone gave the last clock no time](bug-last-clock-not-awaited.md)
 - [`--min-latency` and `--under` were rounded to whole milliseconds](bug-latency-options-rounded.md)
 - [A few long requests overloaded the search for spans](bug-long-requests-overload-search.md)
-- [When answers to senders were lost, a window was published empty and unmarked](bug-lost-answers-unmarked-window.md)
 - [A lost restored piece hid the finer ones that remained](bug-lost-restored-piece-hides-parts.md)
 - [A bare `NaN` or a byte order mark cost a whole export](bug-nan-refuses-export.md)
-- [Spans were doubtful without need, and some retries counted again](bug-needless-doubts.md)
 - [`regions open` reset every token's count of regions](bug-new-region-list-resets-token-limit.md)
 - [A Node process never ended if a node's first address failed](bug-node-client-never-exits.md)
 - [An odd outer span cost its request, and a resource overruled an inner span](bug-odd-outer-span.md)
