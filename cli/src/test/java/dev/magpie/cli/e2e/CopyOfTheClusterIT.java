@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -73,6 +74,44 @@ class CopyOfTheClusterIT {
       assertThat(ClusterApi.discover(List.of(copy.node(1).url()), "ingest").urls())
           .doesNotContain(real.node(4).url());
     }
+  }
+
+  /** Without its voters, the real n4 leaves no mark that the copy's metadata lacks. */
+  @Test
+  void itSendsNothingToRealStorageWhileTheRealVotersAreStopped() throws Exception {
+    try (Rig real = Rig.withThreeVoters(4, 16);
+        Rig copy = new Rig(3, 16)) {
+      real.cluster.start();
+      real.awaitWhole();
+      for (int number = 1; number <= 3; number++) {
+        real.node(number).kill();
+        copy.node(number).wipe();
+        copyFolder(real.node(number).dataDir(), copy.node(number).dataDir());
+      }
+      copy.cluster.start();
+      try (Senders rehearsal = new Senders(copy)) {
+        rehearsal.awaitProgress();
+        // Fences, too, would need a connection. Its own node reaches it without one.
+        assertThat(connectionsTo(real.node(4).config().ports().storage())).isEmpty();
+        rehearsal.finishAndAudit();
+      }
+
+      real.cluster.start();
+      real.awaitWhole();
+      assertThat(real.replaySince(copy.receipts.firstWindow())).isEmpty();
+    }
+  }
+
+  /** The kernel's lines for the established connections that this port has accepted. */
+  private static List<String> connectionsTo(int port) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+      if (Files.exists(table)) {
+        lines.addAll(Files.readAllLines(table));
+      }
+    }
+    lines.removeIf(line -> !line.matches(" *\\d+: \\w+:%04X \\S+ 01 .*".formatted(port)));
+    return lines;
   }
 
   static void copyFolder(Path from, Path to) throws IOException {

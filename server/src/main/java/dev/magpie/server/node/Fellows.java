@@ -16,14 +16,16 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Which URLs this node may name to clients.
+ * Which URLs this node may name to clients, and which storage ports it may connect to.
  *
  * <p>A copy of the cluster inherits the real nodes' entries and sessions, and those nodes would
- * take the copy's events. So each URL that was in the view when we joined is in doubt, until its
- * node shows that it knows us, or has been present for longer than an inherited session lasts.
+ * take the copy's events and entries. So each address that was in the view when we joined is in
+ * doubt, until its node shows that it knows us, or has been present for longer than an inherited
+ * session lasts.
  */
 final class Fellows {
   /** Only members get an answer. */
@@ -39,6 +41,7 @@ final class Fellows {
   // A crowd waits for the rest instead, or each of its nodes would connect to all.
   private static final int ASKED_IN_A_CROWD = 4;
 
+  /** One address of one node. */
   private static final class Doubt {
     final Member node;
     final boolean mayAsk;
@@ -56,6 +59,7 @@ final class Fellows {
   private final Peers peers;
   private final Loop loop;
   private final Map<String, Doubt> byUrl = new ConcurrentHashMap<>();
+  private final Map<String, Doubt> byStore = new ConcurrentHashMap<>();
 
   /** {@code peers} must serve members only. */
   Fellows(
@@ -67,7 +71,11 @@ final class Fellows {
     peers.serve(Hello.class, hello -> completedFuture(new Welcome()));
     ClusterView view = views.get();
     List<Member> others = new ArrayList<>(view.members().values());
-    others.removeIf(node -> !node.has(Role.INGEST) || node.id().equals(self));
+    others.removeIf(node -> node.id().equals(self));
+    others.stream()
+        .filter(node -> node.has(Role.STORAGE))
+        .forEach(node -> byStore.put(storeOf(node), new Doubt(node, false)));
+    others.removeIf(node -> !node.has(Role.INGEST));
     Collections.shuffle(others);
     others.sort(Comparator.comparing(node -> !view.present().contains(node.id())));
     for (Member node : others) {
@@ -81,26 +89,45 @@ final class Fellows {
     return !byUrl.containsKey(url);
   }
 
+  /** Fails unless this node may connect to that one's storage port. */
+  CompletableFuture<?> checkStorageOf(Member node) {
+    String store = storeOf(node);
+    return byStore.containsKey(store)
+        ? greet(node).thenRun(() -> byStore.remove(store))
+        : completedFuture(null);
+  }
+
+  private static String storeOf(Member node) {
+    return node.id() + " " + node.storageAddress();
+  }
+
+  private CompletableFuture<Welcome> greet(Member node) {
+    return peers.ask(node.peerAddress(), new Hello(), ASK_MS);
+  }
+
   private void review() {
     ClusterView view = views.get();
+    review(view, byUrl, Member::url);
+    review(view, byStore, Fellows::storeOf);
+    if (!byUrl.isEmpty() || !byStore.isEmpty()) {
+      loop.schedule(ROUND_MS * Crowd.stretch(view), this::review);
+    }
+  }
+
+  private void review(
+      ClusterView view, Map<String, Doubt> doubts, Function<Member, String> addressOf) {
     int stretch = Crowd.stretch(view);
-    byUrl.forEach(
-        (url, doubt) -> {
+    doubts.forEach(
+        (address, doubt) -> {
           Member now = view.members().get(doubt.node.id());
-          boolean current = now != null && now.url().equals(url);
+          boolean current = now != null && addressOf.apply(now).equals(address);
           boolean present = view.present().contains(doubt.node.id()) && connected.getAsBoolean();
           doubt.presentMs = present ? doubt.presentMs + ROUND_MS * stretch : 0;
           if (!current || doubt.presentMs > OUTLAST_MS) {
-            byUrl.remove(url);
+            doubts.remove(address);
           } else if (present && doubt.mayAsk && doubt.asking.isDone()) {
-            doubt.asking =
-                peers
-                    .ask(doubt.node.peerAddress(), new Hello(), ASK_MS)
-                    .thenRun(() -> byUrl.remove(url));
+            doubt.asking = greet(doubt.node).thenRun(() -> doubts.remove(address));
           }
         });
-    if (!byUrl.isEmpty()) {
-      loop.schedule(ROUND_MS * stretch, this::review);
-    }
   }
 }

@@ -14,6 +14,7 @@ import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.metadata.MetadataMigration;
 import dev.magpie.server.engine.metadata.voter.SeatKeeper;
 import dev.magpie.server.engine.net.NettyPeers;
+import dev.magpie.server.engine.storage.fleet.BookieConnections.Gate;
 import dev.magpie.server.node.migrate.LogMigration;
 import java.io.IOException;
 import java.util.List;
@@ -106,7 +107,7 @@ final class Migration {
       while (seatKeeper.hasAnotherHistory()) {
         pauseFor("an operator, since its voter has another history");
       }
-      try (Storage storage = Storage.open(config, member, Storage.folderOf(config))) {
+      try (Storage storage = Storage.open(config, member, Storage.folderOf(config), Gate.OPEN)) {
         if (isCopier()) {
           waitFor("the logs to be copied");
           List<String> logs = Context.allLogsOf(config.settings().layout());

@@ -190,7 +190,7 @@ public final class Node implements AutoCloseable {
     while (seatKeeper.hasAnotherHistory()) {
       Thread.sleep(1000);
     }
-    Storage storage = own(Storage.open(config, member, folder));
+    Storage storage = own(Storage.open(config, member, folder, fellows::checkStorageOf));
     backend.waitFor("the voters to agree on the time");
     clock.settleForQuorum();
     clock.whenAgreed().get();

@@ -14,6 +14,7 @@ import dev.magpie.server.engine.storage.LogSettings;
 import dev.magpie.server.engine.storage.bookie.StorageFolder;
 import dev.magpie.server.engine.storage.bookie.StorageNode;
 import dev.magpie.server.engine.storage.bookie.StorageSettings;
+import dev.magpie.server.engine.storage.fleet.BookieConnections.Gate;
 import dev.magpie.server.failover.placement.Placement;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,7 +48,7 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
             System::nanoTime));
   }
 
-  static Storage open(NodeConfig config, Metadata metadata, StorageFolder folder)
+  static Storage open(NodeConfig config, Metadata metadata, StorageFolder folder, Gate gate)
       throws IOException {
     List<String> names = Context.logsOf(config.settings().layout());
     Supplier<Choice> choice = choiceIn(metadata, config.copies());
@@ -64,7 +65,8 @@ record Storage(LedgerLogStore logs, @Nullable StorageNode copies) implements Aut
             metadata.clusterId(),
             metadata.directory(),
             metadata.documents(),
-            settings);
+            settings,
+            gate);
     return new Storage(logs, config.has(Role.STORAGE) ? StorageNode.start(logs, folder) : null);
   }
 

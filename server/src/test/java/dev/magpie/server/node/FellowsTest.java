@@ -12,6 +12,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -37,13 +38,41 @@ class FellowsTest {
     assertThat(world.asked).hasSizeBetween(2, 5).allMatch(fellows::mayName);
   }
 
+  @Test
+  void aStoreIsShunnedUntilItsNodeKnowsUs() {
+    Surroundings world = new Surroundings();
+    Fellows fellows = new Fellows("n0", () -> viewOf(storeAt("old")), () -> true, world, world);
+
+    world.refusing = true;
+    assertThat(fellows.checkStorageOf(storeAt("old"))).isCompletedExceptionally();
+    assertThat(fellows.checkStorageOf(storeAt("registered since"))).isCompleted();
+    world.refusing = false;
+    assertThat(fellows.checkStorageOf(storeAt("old"))).isCompleted();
+    world.refusing = true;
+    assertThat(fellows.checkStorageOf(storeAt("old"))).isCompleted();
+  }
+
+  private static Member storeAt(String address) {
+    return new Member(
+        "n1", "n1", null, Set.of(Role.STORAGE), "", "n1", address, Availability.READY);
+  }
+
+  private static ClusterView viewOf(Member node) {
+    return new ClusterView(
+        new TreeMap<>(Map.of(node.id(), node)), Set.of(), new TreeMap<>(), Guidance.NONE);
+  }
+
   /** All answer at once, and no time passes. */
   private static final class Surroundings implements Peers, Loop {
     final List<String> asked = new ArrayList<>();
+    boolean refusing;
 
     @Override
     public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
       asked.add(address);
+      if (refusing) {
+        return CompletableFuture.failedFuture(new IllegalStateException("knows no such member"));
+      }
       return completedFuture(request.replyType().cast(new Fellows.Welcome()));
     }
 

@@ -124,10 +124,21 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
       Directory directory,
       Documents documents,
       LogSettings settings) {
+    return embedded(nodeId, clusterId, directory, documents, settings, BookieConnections.Gate.OPEN);
+  }
+
+  /** The same, but it connects only to those that pass the gate. */
+  public static LedgerLogStore embedded(
+      String nodeId,
+      String clusterId,
+      Directory directory,
+      Documents documents,
+      LogSettings settings,
+      BookieConnections.Gate gate) {
     EventLoop sockets = EventLoops.unpaced("log", 1).group().next();
     ThreadLoop loop = new ThreadLoop("log", ThreadLoop.HALT, sockets);
     LedgerIds ids = new LedgerIds(documents, loop, new Random());
-    BookieConnections bookies = new BookieConnections(sockets, clusterId, directory, ids);
+    BookieConnections bookies = new BookieConnections(sockets, clusterId, directory, ids, gate);
     return start(
         new OwnFleet(nodeId, clusterId, directory::view, documents, ids, bookies, loop)
             .heeding(new Histories(documents)),

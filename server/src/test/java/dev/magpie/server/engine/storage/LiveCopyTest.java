@@ -19,11 +19,9 @@ import dev.magpie.server.engine.storage.manifest.ManifestTail;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy of the cluster runs at the same time as the cluster, and can reach it. */
 @Tag("slow")
@@ -111,37 +109,6 @@ class LiveCopyTest extends StorageFixture {
       }
 
       rehearseWithoutBAndC(drill);
-
-      written.append(writer, 5);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "without their voters, the real nodes have no mark that the copy lacks",
-      withExceptions = CompletionException.class)
-  void norDoesItIfTheRealVotersHaveNotRunSinceTheCopy() throws Exception {
-    cluster.start(ALL);
-    try (Client client = cluster.client();
-        StorageCluster drill = new StorageCluster(folder.resolve("drill"))) {
-      LogWriter writer = writeToThree(client, 2);
-      written.append(writer, 5);
-      drill.copyOfMetadata = copied;
-      drill.add(ALL);
-      for (String node : ALL) {
-        cluster.node(node).documents().out = true;
-        drill.node(node).port = cluster.node(node).port;
-      }
-      copied.putBack(metadata.backUp());
-      Bookies bookies = drill.client().store.fleet().bookies();
-
-      // A mark may have been under way.
-      for (int tries = 0; tries < 20; tries++) {
-        copied.putBack(metadata.backUp());
-        for (String node : ALL) {
-          bookies.fenceAndRead(node, writer.mark().segment(), 0).join();
-        }
-      }
 
       written.append(writer, 5);
     }

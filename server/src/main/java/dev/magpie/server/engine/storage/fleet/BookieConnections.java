@@ -39,6 +39,14 @@ import org.jspecify.annotations.Nullable;
  * writers run on it too, so an append and its answers wake no other.
  */
 public final class BookieConnections implements Bookies {
+  /** Comes before each connection. A copy of the cluster must send the real bookies nothing. */
+  public interface Gate {
+    Gate OPEN = node -> completedFuture(null);
+
+    /** Completes within a second or so. If it fails, the node's bookie seems down. */
+    CompletableFuture<?> pass(Member node);
+  }
+
   private static final int MAX_READ_ENTRIES = 10_000;
   private static final long MAX_QUEUED_READ_BYTES = DirectShares.ofThisProcess().reads();
   private static final long RESTORE_RETRY_FOR_MS = 400;
@@ -52,6 +60,7 @@ public final class BookieConnections implements Bookies {
   private final String clusterId;
   private final Directory directory;
   private final LedgerIds ids;
+  private final Gate gate;
   private final AtomicLong queuedReadBytes = new AtomicLong();
   private final Map<String, BookieIncarnation> incarnations = new ConcurrentHashMap<>();
   // What a reader does with its entries must not hold up appends, and neither must a name server.
@@ -69,11 +78,13 @@ public final class BookieConnections implements Bookies {
   private boolean closed;
 
   /** The caller ends the loop, after it has closed the connections. */
-  public BookieConnections(EventLoop loop, String clusterId, Directory directory, LedgerIds ids) {
+  public BookieConnections(
+      EventLoop loop, String clusterId, Directory directory, LedgerIds ids, Gate gate) {
     this.loop = loop;
     this.clusterId = clusterId;
     this.directory = directory;
     this.ids = ids;
+    this.gate = gate;
   }
 
   /** Few, since entries come in bursts, and a thread that takes a whole burst wakes only once. */
@@ -283,7 +294,7 @@ public final class BookieConnections implements Bookies {
       return old;
     }
     LocalBookie bookie = local.get(node);
-    BookieLink link = bookie == null ? dial(address) : new LocalLink(address, loop, bookie);
+    BookieLink link = bookie == null ? dial(member) : new LocalLink(address, loop, bookie);
     links.put(node, link);
     if (old != null) {
       onLoop(old::breakOff);
@@ -291,10 +302,19 @@ public final class BookieConnections implements Bookies {
     return link;
   }
 
-  private SocketBookieLink dial(String address) {
-    SocketBookieLink link = new SocketBookieLink(address, loop);
-    CompletableFuture.supplyAsync(() -> resolve(address), lookups)
-        .thenAcceptAsync(link::dial, loop);
+  private SocketBookieLink dial(Member node) {
+    SocketBookieLink link = new SocketBookieLink(node.storageAddress(), loop);
+    gate.pass(node)
+        .thenApplyAsync(passed -> resolve(link.address), lookups)
+        .whenCompleteAsync(
+            (remote, refused) -> {
+              if (refused == null) {
+                link.dial(remote);
+              } else {
+                link.breakOff();
+              }
+            },
+            loop);
     return link;
   }
 
