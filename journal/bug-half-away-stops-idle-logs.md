@@ -44,7 +44,7 @@ So idle logs still stop if *more* than half of the storage is away together with
 
 The 30 s guard only segments whose receipts take two copies. Three copies outvote a resumed writer without any clock. So a bookie now needs to reach nobody if new segments have four copies, or need all three and no lost zone could lower that.
 
-The wait stays with `copies = 3`, and in three zones of which two have one machine. On three machines, over half away leaves no quorum anyway. There, going on could lose data.
+The wait stays with `copies = 3`, and in three zones of which two have one machine each and most voters, which is the default only on four machines. On three machines, over half away leaves no quorum anyway. There, going on could lose data.
 A writer begins a segment, and its snapshot is taken just as this bookie is cut off. It gives receipts with the third member, which then falls silent, and is resumed beside this bookie. That has never heard of the ledger, and has no link to time, so only the 30 s make it refuse.
 
 `status` now says of such a bookie that it "takes no entries until it reaches the voters".

@@ -43,3 +43,5 @@ Then it was put back, forwarded four others of the same size, and the rest woke.
 | Unchanged | 6 | All 4,360 were kept, all 24 new batches got receipts, and no node stopped. |
 
 No hypervisor, vmclock or TLS was used, and nothing was aimed at the voters' sessions.
+
+A repeat on five machines, and a first run on four, could not be made. The installed CRIU 3.17.1 fails its own check on Linux 7.3, with "Unexpected rt vDSO area bounds".

@@ -78,6 +78,14 @@ It costs what the table above says. And a lone machine that is lost beside one o
 
 On four real nodes with a light load, we killed and paused the large zone, a lone machine and one of the large zone's, once each. The longest time without any receipt was 0.4 s for the kills and 1.1 s for the pauses. All 12,936 events were kept.
 
+### A zone that the voters need
+
+With zones of 3, 1 and 1 machines, the large one has three of five voters, and with more machines four of six. Such a cluster cannot go on without that zone, and `setup` warns of it.
+Yet its writers fell back to two of three if only the zone's storage failed. Now they fall back only without a zone that has fewer than half of the voters. By default, that leaves four machines.
+
+The cost is that receipts stop while every disk of such a zone is full or hangs, or all its storage ports are cut off.
+`UnevenZonesTest.twoCopiesGiveNoReceiptWithoutAZoneThatHasMostVoters` failed before. It has real bookies in one process.
+
 ## Two of three
 
 The proof leaves out a second member whose clock runs. That is [a bug of its own](bug-resumed-writer-beside-cut-link.md), and is fixed. [So is a roll-over](bug-resumed-writer-rolls-over.md) that cut entries off, with any number of copies.
@@ -91,7 +99,7 @@ Each case needs a second machine that has missed the entries, and a third that h
 | Two of three | The second member was frozen with its clocks. | Not on three machines. |
 | | The snapshot is resumed within five seconds of being taken, or dates from the first second of both a segment and the second member's silence. | [An attempt failed](#an-attempt-with-leases). |
 | | No mark that the voters still have shows the entries. | Not on three machines: the two that answer look as after a plain crash. |
-| Three zones, two of them with one machine | The same, but only for what is written while the large zone is away. | Not on four machines. The two must go on alone there, and so must the large zone with either of them. |
+| Three zones, two of them with one machine each and most voters | The same, but only for what is written while the large zone is away. | Not on four machines. The two must go on alone there, and so must the large zone with either of them. |
 | Four machines in three zones | They have three voters, so a resume can still [lose metadata](bug-reverted-machine-stays-proven.md). | Storage cannot. |
 | Four copies | Two bad disks and a fourth member that is silent for five seconds, if the entry was written while the third was away, and no fifth machine can tell of it. | [Not on four or five machines](spare-copy.md#the-bound). |
 
@@ -104,7 +112,7 @@ The memory, disks and clocks of a and c are the same in both runs. They must go 
 |---|---|
 | Three machines | Yes, so the loss stays. |
 | Four, or five and more outside three zones | No. Every receipt takes three copies, and storage loses nothing. |
-| Three zones, of which two have one machine | Yes. Take those two for a and b, and the large zone for c. The loss stays for what is written while that zone is away. A reviewer showed that this is forced only on four machines. On more, the large zone holds most voters, so the two need not go on alone, and a fix is left to try. |
+| Three zones, of which two have one machine | Yes. Take those two for a and b, and the large zone for c. The loss stays for what is written while that zone is away. A reviewer showed that this is forced only on four machines. On more, the large zone holds most voters, so the two [do not go on alone](#a-zone-that-the-voters-need), and nothing is lost. |
 | Three zones otherwise | Only if a is a whole zone's machines, or a second zone is lost. One resumed machine beside one silent one loses nothing. |
 
 ### An attempt with leases

@@ -1,11 +1,15 @@
 package dev.magpie.server.engine.storage;
 
 import static dev.magpie.server.engine.storage.StorageCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.contracts.cluster.Copies;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.runtime.ThreadLoop;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +47,49 @@ class UnevenZonesTest extends TenEntriesFixture {
     own.documents.out = false;
 
     assertThatThrownBy(written.append(writer)::join).hasMessageContaining("waiting for");
+  }
+
+  /** A fifth machine joins the large zone, and all five vote. */
+  @Test
+  void twoCopiesGiveNoReceiptWithoutAZoneThatHasMostVoters() throws Exception {
+    cluster.zones.put("e", "x");
+    cluster.start("e");
+    for (String node : List.of("a", "b", "c", "d", "e")) {
+      cluster.changes.put(node, UnevenZonesTest::withAVote);
+    }
+    StorageCluster.Client client = cluster.client("b");
+    LogWriter next = client.takeOver(LOG, 2);
+    written.append(next, 10);
+
+    cluster.stop("e", "d", "a");
+
+    assertThatThrownBy(written.append(next)::join).hasMessageContaining("waiting for");
+    assertThat(client.store.alwaysOutvotesAResume()).isTrue();
+  }
+
+  @Test
+  void theyDoIfEachZoneHasOneVoter() throws Exception {
+    for (String node : List.of("a", "b", "c")) {
+      cluster.changes.put(node, UnevenZonesTest::withAVote);
+    }
+    own.documents.out = false;
+    cluster.stop("d", "a");
+
+    written.append(writer, 10);
+    written.check(own.store, 0);
+    assertThat(own.store.alwaysOutvotesAResume()).isFalse();
+  }
+
+  private static Member withAVote(Member node) {
+    return new Member(
+        node.id(),
+        node.machine(),
+        node.zone(),
+        Set.of(Role.STORAGE, Role.VOTER),
+        node.url(),
+        node.peerAddress(),
+        node.storageAddress(),
+        node.availability());
   }
 
   /** Both answer their probes, and one of them is in no segment that has entries. */

@@ -35,6 +35,11 @@ public interface Fleet extends AutoCloseable {
       boolean draining,
       int distance) {}
 
+  /** Whether half of the voters or more lie in this zone, so that the others have no quorum. */
+  default boolean votersNeed(@Nullable String zone) {
+    return false;
+  }
+
   /**
    * What a bookie says of itself.
    *

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -331,7 +332,7 @@ public final class Health {
     return zones < members.size() && zonesOf(choose(members.size())) > zones;
   }
 
-  /** Whether no machine of some zone takes entries, and the other zones have only two in all. */
+  /** Whether no machine of some zone takes entries, and two machines must go on without it. */
   public boolean isDownToTwoByALostZone() {
     Set<@Nullable String> working = new HashSet<>();
     for (Site site : sites) {
@@ -340,29 +341,31 @@ public final class Health {
         return false;
       }
     }
-    return working.size() == 2
-        && sites.stream()
-                .filter(site -> !site.draining() && working.contains(site.zone()))
-                .map(Site::machine)
-                .distinct()
-                .count()
-            == 2;
+    return working.size() == 2 && leavesTwoToGoOn(zone -> !working.contains(zone));
   }
 
-  /** Whether the loss of one zone could leave only two machines. */
+  /** Whether the loss of one zone could leave two machines to go on alone. */
   public boolean couldLoseAllButTwoWithAZone() {
+    return leavesTwoToGoOn(zone -> true);
+  }
+
+  /** The cluster cannot go on without a zone that the voters need, so its logs need not either. */
+  private boolean leavesTwoToGoOn(Predicate<@Nullable String> lost) {
     List<Site> staying = sites.stream().filter(site -> !site.draining()).toList();
     return staying.stream()
         .map(Site::zone)
         .distinct()
         .anyMatch(
             zone ->
-                staying.stream()
-                        .filter(site -> !Objects.equals(site.zone(), zone))
-                        .map(Site::machine)
-                        .distinct()
-                        .count()
-                    <= 2);
+                lost.test(zone) && machinesOutside(zone, staying) <= 2 && !fleet.votersNeed(zone));
+  }
+
+  private static long machinesOutside(@Nullable String zone, List<Site> sites) {
+    return sites.stream()
+        .filter(site -> !Objects.equals(site.zone(), zone))
+        .map(Site::machine)
+        .distinct()
+        .count();
   }
 
   private long zonesOf(List<String> members) {

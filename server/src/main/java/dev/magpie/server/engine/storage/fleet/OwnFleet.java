@@ -9,6 +9,7 @@ import dev.magpie.server.contracts.cluster.Crowd;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.cluster.Seat;
 import dev.magpie.server.contracts.log.DurableMark;
 import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.runtime.Futures;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -141,6 +143,19 @@ public final class OwnFleet implements Fleet {
     Member own = members.get(self);
     Member other = members.get(node);
     return own != null && other != null && own.machine().equals(other.machine());
+  }
+
+  @Override
+  public boolean votersNeed(@Nullable String zone) {
+    ClusterView view = views.get();
+    // The metadata lists no seats until one has changed.
+    List<String> seated = view.guidance().seats().stream().map(Seat::node).toList();
+    List<Member> voters =
+        view.members().values().stream()
+            .filter(node -> seated.isEmpty() ? node.has(Role.VOTER) : seated.contains(node.id()))
+            .toList();
+    long inside = voters.stream().filter(node -> Objects.equals(node.zone(), zone)).count();
+    return inside > 0 && 2 * inside >= voters.size();
   }
 
   private List<Site> sitesIn(ClusterView view) {
