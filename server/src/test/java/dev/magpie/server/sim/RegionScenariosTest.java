@@ -1,5 +1,6 @@
 package dev.magpie.server.sim;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.magpie.server.sim.Scenario.FRESH_MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +30,7 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches with regions that the cluster refuses, where a source's shards lie in two groups. */
 @Tag("slow")
@@ -177,6 +179,26 @@ class RegionScenariosTest {
 
     assertThat(late).isCompletedWithValue(OpenWindows.WITHDRAWN);
     assertThat(answerTo(batch)).isEqualTo(Refusal.INVALID);
+  }
+
+  /** The delayed try goes to the owner, as from a node whose list has got the region since. */
+  @Test
+  @ExpectedToFail(
+      value = "A deliberate second try after the operator's change sends the same",
+      withExceptions = AssertionError.class)
+  void aTryThatIsDelayedUntilItsRegionIsAllowedIsNotSavedAfterARefusal() {
+    BatchId id = new BatchId(SOURCE, "session", 0);
+    List<Event> events = List.of(eventIn(0, "eu"), eventIn(1, Regions.NEVER_LISTED));
+    Batch batch = Batch.of(id, world.model.send(id, events).events());
+    checkState(answerTo(batch) == Refusal.INVALID);
+
+    int group = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE));
+    Core owner = requireNonNull(world.ownerOf(Context.groupLog(group)).core());
+    var late = owner.groups().save(group, firstPieceOf(batch));
+    world.scheduler.runFor(FRESH_MS);
+    checkState(late.isDone());
+
+    assertThat(late.join()).isEqualTo(OpenWindows.WITHDRAWN);
   }
 
   @Test

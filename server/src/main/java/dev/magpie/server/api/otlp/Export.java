@@ -99,19 +99,14 @@ public final class Export {
     this.attributes = attributes;
   }
 
-  /** As a node reads its first export. */
-  public static Export read(Encoding encoding, byte[] body, AttributeSchedule attributes) {
-    return read(encoding, body, attributes, new TraceStates());
-  }
-
   /** Throws a {@link Refusal} if the body cannot be read at all. */
   public static Export read(
-      Encoding encoding, byte[] body, AttributeSchedule attributes, TraceStates states) {
+      Encoding encoding, byte[] body, AttributeSchedule attributes) {
     Export export = new Export(attributes);
     try {
       // An empty request is a success, in JSON too.
       if (body.length > 0) {
-        export.addAll(new SpanReader(encoding.decoderOf(body), attributes), states);
+        export.addAll(new SpanReader(encoding.decoderOf(body), attributes));
       }
     } catch (IOException malformed) {
       String fault = String.valueOf(malformed.getMessage()).lines().findFirst().orElse("");
@@ -148,8 +143,8 @@ public final class Export {
     return report;
   }
 
-  private void addAll(SpanReader reader, TraceStates states) throws IOException {
-    reader.read(states, this::add);
+  private void addAll(SpanReader reader) throws IOException {
+    reader.read(this::add);
     if (reader.otherSpans() > 0) {
       report.omit(Omission.NOT_SERVER, reader.otherSpans(), "only server spans are requests");
     }

@@ -27,6 +27,7 @@ final class Sampling {
 
   private Sampling() {}
 
+  /** A caller may have written it, but no span shows if its process followed that caller. */
   static boolean isStatedBy(String traceState) {
     return STATE.matcher(traceState).find();
   }

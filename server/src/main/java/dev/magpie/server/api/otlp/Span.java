@@ -59,9 +59,6 @@ final class Span {
   /** Whether it states a sampling probability below 1. */
   boolean sampled;
 
-  /** Whether its trace state does, which a caller may have written. */
-  boolean sampledByState;
-
   /** Whether its status is an error. */
   boolean failed;
 

@@ -88,8 +88,7 @@ final class SpanReader {
       return Stream.concat(servers.stream(), others.stream()).toList();
     }
 
-    void handTo(TraceStates states, BiConsumer<List<Span>, List<Span>> sink) {
-      states.judge(servers, all());
+    void handTo(BiConsumer<List<Span>, List<Span>> sink) {
       Nesting.mark(all());
       sink.accept(servers, others);
       servers.clear();
@@ -130,7 +129,7 @@ final class SpanReader {
    * Gives the server spans and the others, once they are nested. A span that cannot be read may
    * have been a server's, and is among the first.
    */
-  void read(TraceStates states, BiConsumer<List<Span>, List<Span>> sink) throws IOException {
+  void read(BiConsumer<List<Span>, List<Span>> sink) throws IOException {
     Listed held = new Listed();
     readHolder(
         EXPORT,
@@ -146,11 +145,11 @@ final class SpanReader {
           held.servers.addAll(spans.servers);
           held.others.addAll(spans.others);
           if (++resources % MAX_HELD_RESOURCES == 0 || held.others.size() >= MAX_OTHER_SPANS) {
-            held.handTo(states, sink);
+            held.handTo(sink);
           }
         });
     requireNoFault();
-    held.handTo(states, sink);
+    held.handTo(sink);
   }
 
   private void assign(Resource resource, Span span) {
@@ -288,7 +287,7 @@ final class SpanReader {
       span.merchant = ofSpan.get(span.keys.merchant());
       span.region = ofSpan.get(span.keys.region());
     }
-    span.sampled = Sampling.isStatedBy(ofSpan);
+    span.sampled |= Sampling.isStatedBy(ofSpan);
     servers.add(span);
   }
 
@@ -302,7 +301,7 @@ final class SpanReader {
       case PARENT_ID -> span.parentId = readId();
       case STATUS -> in.message(STATUS, code -> span.failed = in.constant(STATUS_CODES) == ERROR);
       case FLAGS -> span.flags = in.number();
-      case TRACE_STATE -> span.sampledByState = Sampling.isStatedBy(in.text());
+      case TRACE_STATE -> span.sampled = Sampling.isStatedBy(in.text());
       default -> {
         if (in.skipsAttributeOtherThan(wantedInUtf8)) {
           return;

@@ -20,7 +20,6 @@ import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.Router;
 import dev.magpie.server.api.metrics.Page;
 import dev.magpie.server.api.otlp.SpanCounts;
-import dev.magpie.server.api.otlp.TraceStates;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.pipeline.ingest.Ingest;
@@ -72,7 +71,7 @@ public final class Routes {
   }
 
   private void forSenders(Parsers parsers) {
-    Traces traces = new Traces(backend, parsers, spans, new TraceStates());
+    Traces traces = new Traces(backend, parsers, spans);
     router.ingest("/v1/events", withBatch(parsers, backend::save));
     // With time_only, the route tells the cluster's time and withdraws nothing, so a sender with a
     // wrong clock can still number its batches. Nothing was measured. Off, since the route is there

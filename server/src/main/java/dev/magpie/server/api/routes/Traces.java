@@ -16,7 +16,6 @@ import dev.magpie.server.api.otlp.ExportReport;
 import dev.magpie.server.api.otlp.MainSource;
 import dev.magpie.server.api.otlp.Omission;
 import dev.magpie.server.api.otlp.SpanCounts;
-import dev.magpie.server.api.otlp.TraceStates;
 import dev.magpie.server.pipeline.credit.Claim;
 import dev.magpie.server.pipeline.credit.Credit;
 import dev.magpie.server.pipeline.ingest.Rounds;
@@ -30,7 +29,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** OpenTelemetry's OTLP, for traces: over HTTP, and through {@link Grpc}. */
-public record Traces(Backend backend, Parsers parsers, SpanCounts counts, TraceStates states) {
+public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
   public static final String PATH = "/v1/traces";
 
   private static final Pattern TARGET = Pattern.compile("(https?://[^/]*)?" + PATH + "(\\?.*)?");
@@ -54,7 +53,7 @@ public record Traces(Backend backend, Parsers parsers, SpanCounts counts, TraceS
         content -> claimOf(grant, encoding, content),
         (content, credit) -> {
           Export export =
-              Export.read(encoding, content, backend.proposeAttributes(), states.of(grant.token()));
+              Export.read(encoding, content, backend.proposeAttributes());
           return saveAll(export, grant, credit)
               .thenApply(saved -> success(encoding, export.report(), caller));
         });

@@ -28,8 +28,6 @@ class ExportTest {
   private static final int REMOTE = 0x301;
   private static final int UNSTATED = 0;
 
-  private final TraceStates states = new TraceStates();
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -280,16 +278,19 @@ class ExportTest {
         .isEqualTo(failed);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {REMOTE, UNSTATED})
-  void aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest(int flags) {
+  @Test
+  @ExpectedToFail(
+      value = "A process that follows a sampling caller sends the same",
+      withExceptions = AssertionError.class)
+  void aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest() {
     read(GOOD);
-    assertACallersTraceStateIsIgnored(flags);
+    assertACallersTraceStateIsIgnored(REMOTE);
+    assertACallersTraceStateIsIgnored(UNSTATED);
   }
 
   @Test
   @ExpectedToFail(
-      value = "The first requests that a node sees of a process look like those of a sampler",
+      value = "A process that follows a sampling caller sends the same",
       withExceptions = AssertionError.class)
   void aTraceStateThatMayBeTheCallersIsNoSignOfSampling() {
     assertACallersTraceStateIsIgnored(REMOTE);
@@ -297,7 +298,7 @@ class ExportTest {
 
   @Test
   @ExpectedToFail(
-      value = "The first requests that a node sees of a process look like those of a sampler",
+      value = "A process that follows a sampling caller sends the same",
       withExceptions = AssertionError.class)
   void norIsItWithoutFlags() {
     assertACallersTraceStateIsIgnored(UNSTATED);
@@ -340,7 +341,7 @@ class ExportTest {
   }
 
   @Test
-  void aTraceStateIsBelievedIfManyTracesHaveItAndNoneLacksIt() {
+  void aTraceStateIsBelievedIfManyTracesHaveIt() {
     String one = span(2, "m", "'traceState': 'ot=th:8', " + under(1, REMOTE));
     String many =
         IntStream.range(10, 30)
@@ -348,17 +349,17 @@ class ExportTest {
             .collect(Collectors.joining(","));
 
     assertThat(read(many).report().message()).startsWith("20 sampled");
-    assertThat(read(many, GOOD).report().message()).isEmpty();
+    assertThat(read(many, GOOD).report().message()).startsWith("20 sampled");
   }
 
   @Test
-  void aTraceStateInSmallExportsIsBelievedUnlessTheProcessLatelyLackedIt() {
+  void aTraceStateInSmallExportsIsBelievedThoughTheProcessLatelyLackedIt() {
     String one = span(2, "m", "'traceState': 'ot=th:8', " + under(1, REMOTE));
     assertThat(read(one).report().message()).startsWith("1 sampled");
 
     read(GOOD);
     for (int trace = 10; trace < 25; trace++) {
-      assertThat(read(one.replaceFirst("01", "" + trace)).report().message()).isEmpty();
+      assertThat(read(one.replaceFirst("01", "" + trace)).report().message()).startsWith("1 sampled");
     }
     assertThat(read(one).report().message()).startsWith("1 sampled");
   }
@@ -372,9 +373,6 @@ class ExportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A process that keeps all, and has one caller that samples, sends the same",
-      withExceptions = AssertionError.class)
   void samplingIsSeenBesideARequestWithoutItsSign() {
     String one = span(2, "m", "'traceState': 'ot=th:8', " + under(1, REMOTE));
 
@@ -404,9 +402,6 @@ class ExportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A span without a name takes the place of the first request within it",
-      withExceptions = AssertionError.class)
   void aConnectionsSpanReplacesNoneOfItsRequests() {
     SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
     groups.keepsHolding = true;
@@ -420,6 +415,24 @@ class ExportTest {
 
     assertThat(groups.saved.stream().map(saved -> saved.event().failed()))
         .containsExactly(false, false);
+  }
+
+  @Test
+  void norDoesItIfItsOtherRequestsHaveCounted() {
+    SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
+    groups.keepsHolding = true;
+
+    groups.save(read(span(2, "m", under(1, UNSTATED))));
+    groups.save(
+        read(
+            IntStream.range(3, 43)
+                .mapToObj(id -> span(id, "m", under(1, UNSTATED)))
+                .toArray(String[]::new)));
+    assertThat(groups.held()).isOne();
+    groups.save(read(span(1, "m", "'status': {'code': 2}").replace("merchant.id", "peer")));
+    groups.countHeld();
+
+    assertThat(groups.saved).hasSize(41).noneMatch(saved -> saved.event().failed());
   }
 
   private List<String> countedBesideAFallback(String attribute, String... spans) {
@@ -479,7 +492,7 @@ class ExportTest {
   }
 
   private Export parse(String json) {
-    return Export.read(Encoding.JSON, json.replace('\'', '"').getBytes(UTF_8), ATTRIBUTES, states);
+    return Export.read(Encoding.JSON, json.replace('\'', '"').getBytes(UTF_8), ATTRIBUTES);
   }
 
   private static List<String> merchantsOf(Export export) {

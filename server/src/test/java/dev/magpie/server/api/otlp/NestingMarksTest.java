@@ -432,9 +432,6 @@ class NestingMarksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "That release keeps nothing of a span's trace",
-      withExceptions = AssertionError.class)
   void aPairWithoutTheSpanBetweenIsInDoubtThoughTheLastReleaseLoggedOne() {
     statesFlags = false;
     groups.logsDetails = false;
@@ -442,6 +439,43 @@ class NestingMarksTest {
     groups.logsDetails = true;
 
     assertThat(sureOf(server(1, CALLER, 0, 100))).isEmpty();
+  }
+
+  @Test
+  void soIsOneWhoseRootTheLastReleaseLoggedButNoLaterRequest() {
+    groups.logsDetails = false;
+    send(server(1, CALLER, 0, 100));
+    groups.logsDetails = true;
+
+    assertThat(doubtsOf(server(3, 2, 2, 40))).containsExactly(true);
+    assertThat(doubtsOf(unrelated(50))).containsExactly(false);
+    statesFlags = false;
+    assertThat(sureOf(manyUnrelated(300))).hasSize(MANY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "That release passes on nothing of a span's trace",
+      withExceptions = AssertionError.class)
+  void soIsOneWhoseSecondSpanTheLastReleaseHasRead() {
+    statesFlags = false;
+    send(server(3, 2, 2, 40));
+    groups.readsDetails = false;
+
+    assertThat(sureOf(server(1, CALLER, 0, 100))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One request whose service a Collector has renamed sends the same",
+      withExceptions = AssertionError.class)
+  void twoServicesWithoutASourceOrFlagsThatShareATraceAreSure() {
+    source = "";
+    statesFlags = false;
+    resourcesDiffer = true;
+    differingKey = "service.name";
+
+    assertThat(sureOf(server(3, 2, 2, 40), server(1, CALLER, 0, 100))).hasSize(2);
   }
 
   @Test

@@ -72,7 +72,7 @@ final class OwnerJudgement extends SpanJudgement {
   @Override
   void ignore(int span, @Nullable Lineage partner) {
     Lineage own = Objects.requireNonNull(search.lineageOf(span));
-    SpanEvent inner = partner == null ? null : takeHeldWithin(own);
+    SpanEvent inner = partner == null ? null : takeHeld(search.pairing().partnersWithin(own));
     if (inner == null) {
       markOfRetry(span).writeTo(logged);
     } else {
@@ -91,14 +91,15 @@ final class OwnerJudgement extends SpanJudgement {
     return true;
   }
 
-  /** Each borrows the names of a held span within it, and is held in its place, or is dropped. */
+  /** Each borrows the names of a held span within it, and is held in its place, or is dropped. One around several requests may be a connection's, and is dropped. */
   void judgeNameless() {
     if (!batch.spans().beginsWith(Use.NAMELESS)) {
       return;
     }
     for (Lineage outer : search.requests()) {
       long timeMs = outer.ids().timeOf(outer.from());
-      SpanEvent inner = timeMs > latestMs ? null : takeHeldWithin(outer);
+      List<Lineage> within = search.pairing().partnersWithin(outer);
+      SpanEvent inner = timeMs <= latestMs && areOneRequest(within) ? takeHeld(within) : null;
       if (inner != null) {
         holds.hold(inner.within(outer, inner.event()));
         new Mark(Use.KEEP, timeMs, outer.fingerprint()).writeTo(logged);
@@ -107,9 +108,19 @@ final class OwnerJudgement extends SpanJudgement {
     }
   }
 
+  /** Several are so only if each was joined to the first. A retry's records do not say that. */
+  private static boolean areOneRequest(List<Lineage> spans) {
+    FingerprintSet ofFirst = new FingerprintSet();
+    for (Lineage span : spans) {
+      if (span.is(Lineage.FIRST)) {
+        ofFirst.add(span.fingerprint(), (byte) 0);
+      }
+    }
+    return spans.size() == 1 || spans.stream().map(Lineage::fingerprint).allMatch(ofFirst::contains);
+  }
+
   /** Of several, a doubtful one may well be a request of its own, under a connection's span. */
-  private @Nullable SpanEvent takeHeldWithin(Lineage outer) {
-    List<Lineage> within = search.pairing().partnersWithin(outer);
+  private @Nullable SpanEvent takeHeld(List<Lineage> within) {
     for (Lineage partner : within) {
       SpanEvent inner = holds.find(partner.fingerprint());
       if (inner != null && (within.size() == 1 || (inner.flags() & EventFlags.DOUBTFUL) == 0)) {

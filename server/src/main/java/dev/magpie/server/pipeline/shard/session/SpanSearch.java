@@ -119,8 +119,9 @@ public final class SpanSearch {
   }
 
   private void noteLogged(Lineage span) {
-    if (span.trace() == 0 && span.is(Lineage.LOCAL)) {
-      pairing.noteHidden(span.times().endUs() / 1000, true);
+    if (span.trace() == 0) {
+      // It may be of any trace.
+      pairing.noteHidden(span.times().endUs() / 1000, !span.is(Lineage.ROOT));
     }
     if (lacksTraces || span.trace() == 0 || sought[slotOf(span.trace() >>> Short.SIZE)] != 0) {
       pairing.addMarks(span);
