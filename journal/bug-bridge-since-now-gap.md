@@ -23,6 +23,14 @@ If the only record that was dated ahead happens to name the moment of the start,
 Take a record with an old date that is the first after the start. Had it come just before the start, Kafka would give the same answers to every question, and it would be history. So no bridge can treat both rightly.
 Beside a clock that is ahead, that holds for each oddly dated record before Kafka's answer. A topic with `LogAppendTime` has none, if the clocks agree.
 
+End offsets cannot replace the dates, since the first that a bridge can learn is already later than its start. These were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Begin at that end | It skips every record of the gap, also the rightly dated ones. |
+| Ask twice, and go back by the rate between the answers | A burst in the gap is still skipped, and a pause makes history count. |
+| Stop if the record before the first new one has an old date | That holds for every topic with a history. |
+
 ## Test
 
 In `BeginningTest`, `aRecordWithAnOldDateThatCameAfterTheStartIsRead`, `aRecordThatIsDatedAheadHidesNothingThatCameBeforePromptEnds` and `itDoesNotMakeTheBridgeReadALongHistory` failed before.

@@ -1,6 +1,6 @@
 # One caller's `tracestate` took `certain` from the whole cluster
 
-Status: partly fixed. Found by an outside test with OpenTelemetry's SDK for Python.
+Status: open. Found by an outside test with OpenTelemetry's SDK for Python.
 
 ## How it showed
 
@@ -10,32 +10,28 @@ A service exported all of its 300 requests. One had come with `tracestate: ot=th
 
 `ot=th` was taken as a statement of the exporting process. But a span inherits its parent's trace state, and the sampler `always_on` leaves it as it came.
 
-## Fix
+## Three fixes, all undone
 
-At first the trace state was believed only on a span without a parent. A check of that fix showed 100 of 1,000 requests as `certain`, under an internal span or behind the operator's own gateway.
+Each missed real sampling, which 0.4.0 had seen.
 
-The second fix believed it if the export had the trace's first span with that sign, or if a process had it on all its server spans of the export, in at least 16 traces. That missed a quiet service's sampling for good.
-
-One small export cannot tell the two apart, but a process that keeps everything also has requests that their callers did not sample. So the burden is reversed (`TraceStates`): the sign is believed,
-unless this node has seen a server span of that process without it, and fewer than 16 traces since. That span must have a merchant, since an outside test hid a sampler behind one health check. On a trace's first span it is always believed. Attributes are never inherited, and count as before.
-
-| Weighed, not built | Why not |
+| The sign was believed | What a check showed |
 |---|---|
-| Believe it if the parent is local | An inner span inherits the caller's state through its outer span. |
-| Believe it if all spans of an export have it, however few | A quiet service's export may hold only that caller's request. |
-| Count traces across exports, and believe the sixteenth | Each node would miss the first fifteen. |
+| Only on a span without a parent | 100 of 1,000 requests were `certain`, under an internal span or behind the operator's own gateway. |
+| Also if an export had it on all server spans of a process, in 16 traces | A quiet service's 120 spans for 1,920 requests were `certain`. One health check hid a busy one's sampling too. |
+| Unless the node had seen a plain request of that process, and fewer than 16 traces since | A process that follows a sampling gateway for only some requests passed for one that keeps all. And after a node's restart, a caller took `certain` again. |
 
-## Cost
+## Why no fix exists
 
-A caller still marks a window if its requests are the first that a node sees of a process, or 16 in a row. A node's table of 256 KB forgets a process when another takes its slot, with the same effect.
+Let a process get one plain request, and some from a caller that keeps half of its traces. With `always_on` and one such request, which the caller kept, it exports two spans for two requests.
+With the SDKs' default sampler, which follows the parent, and a further request that the caller dropped, it exports the same two spans for three requests. No field of an export names the sampler.
+
+So a result is `certain` in both cases or in neither. In the second case that would be false, while in the first its lack is only needless. A true answer comes first, so the sign is always believed, as in 0.4.0.
+That also makes the flag independent of the node, its restarts and the cut of exports, and it removed a table of 256 KB and about 100 lines.
 
 ## What remains
 
-A process whose requests come with and without the sign is taken for one that keeps all. If it follows a sampling gateway for some, it sends the very bytes of the first case above.
-So either a caller can take `certain`, or this is missed. `samplingIsSeenBesideARequestWithoutItsSign` is expected to fail.
+A caller's `tracestate` counts in `sampled_events`, takes `certain` from its window, and can fire the alert. Counts and bounds stay true. A service avoids it by dropping that header at its edge.
 
 ## Test
 
-`ExportTest.aTraceStateThatMayBeTheCallersIsNoSignOfSampling` failed before. `aSpanIsSampledIfItStatesAProbabilityBelowOne` still shows a service's own sampling.
-The two tests `aTraceStateIsBelievedIf…` failed after the first fix.
-`aTraceStateInSmallExportsIsBelievedUnlessTheProcessLatelyLackedIt` and `aHealthCheckWithoutAMerchantDoesNotHideSampling` failed after the second. Since then the first test is expected to fail, as its exports are also those of a sampler. We kept the fix, because a false `certain` is worse than a lost one. `aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest` shows what still holds.
+In `ExportTest`, `samplingIsSeenBesideARequestWithoutItsSign` failed with the third fix. `aTraceStateThatMayBeTheCallersIsNoSignOfSampling`, `norIsItWithoutFlags` and `aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest` are expected to fail.

@@ -50,6 +50,7 @@ The inner span still stands in these cases:
   To doubt each span that is still held then would also doubt every request under a long internal span, which has the same bytes.
 - The SDK sets no `flags`, and the span comes among 32 or more requests of its process that all look like it.
 - The group has no room to hold it.
+- The outer span lacks a name and surrounds several, [as a connection's span does](bug-connection-replaces-request.md#cost).
 - The source's shards lie in several groups. Its arbiter cannot write to the group that would count it.
 
 If memory is full at the seal, or the disks' reserve is nearly spent, held spans count in a later window. Their own is then said to lack them. No test covers that.

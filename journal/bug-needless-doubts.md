@@ -22,3 +22,4 @@ In a long trace without a source, a regrouped retry can still count again, with 
 
 In `NestingMarksTest`, these failed before: `anInnerSpanFindsItsOuterOneAmongManyEntriesOfTheLastRelease`, `aHostThatIsAheadPutsNoOtherHostsRequestsInDoubt` and `aRegroupedRetryIsKnownInALongTrace`.
 `withoutASourceNoAttributeProvesAnotherProcess` and `aPairFromAClockThatIsAheadCountsOnceThoughItComesMinutesApart` failed with the two fixes that were taken back. The former replaces a test that asserted no doubt for the same bytes.
+`twoServicesWithoutASourceOrFlagsThatShareATraceAreSure` sends those bytes too, and is expected to fail. No rule can pass both.

@@ -1,6 +1,6 @@
 # A batch can get 400 although another try of it is saved
 
-Status: fixed. Known from reading the code of 0.4.0. Who first saw it was not recorded.
+Status: partly fixed. Known from reading the code of 0.4.0. Who first saw it was not recorded.
 
 One try passes the check of its regions, and is delayed. A region of it is retired, and a second try gets 400. The first is then saved. A sender that believes the refusal, and sends the other events under a new id, counts them twice. [A withdrawal](../docs/reference/retries.md#withdrawing-a-batch) settles the batch's fate.
 
@@ -34,3 +34,4 @@ Each such refusal writes an entry without events. If the region comes back, the 
 
 `RegionScenariosTest.aTryThatWasLetInBeforeItsRegionWasRetiredIsNotSavedAfterARefusal` and `aBatchWithARetiredRegionCanBeMendedUnderItsNumber`, and `SessionsTest.barsKeepTheirEventsOutAndLeaveTheNumberToAMendedBatch`.
 The simulation's judge used to check a 400 only against what was saved before that try began. It now requires that nothing of the batch is ever saved. The race was not staged on real nodes.
+`aTryThatIsDelayedUntilItsRegionIsAllowedIsNotSavedAfterARefusal` shows what remains, and is expected to fail.

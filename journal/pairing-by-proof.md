@@ -109,7 +109,10 @@ The first had 5,001 nested requests with a `lower` of 5,000, and one service cra
 Each has a test in `NestingMarksTest` that is expected to fail.
 
 - Two inner spans that come over six minutes apart. Once the first is forgotten, the second has the bytes of any new trace's first span. So bounded memory and exact ordinary traffic exclude a fix.
-- A pair without the span between, if a node of 0.4.0 handles either. That node may judge the second itself. Where this build does, it could only doubt all spans without `flags` during an upgrade.
+- A pair without the span between, if a node of 0.4.0 reads or judges the second, or has judged a first one without a source. It passes on no trace, so this build could only doubt all spans without `flags` during an upgrade.
+
+A first span that 0.4.0 has logged with its marks may be of any trace. So it now puts those spans of its source in doubt that began before its end, unless both are roots. Before, only one with `flags` did.
+`aPairWithoutTheSpanBetweenIsInDoubtThoughTheLastReleaseLoggedOne` and `soIsOneWhoseRootTheLastReleaseLoggedButNoLaterRequest` failed without that. It costs more doubts while both releases run. The table of upgrades above was measured before it.
 
 Two more were [the price of fewer doubts](bug-needless-doubts.md#cost), and are fixed: a service without a source that is renamed between two spans, and a pair beyond the index, beside a fast clock.
 
