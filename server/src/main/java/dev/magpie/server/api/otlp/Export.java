@@ -100,8 +100,7 @@ public final class Export {
   }
 
   /** Throws a {@link Refusal} if the body cannot be read at all. */
-  public static Export read(
-      Encoding encoding, byte[] body, AttributeSchedule attributes) {
+  public static Export read(Encoding encoding, byte[] body, AttributeSchedule attributes) {
     Export export = new Export(attributes);
     try {
       // An empty request is a success, in JSON too.

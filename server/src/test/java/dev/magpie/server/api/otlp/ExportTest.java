@@ -359,7 +359,8 @@ class ExportTest {
 
     read(GOOD);
     for (int trace = 10; trace < 25; trace++) {
-      assertThat(read(one.replaceFirst("01", "" + trace)).report().message()).startsWith("1 sampled");
+      assertThat(read(one.replaceFirst("01", "" + trace)).report().message())
+          .startsWith("1 sampled");
     }
     assertThat(read(one).report().message()).startsWith("1 sampled");
   }

@@ -91,7 +91,10 @@ final class OwnerJudgement extends SpanJudgement {
     return true;
   }
 
-  /** Each borrows the names of a held span within it, and is held in its place, or is dropped. One around several requests may be a connection's, and is dropped. */
+  /**
+   * Each borrows the names of a held span within it, and is held in its place, or is dropped. One
+   * around several requests may be a connection's, and is dropped.
+   */
   void judgeNameless() {
     if (!batch.spans().beginsWith(Use.NAMELESS)) {
       return;
@@ -116,7 +119,8 @@ final class OwnerJudgement extends SpanJudgement {
         ofFirst.add(span.fingerprint(), (byte) 0);
       }
     }
-    return spans.size() == 1 || spans.stream().map(Lineage::fingerprint).allMatch(ofFirst::contains);
+    return spans.size() == 1
+        || spans.stream().map(Lineage::fingerprint).allMatch(ofFirst::contains);
   }
 
   /** Of several, a doubtful one may well be a request of its own, under a connection's span. */
