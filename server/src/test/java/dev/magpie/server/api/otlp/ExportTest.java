@@ -402,6 +402,19 @@ class ExportTest {
         .containsExactly("real");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {LOCAL, UNSTATED})
+  void anInnerSpanLendsItsMerchantToAHeldOuterOneThatHasNone(int flags) {
+    String named = span(1, "own", under(9, flags));
+    String outer = named.replace("merchant.id", "other");
+    String inner = span(2, "real", under(1, flags));
+
+    assertThat(countedBesideAFallback(REGION, outer, inner, outer, inner)).containsExactly("real");
+    assertThat(countedBesideAFallback(REGION, outer, inner, span(3, "next", under(1, flags))))
+        .containsExactly("real");
+    assertThat(countedBesideAFallback(REGION, named, inner)).containsExactly("own");
+  }
+
   @Test
   void aConnectionsSpanReplacesNoneOfItsRequests() {
     SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);

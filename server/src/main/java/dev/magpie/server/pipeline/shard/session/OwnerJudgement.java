@@ -72,9 +72,15 @@ final class OwnerJudgement extends SpanJudgement {
   @Override
   void ignore(int span, @Nullable Lineage partner) {
     Lineage own = Objects.requireNonNull(search.lineageOf(span));
-    SpanEvent inner = partner == null ? null : takeHeld(search.pairing().partnersWithin(own));
+    List<Lineage> within = partner == null ? List.of() : search.pairing().partnersWithin(own);
+    SpanEvent inner = takeHeld(within);
     if (inner == null) {
       markOfRetry(span).writeTo(logged);
+      SpanEvent outer =
+          partner != null && within.isEmpty() ? holds.find(partner.fingerprint()) : null;
+      if (outer != null && outer.lacksOf(own.traits()) != 0) {
+        holds.hold(outer.borrowing(own.traits(), events.get().get(span)));
+      }
     } else {
       changed = true;
       countOrHold(span, () -> inner.within(own, events.get().get(span)));

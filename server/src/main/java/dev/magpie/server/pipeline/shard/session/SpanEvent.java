@@ -30,17 +30,31 @@ record SpanEvent(Event event, int flags, byte[] fingerprint) {
 
   /** What one export would have made of this span and one around it, which has these names. */
   SpanEvent within(Lineage outer, Event names) {
-    int lent = flags & ~outer.traits();
+    long endUs = outer.times().endUs();
+    return new SpanEvent(
+            new Event(endUs / 1000, names.merchant(), names.region(), endUs - outer.times().startUs()),
+            (outer.traits() >>> Lineage.FLAGS_SHIFT)
+                | (outer.traits() & OWN_NAMES)
+                | (flags & ~EventFlags.FAILED & ~OWN_NAMES),
+            outer.fingerprint())
+        .borrowing(flags, event);
+  }
+
+  /** Those of an inner span's {@link #OWN_NAMES} that this span lacks. */
+  int lacksOf(int innerTraits) {
+    return innerTraits & OWN_NAMES & ~flags;
+  }
+
+  SpanEvent borrowing(int innerTraits, Event inner) {
+    int lent = lacksOf(innerTraits);
     return new SpanEvent(
         new Event(
-            outer.times().endUs() / 1000,
-            ((lent & Lineage.OWN_MERCHANT) != 0 ? event : names).merchant(),
-            ((lent & Lineage.OWN_REGION) != 0 ? event : names).region(),
-            outer.times().endUs() - outer.times().startUs()),
-        (outer.traits() >>> Lineage.FLAGS_SHIFT)
-            | (outer.traits() & OWN_NAMES)
-            | (flags & ~EventFlags.FAILED),
-        outer.fingerprint());
+            event.timeMs(),
+            ((lent & Lineage.OWN_MERCHANT) != 0 ? inner : event).merchant(),
+            ((lent & Lineage.OWN_REGION) != 0 ? inner : event).region(),
+            event.latencyUs()),
+        flags | lent,
+        fingerprint);
   }
 
   void addTo(BatchBuilder events) {
