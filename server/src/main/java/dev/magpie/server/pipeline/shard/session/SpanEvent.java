@@ -32,7 +32,8 @@ record SpanEvent(Event event, int flags, byte[] fingerprint) {
   SpanEvent within(Lineage outer, Event names) {
     long endUs = outer.times().endUs();
     return new SpanEvent(
-            new Event(endUs / 1000, names.merchant(), names.region(), endUs - outer.times().startUs()),
+            new Event(
+                endUs / 1000, names.merchant(), names.region(), endUs - outer.times().startUs()),
             (outer.traits() >>> Lineage.FLAGS_SHIFT)
                 | (outer.traits() & OWN_NAMES)
                 | (flags & ~EventFlags.FAILED & ~OWN_NAMES),
