@@ -56,9 +56,7 @@ class UnevenSendersScenariosTest {
     }
     scheduler.runFor((pace == Pace.JOB ? 90_000 : 30_000) + scheduler.between(0, WINDOW_MS));
     world.hosts.get(3).crash();
-    // One that has had no event since a fault cannot be told from one that it stranded.
-    long unheardMs = pace == Pace.SPARSE || pace == Pace.TICKING ? 2 * WINDOW_MS : 0;
-    judge.excuseFor(WINDOW_MS + unheardMs);
+    judge.excuseFor(WINDOW_MS);
     scheduler.runFor(70_000 + scheduler.between(0, WINDOW_MS));
     long faultMs = scheduler.pick(List.of(8000L, 45_000L));
     Host used = world.hosts.get(1);
@@ -68,7 +66,7 @@ class UnevenSendersScenariosTest {
       used.crash();
       scheduler.after(faultMs, () -> world.start(used));
     }
-    judge.excuseFor(faultMs + RECOVERY_MS + unheardMs);
+    judge.excuseFor(faultMs + RECOVERY_MS);
     scheduler.runFor(faultMs + 4 * WINDOW_MS);
 
     String run = pace + (exports ? " exporters" : " sessions");

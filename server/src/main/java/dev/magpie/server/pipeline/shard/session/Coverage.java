@@ -53,6 +53,7 @@ final class Coverage {
   final Habits habits = new Habits();
   private final Layout layout;
   private final boolean marked;
+  private final boolean nameless;
 
   // When it was last heard, the time of its latest event or watermark, and the times that it has
   // skipped without showing that it had nothing.
@@ -92,10 +93,12 @@ final class Coverage {
 
   /**
    * @param marked whether it sends watermarks
+   * @param nameless whether it stands for spans without a source, which reach a group by chance
    */
-  Coverage(Layout layout, boolean marked) {
+  Coverage(Layout layout, boolean marked, boolean nameless) {
     this.layout = layout;
     this.marked = marked;
+    this.nameless = nameless;
   }
 
   static double shareAfter(long timeMs, long window, Layout layout) {
@@ -363,8 +366,8 @@ final class Coverage {
     } else if (!clear && isShared() && !habits.areKnown()) {
       habits.raiseLeast(countOf(0));
     }
-    // Only spans are dealt by chance. A spike does not show that a session is back.
-    if (session == 0 && countOf(below - 1 - oldestOpen) >= habits.leastCount()) {
+    // Only spans without a source are dealt by chance. A spike does not show that others are back.
+    if (nameless && session == 0 && countOf(below - 1 - oldestOpen) >= habits.leastCount()) {
       usualCountMs = endMs - layout.windowMs() / 2;
     }
     punctual = !late && (punctual || clear);

@@ -23,6 +23,9 @@ final class Habits {
   private long pauseMs;
   private long roundFromMs;
 
+  // No length of a run shows that a job has given up its pauses.
+  private long longestEverMs;
+
   // Its events in the last two windows without doubt, and in its largest recent one.
   private long lastCount;
   private long countBefore;
@@ -42,6 +45,7 @@ final class Habits {
   void notePause(long fromMs, long lengthMs) {
     roundFromMs = roundFromMs == 0 ? fromMs : roundFromMs;
     pauseMs = Math.max(pauseMs, lengthMs);
+    longestEverMs = Math.max(longestEverMs, Math.min(lengthMs, Roster.CHRONIC_MS));
   }
 
   /** The present round has a hole that may be no pause, so it teaches nothing. */
@@ -84,6 +88,11 @@ final class Habits {
     return Arrays.stream(pausesMs).reduce(pauseMs, Math::max);
   }
 
+  /** For how long it is still expected when it is silent: a round, and up to three pauses. */
+  long expectedForMs() {
+    return Math.max(ROUND_MS, 3 * (regularPauseMs() + longestEverMs) / 2);
+  }
+
   boolean areKnown() {
     return countBefore > 0;
   }
@@ -97,7 +106,7 @@ final class Habits {
   }
 
   void writeTo(ByteSink out) {
-    out.unsigned(delayMs).unsigned(pauseMs).unsigned(roundFromMs);
+    out.unsigned(delayMs).unsigned(pauseMs).unsigned(roundFromMs).unsigned(longestEverMs);
     out.unsigned(lastCount).unsigned(countBefore).unsigned(mostCount).unsigned(pausesMs.length);
     Arrays.stream(pausesMs).forEach(out::unsigned);
   }
@@ -106,6 +115,7 @@ final class Habits {
     delayMs = in.unsigned();
     pauseMs = in.unsigned();
     roundFromMs = in.unsigned();
+    longestEverMs = in.unsigned();
     lastCount = in.unsigned();
     countBefore = in.unsigned();
     mostCount = in.unsigned();

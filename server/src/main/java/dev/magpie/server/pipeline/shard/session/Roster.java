@@ -53,7 +53,7 @@ public final class Roster {
     long owingSeals;
 
     Entry(String source, String session, Layout layout) {
-      this.coverage = new Coverage(layout, !session.isEmpty());
+      this.coverage = new Coverage(layout, !session.isEmpty(), source.equals(OTHERS));
       this.source = source;
       this.session = session;
     }
@@ -296,13 +296,9 @@ public final class Roster {
         entry.doubtedUntilMs = Math.max(entry.doubtedUntilMs, coverage.heardMs + Habits.ROUND_MS);
       }
       coverage.noteSeal(oldestOpen, below, clear);
-      // A silent sender is expected for a whole window, a round, and two of its turns.
-      long keptMs =
-          Math.max(
-              Habits.ROUND_MS,
-              3 * (coverage.habits.regularPauseMs() + coverage.habits.longestPauseMs()) / 2);
+      long keptMs = Math.max(layout.windowMs(), coverage.habits.expectedForMs());
       if (!isInDoubt(entry, below - 1)
-          && coverage.heardMs < endMs - Math.max(layout.windowMs(), keptMs)) {
+          && coverage.heardMs < endMs - keptMs) {
         entry.endedMs = coverage.heardMs + 1;
       }
     }

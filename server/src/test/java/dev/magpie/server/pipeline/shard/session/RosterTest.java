@@ -501,7 +501,13 @@ class RosterTest {
   @ParameterizedTest
   @ValueSource(longs = {1000, 4000})
   void aStrandedExporterOwesThoughAllOfItsNameLag(long lagMs) {
-    exportWithOneOfFiveStranded(lagMs, 8);
+    exportWithOneOfFiveStranded("api", lagMs, 8);
+    assertThat(owed()).isCloseTo(80, withinPercentage(5));
+  }
+
+  @Test
+  void aStrandedExporterOwesAfterASpike() {
+    exportWithOneOfFiveStranded("api", 1000, 40);
     assertThat(owed()).isCloseTo(80, withinPercentage(5));
   }
 
@@ -509,15 +515,12 @@ class RosterTest {
   @ExpectedToFail(
       value = "After one window with the usual count, a lack of spans passes for chance",
       withExceptions = AssertionError.class)
-  void aStrandedExporterOwesAfterASpike() {
-    exportWithOneOfFiveStranded(1000, 40);
+  void aStrandedExporterWithoutASourceOwesAfterASpike() {
+    exportWithOneOfFiveStranded("otlp-1", 1000, 40);
     assertThat(owed()).isCloseTo(80, withinPercentage(5));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A pause is forgotten after eight rounds without one",
-      withExceptions = AssertionError.class)
   void aJobWhoseRunsLastOver80SecondsIsExpectedAgain() {
     long sequence = 0;
     for (int i = 0; i < 3 * 160; i++) {
@@ -539,13 +542,13 @@ class RosterTest {
    *
    * @param spike the size of their exports in one second after the fault
    */
-  private void exportWithOneOfFiveStranded(long lagMs, int spike) {
+  private void exportWithOneOfFiveStranded(String source, long lagMs, int spike) {
     for (int i = 0; i < 80; i++) {
       long fromMs = i % 10 * 1000L;
       long atMs = LAYOUT.startOf(window) + fromMs + 1000 + lagMs;
       for (int exporter = i < 40 ? 0 : 1; exporter < 5; exporter++) {
         List<Event> spans = eventsAt(i == 55 ? spike : 8, n -> fromMs + n % 8 * 125);
-        Batch batch = Batch.of(Fingerprint.toId("api", new byte[32]), spans);
+        Batch batch = Batch.of(Fingerprint.toId(source, new byte[32]), spans);
         sessions.roster().noteSaved(batch, false, Coverage.Order.UNKNOWN, window, atMs);
       }
       if (i >= 40) {
