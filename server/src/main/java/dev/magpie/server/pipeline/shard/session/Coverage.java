@@ -91,6 +91,11 @@ final class Coverage {
   private long switchedMs;
   private long latestEventMs;
 
+  // Since the last seal: the longest hole for which there was no room, and whether batches
+  // overlapped. A retry that fills such a hole only seems to, so then a clear seal must confirm it.
+  private long droppedHoleMs;
+  private boolean overlapped;
+
   /**
    * @param marked whether it sends watermarks
    * @param nameless whether it stands for spans without a source, which reach a group by chance
@@ -142,10 +147,15 @@ final class Coverage {
       boolean fills =
           order == Order.OVERTAKEN || order == Order.LAST_MISSING || holes.contains(middleMs);
       boolean overlaps = middleMs < latestEventMs && fromMs >= layout.startOf(oldestOpen);
-      sharedForMs =
-          takesTurns(batch, nowMs) || (overlaps && !fills)
-              ? RATE_MS + layout.windowMs()
-              : sharedForMs;
+      boolean mayBeRetry =
+          habits.areKnown()
+              && !isShared()
+              && toMs - fromMs < droppedHoleMs
+              && nowMs - fromMs > delayMs() + AT_ONCE_MS;
+      overlapped |= overlaps && !fills;
+      if (takesTurns(batch, nowMs) || (overlaps && !fills && !mayBeRetry)) {
+        sharedForMs = RATE_MS + layout.windowMs();
+      }
       latestEventMs = Math.max(latestEventMs, toMs);
       leastDelayMs = Math.min(leastDelayMs, nowMs - fromMs);
     }
@@ -195,7 +205,9 @@ final class Coverage {
       holes.add(Range.open(coveredMs, fromMs));
     }
     if (holes.asRanges().size() > MAX_HOLES) {
-      holes.remove(Collections.min(holes.asRanges(), Comparator.comparing(Coverage::lengthOf)));
+      Range<Long> least = Collections.min(holes.asRanges(), Comparator.comparing(Coverage::lengthOf));
+      droppedHoleMs = Math.max(droppedHoleMs, lengthOf(least));
+      holes.remove(least);
     }
   }
 
@@ -361,6 +373,7 @@ final class Coverage {
       habits.learn(clear, countOf(0), leastDelayMs, settledMs);
     }
     if (clear && established && !marked) {
+      sharedForMs = overlapped ? RATE_MS + layout.windowMs() : sharedForMs;
       habits.noteClearWindow(countOf(0));
       sharedForMs = Math.max(0, sharedForMs - layout.windowMs());
     } else if (!clear && isShared() && !habits.areKnown()) {
@@ -373,6 +386,8 @@ final class Coverage {
     punctual = !late && (punctual || clear);
     established = true;
     late = false;
+    overlapped = false;
+    droppedHoleMs = 0;
     leastDelayMs = Habits.ROUND_MS;
     counts =
         Arrays.copyOfRange(
