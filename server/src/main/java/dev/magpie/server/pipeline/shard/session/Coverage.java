@@ -309,12 +309,14 @@ final class Coverage {
   /**
    * A count varies, so it is judged only where times cannot show what is missing: senders that
    * share a name hide each other's holes, one that was held up may have dropped events, and a pause
-   * may have begun in the middle of a burst.
+   * may have begun in the middle of a burst, or hide the batches at its edge.
    */
   private long belowUsual(long window, long oldestOpen, long faultMs) {
     long count = countOf(window - oldestOpen);
-    if (sendsBursts() && heardMs <= faultMs && layout.windowOf(coveredMs) == window) {
-      return habits.mostCount() - count;
+    boolean brokeOff = heardMs <= faultMs && layout.windowOf(coveredMs) == window;
+    boolean mayLackBatches = !marked && !holes.isEmpty() && count > 0 && wasHeldUpIn(window);
+    if (sendsBursts() && (brokeOff || mayLackBatches)) {
+      return Math.max(habits.mostCount(), habits.leastCount()) - count;
     }
     double usual = (double) habits.leastCount();
     double excused =

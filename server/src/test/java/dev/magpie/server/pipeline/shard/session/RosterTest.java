@@ -537,6 +537,34 @@ class RosterTest {
     assertThat(owed()).isGreaterThan(500);
   }
 
+  @Test
+  void aJobOwesTheFirstExportsOfItsRunThoughTheLastHaveBeenRetried() {
+    for (int i = 0; i < 16; i++) {
+      for (long ms = 0; i % 4 == 0 && ms < 1000; ms += 200) {
+        send("job", ms, ms + 200);
+      }
+      seal();
+    }
+    sessions.roster().doubtAfter(source -> LAYOUT.startOf(window) + 5000, Roster.BACK_OFF_MS);
+    nowMs = LAYOUT.endOf(window);
+    send("job", 100, 1000);
+    assertThat(owed()).isCloseTo(10, withinPercentage(20));
+  }
+
+  @Test
+  void anExporterWhoseRetriesComeInAnyOrderIsNotTakenForSeveral() {
+    warmUp("api");
+    doubt();
+    nowMs = LAYOUT.endOf(window);
+    for (long firstMs : List.of(200L, 0L)) {
+      for (long ms = firstMs; ms < 10_000; ms += 400) {
+        send("api", ms, ms + 200);
+      }
+    }
+    seal();
+    assertThat(sessions.roster().showsHoles("api")).isTrue();
+  }
+
   /**
    * They share a name, and their exports of eight spans overlap. The last window stays open.
    *
