@@ -1,6 +1,6 @@
 # A job with long runs was forgotten between them
 
-Status: partly fixed. See [what remains](#what-remains).
+Status: fixed.
 
 Found on real nodes, by an outside test of [the second build of the rule](cut-short-by-one-rule.md#the-second-build).
 
@@ -25,7 +25,9 @@ In doubt, such a job also owes during its pauses.
 `RosterTest.aJobWhoseRunsSpanSeveralWindowsIsExpectedAgain` failed before.
 The tester's case then no longer showed the bug on real nodes, in one run.
 
-## What remains
+## Runs of over 80 s
 
-`Habits` keeps the pauses of eight rounds of at least 10 s. A job whose runs last longer is taken to have ended in each pause. If a fault keeps its next run away, those windows are not marked.
-No fix has been tried. `RosterTest.aJobWhoseRunsLastOver80SecondsIsExpectedAgain` is expected to fail.
+`Habits` kept the pauses of only eight rounds, so a job with longer runs was still taken to have ended in each pause. It now keeps the longest pause that the sender has ever made, up to ten minutes.
+That costs one number in a checkpoint, and a sender that once paused is expected for longer after it has really ended. Before its first pause, a job cannot be told from a sender that ends.
+
+`RosterTest.aJobWhoseRunsLastOver80SecondsIsExpectedAgain` failed before. This case was not run on real nodes.

@@ -25,7 +25,15 @@ Sessions that share a name mark more windows in doubt.
 `RosterTest.aStrandedWorkerOwesAfterASpikeAndThoughNoWindowWasClear` failed before.
 The tester's case then no longer showed the bug on real nodes, in one run.
 
+## Exporters
+
+Exporters that share a name were still excused after a spike. Now only spans without a source get the allowance, since only they reach a group by chance.
+`RosterTest.aStrandedExporterOwesAfterASpike` failed before. This case was not run on real nodes.
+With that change alone, 5 of 20 simulated runs with dense exporters had false marks, since [a lone exporter passed for several](bug-retries-pass-for-shared-name.md).
+
 ## What remains
 
-Exporters that share a name are still excused after a spike, for up to five times the square root of their usual count. That is a quarter of 400 spans.
-No fix has been tried. `RosterTest.aStrandedExporterOwesAfterASpike` is expected to fail. A spike also still hides the lack in its own window, which that test does not show.
+Spans without a source are still excused after one window with their usual count, for up to five times its square root. That is a quarter of 400 spans.
+Without the allowance they [marked every window while an unused node was down](bug-whole-windows-still-marked.md). `RosterTest.aStrandedExporterWithoutASourceOwesAfterASpike` is expected to fail.
+
+For any shared name, a spike also hides the lack in its own window, since only the sum is judged. No test shows that.

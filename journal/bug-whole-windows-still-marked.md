@@ -32,3 +32,8 @@ The first windows of a fault can still be marked for spans without a source.
 ## Test
 
 `RosterTest.spansThatAreDealtUnevenlyToSharedSourcesOweNothing` failed before. `aMissingBatchOfAFewMillisecondsOwesUnderOnePercent` is expected to fail.
+
+## The seven seeds of the second build
+
+Seed 13000 [is fixed](bug-retries-pass-for-shared-name.md). These still have false marks, and were not traced: 13063 and 13156 of `ShortWindowScenariosTest`, both with watermarks and many batches at a time,
+and 13038, 13061, 13094 and 13154 of `UnevenSendersScenariosTest`, with pulsing exporters, sparse sessions and jobs that export.

@@ -129,12 +129,12 @@ Marked, meaning "not shown to be whole":
 - A true fall of senders that share a name, while they are in doubt.
 - An export that was refused and then retried in time, if it has over 1% of the window and [its source is shared or unknown](bug-retried-export-marks-windows.md).
 - A fall of over a tenth in a sender that [was held up](bug-paused-node-overflow-unmarked.md).
-- Sparse senders, until each has had an event after a fault began or ended.
+- [Sparse senders](bug-sparse-senders-mark-takeover.md), until each has had an event after a fault began or ended.
 - A sender in bursts whose rhythm is not yet known.
 
 Not marked:
 
-- [A job whose runs last over 80 s](bug-long-job-unmarked.md), between them, and a small lack among [exporters that share a name](bug-shared-name-excused.md).
+- A lack that other traffic hides, among [senders that share a name or have none](bug-shared-name-excused.md#what-remains).
 - A sender that no running node has taken a batch from. A handshake says nothing of how many events wait behind it.
 - One that still backs off a minute after the cluster is well, or as long after a longer absence as that had lasted.
 - A [surge](bug-surge-owes-too-little.md) that begins after its sender was cut off, and the first few events of [a sparse sender](bug-quiet-senders-mark-windows.md).
