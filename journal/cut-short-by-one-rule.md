@@ -119,7 +119,21 @@ Seeds 13000 to 13199 were new to both judges. The windows are those of the runs 
 | Steady | 2, with two false marks | 0 | 388 | 2,006 | 12 |
 | Uneven | 5, with six false marks | 0 | 496 | 2,860 | 205 |
 
-The failing seeds were 13000, 13038, 13061, 13063, 13094, 13154 and 13156, and none is mended. In the first, an exporter passed for several after the fault. Ignoring the overlaps of old batches did not help, and was taken back. The figures from real nodes above are those of the first build.
+The failing seeds were 13000, 13038, 13061, 13063, 13094, 13154 and 13156, and [only the first is mended](bug-whole-windows-still-marked.md#the-seven-seeds-of-the-second-build). In the first, an exporter passed for several after the fault. Ignoring the overlaps of old batches did not help, and was taken back.
+
+## The figures of 0.5.0
+
+Four real nodes met five faults in each run: two kills, pauses of 4 and 25 s, and a clean stop. Each sender posted random events to one node over HTTP, and retried every 100 ms. Other work shared the processors.
+There was one run for each row, so the sample is small, and it has no exporters.
+
+| Senders | Short windows | Of those, unmarked | Whole windows | Of those, marked |
+|---|--:|--:|--:|--:|
+| 8 with watermarks, 50 events a second each | 6 | 0 | 23 | 0 |
+| The same without watermarks | 9 | 0 | 21 | 0 |
+| 20 without watermarks, one event a second each | 8 | 0 | 22 | 1 |
+
+In the simulation, seeds 14000 to 14199 found [an unmarked window](bug-burst-lacks-first-batches.md). After its fix, seeds 15000 to 15199 of both judges found none, and 891 short windows were marked.
+Of 5,081 whole ones, 242 were marked within the judges' excuses, which include [two windows too many for sparse senders](bug-sparse-senders-mark-takeover.md). One was marked beyond them, with seed 15100 and dense exporters, and was not traced.
 
 ## What it cannot know
 

@@ -53,7 +53,8 @@ class UnevenSendersScenariosTest {
       value = "A sparse sender's pause across a fault cannot be told from a batch that it retries",
       withExceptions = AssertionError.class)
   void sparseSendersMarkNoWholeWindowAfterAFault() {
-    LongStream.of(14016, 14022, 14026, 14056, 14066, 14076).forEach(seed -> judgeTwoFaults(seed, 0));
+    LongStream.of(14016, 14022, 14026, 14056, 14066, 14076)
+        .forEach(seed -> judgeTwoFaults(seed, 0));
   }
 
   /**

@@ -205,7 +205,8 @@ final class Coverage {
       holes.add(Range.open(coveredMs, fromMs));
     }
     if (holes.asRanges().size() > MAX_HOLES) {
-      Range<Long> least = Collections.min(holes.asRanges(), Comparator.comparing(Coverage::lengthOf));
+      Range<Long> least =
+          Collections.min(holes.asRanges(), Comparator.comparing(Coverage::lengthOf));
       droppedHoleMs = Math.max(droppedHoleMs, lengthOf(least));
       holes.remove(least);
     }

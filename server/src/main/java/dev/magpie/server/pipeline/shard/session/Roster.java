@@ -297,8 +297,7 @@ public final class Roster {
       }
       coverage.noteSeal(oldestOpen, below, clear);
       long keptMs = Math.max(layout.windowMs(), coverage.habits.expectedForMs());
-      if (!isInDoubt(entry, below - 1)
-          && coverage.heardMs < endMs - keptMs) {
+      if (!isInDoubt(entry, below - 1) && coverage.heardMs < endMs - keptMs) {
         entry.endedMs = coverage.heardMs + 1;
       }
     }
