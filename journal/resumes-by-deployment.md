@@ -97,7 +97,7 @@ Each case needs a second machine that has missed the entries, and a third that h
 | Where | What | Could it be fixed? |
 |---|---|---|
 | Two of three | The second member was frozen with its clocks. | Not on three machines. |
-| | The snapshot is resumed within five seconds of being taken, or dates from the first second of both a segment and the second member's silence. | [An attempt failed](#an-attempt-with-leases). |
+| | The snapshot is resumed within five seconds of being taken, or dates from the first second of both a segment and the second member's silence. | [Leases](#an-attempt-with-leases) and [a shorter time](#an-attempt-with-one-second) both failed. |
 | | No mark that the voters still have shows the entries. | Not on three machines: the two that answer look as after a plain crash. |
 | Three zones, two of them with one machine each and most voters | The same, but only for what is written while the large zone is away. | Not on four machines. The two must go on alone there, and so must the large zone with either of them. |
 | Four machines in three zones | They have three voters, so a resume can still [lose metadata](bug-reverted-machine-stays-proven.md). | Storage cannot. |
@@ -129,6 +129,19 @@ So any one pause or cut stopped all receipts, which must go on (P60). Nor does t
 To close that too, each such receipt must also wait for the voters, on the same two machines. A frozen c would still lose, and `itAcknowledgesNothingBesideAMemberThatMissedAllSinceTheSnapshot` still failed. We dropped it.
 
 What we kept is cheaper: a receipt [waits for c while c keeps pace](spare-copy.md). So c now misses an entry only if it is itself at fault.
+
+### An attempt with one second
+
+We also cut the five seconds to one. `itAcknowledgesNothingThroughAMemberWhoseLinkWasCut` then passed with a cut of 2 s, which it fails at five. The case that is expected to fail still failed, so the loss only becomes rarer.
+
+But each pause of over a second then needs a roll-over, and so the voters. We killed the only voter beside three real storage nodes, and paused two of those in turn, for 2 s each. Twelve new senders then tried twice each, in one run for each limit:
+
+| Limit | Receipts before | After the first pause | After the second |
+|---|---|---|---|
+| 5 s | 12 | 12 | 12 |
+| 1 s | 12 | 4 | 0 |
+
+Receipts should go on while the voters have no quorum (P43), and a crowded machine pauses for that long. Since no limit ends the loss, we kept five seconds.
 
 ## Review
 
