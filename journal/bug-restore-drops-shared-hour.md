@@ -34,3 +34,13 @@ In `RestoreCommandTest`, the tests of the shared hour. With the commands of 0.4.
 If no backup ran in the 25 hours after that hour, the old cluster itself has only the hour's summary. It cannot be split: swap two latencies between a window before the change and one after it, both well below the median.
 The results and the hour's histogram can stay the same, but the first part's histogram differs. `restore` then refuses, as in the fourth step, and the folder still has the hour.
 The same holds if both clusters get events for over 30 days, and the new one has a longer `results_retention`.
+
+Three ways around that were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Restore the hour's summary for the shorter range. | It would count events that the range never had. |
+| Make a summary from the results. | They list only the top merchants and a few percentiles, and a summary needs an exact histogram. |
+| The old cluster keeps every window's summary for 30 days. | It cannot know that it has a successor, so every busy cluster would need some 20 GB more for each copy. It would not help what 0.4.0 has already deleted. |
+
+`RestoreCommandTest.aBusySharedHourIsRestoredThoughTheFirstBackupCameADayLater` is expected to fail.

@@ -23,6 +23,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore gives back, and what it says where it cannot. */
 class RestoreCommandTest extends MemoryClusters {
@@ -124,6 +125,16 @@ class RestoreCommandTest extends MemoryClusters {
   @Test
   void theSharedHourIsRestoredIfTheOldClusterWasIdleForTheRestOfIt() throws Exception {
     backUpOnlyADayAfter(0);
+
+    assertSharedHourIsRestored();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The old cluster has kept only the hour's summary, which cannot be split",
+      withExceptions = IllegalArgumentException.class)
+  void aBusySharedHourIsRestoredThoughTheFirstBackupCameADayLater() throws Exception {
+    backUpOnlyADayAfter(7);
 
     assertSharedHourIsRestored();
   }
