@@ -19,11 +19,11 @@ Each user of the heap is bounded, but several have a least size that exceeds the
 
 Two answers are bounded by the number of regions only, and have no share while they are made: a scrape of about 10 MB, and a series of up to 16 MB. They concern any small node with the role `api`.
 
-A range and the maker of blocks also read eight summaries at once, of up to 4 MiB each, before they weigh them.
-
 ## What was tried
 
 - It now works on one range at a time, and its cache of answers follows the heap. With two unbounded queues mended too, the peak fell from 113 MB.
+- A range and the maker of blocks each read eight summaries of up to 4 MiB before they weighed any, which is 64 MiB beyond the table. They now read as many as fit a fold's share: one on a small node, and eight from about 640 MB on.
+  A small node so waits for up to eight times as many reads in a row. That was not timed. Both tests of `UnweighedReadsTest` failed without this.
 - Queries and the history's fold could borrow from the groups' account. That leaves about 125 MB, and lets a reader delay a takeover. The publisher cannot borrow, since groups free their parts only once it has published. This was not built.
 - A smaller share for the groups would have to be about 7 MB, which is of no use.
 - A larger heap would no longer fit the 256 MB that such nodes are given.

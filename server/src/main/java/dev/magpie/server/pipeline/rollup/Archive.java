@@ -9,6 +9,7 @@ import dev.magpie.protocol.Json;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
@@ -125,6 +126,12 @@ final class Archive {
   CompletableFuture<List<Optional<RangeSummary>>> find(List<? extends FixedRange> blocks) {
     return Futures.valuesOf(blocks.stream().map(this::findAny).toList())
         .thenApplyAsync(found -> found, loop);
+  }
+
+  /** How many to {@link #find} at once. They can be weighed only when all are read. */
+  int readsAtOnce() {
+    long fitting = context.heap().rangeFold() / LogStore.MAX_ENTRY_BYTES;
+    return (int) Math.max(1, Math.min(Block.CHILDREN, fitting));
   }
 
   /** The window must be published. */

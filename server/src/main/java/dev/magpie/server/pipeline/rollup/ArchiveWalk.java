@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * One question's way through the archive. It reads eight summaries at a time, and gives up when it
+ * One question's way through the archive. It reads a few summaries at a time, and gives up when it
  * has read too many or taken too long. Belongs to the archive's loop.
  */
 final class ArchiveWalk {
@@ -51,7 +51,8 @@ final class ArchiveWalk {
     if (blocks.isEmpty()) {
       return completedFuture(null);
     }
-    List<? extends FixedRange> batch = blocks.subList(0, Math.min(blocks.size(), Block.CHILDREN));
+    List<? extends FixedRange> batch =
+        blocks.subList(0, Math.min(blocks.size(), archive.readsAtOnce()));
     reads += batch.size();
     if (reads > MAX_READS || loop.nowMs() > deadlineMs) {
       throw tooSlow();

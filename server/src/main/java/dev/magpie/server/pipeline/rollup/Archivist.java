@@ -10,7 +10,6 @@ import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.publish.LargeSummaries;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.SideLog;
-import dev.magpie.summary.RangeSummary;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -81,10 +80,7 @@ final class Archivist {
     if (context.firstWindow() + block.start() < archive.oldestKept()) {
       return completedFuture(NOT_STORED);
     }
-    return archive
-        .find(block.children())
-        .thenApply(
-            found -> found.stream().allMatch(Optional::isPresent) ? fold(block, found) : NOT_STORED)
+    return fold(block, block.children(), archive.newMerger())
         .exceptionallyCompose(
             failure ->
                 LargeSummaries.isBeyondHeap(failure)
@@ -92,14 +88,26 @@ final class Archivist {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private byte[] fold(Block block, List<Optional<RangeSummary>> children) {
-    try {
-      RangeMerger merger = archive.newMerger();
-      children.forEach(child -> merger.add(child.orElseThrow()));
-      return archive.make(block, merger).toBytes();
-    } catch (Refusal tooLarge) {
-      return NOT_STORED;
-    }
+  private CompletableFuture<byte[]> fold(
+      Block block, List<? extends FixedRange> unread, RangeMerger merger) {
+    int count = Math.min(unread.size(), archive.readsAtOnce());
+    return archive
+        .find(unread.subList(0, count))
+        .thenCompose(
+            found -> {
+              if (found.stream().anyMatch(Optional::isEmpty)) {
+                return completedFuture(NOT_STORED);
+              }
+              try {
+                found.forEach(child -> merger.add(child.orElseThrow()));
+                if (count == unread.size()) {
+                  return completedFuture(archive.make(block, merger).toBytes());
+                }
+              } catch (Refusal tooLarge) {
+                return completedFuture(NOT_STORED);
+              }
+              return fold(block, unread.subList(count, unread.size()), merger);
+            });
   }
 
   /** If it fails, the next one makes up for it. */

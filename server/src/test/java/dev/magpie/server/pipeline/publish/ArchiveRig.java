@@ -59,6 +59,9 @@ public final class ArchiveRig {
   /** These logs can be neither taken over nor read. */
   public final Set<String> logsAway = new HashSet<>();
 
+  /** The windows whose entries of the results log have been read. */
+  public final Set<Long> windowsRead = new HashSet<>();
+
   public boolean hasRoom = true;
   public int format = Version.RELEASE.newestFormat();
 
@@ -238,6 +241,9 @@ public final class ArchiveRig {
   }
 
   private CompletableFuture<List<byte[]>> read(String log, long index) {
+    if (log.equals(Context.RESULTS_LOG)) {
+      windowsRead.add(firstWindow + index);
+    }
     if (log.equals(Context.HISTORY_LOG) && index < historyLostBelow) {
       return failedFuture(new LostEntries(log, index, historyLostBelow));
     }
