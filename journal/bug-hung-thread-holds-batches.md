@@ -1,6 +1,6 @@
 # A node whose group thread hangs goes on taking batches, and answers none
 
-Status: open.
+Status: partly fixed.
 
 Found by a sweep of the scenarios with other random numbers. In `FailoverScenariosTest.anOwnerWhoseGroupsHangBrieflyKeepsThemButNotIfThatLasts`, a result took 3.5 s, half a minute after the logs had moved. It has not been tried on real processes.
 
@@ -14,6 +14,25 @@ Once that is used up, further batches wait for credit. The node reports this as 
 We closed the inbox and forgot the owner on the controller's thread, if the term's own had not come round for 800 ms. The tests still failed. `BatchForwarder`, `OwnerRoutes` and `HeldBatches` run on the group threads too.
 A fix must also move those, or refuse batches at the port while a thread hangs.
 
+## Fix
+
+If a term is told to end while its thread is over 800 ms late, the controller's thread waits until the log has an heir. It then forgets the owner, and answers its waiting batches with "moved".
+The forwarders of the hung thread hand their pieces to stand-ins on the controller's thread, until it comes round. A piece may so be sent twice, which its group recognises.
+
+Unlike the attempt, this leaves the batches in the inbox. An owner that woke before it was fenced might otherwise seal a window without them.
+
+## What remains
+
+- A hung thread that loses no log, or that hangs only as it loses one, goes unnoticed. It still holds the pieces that it should forward.
+- Batches in an entry that was being written keep their credit.
+- While the first group thread hangs, the node announces no held batches and looks for no relay.
+
+Threads of their own for forwarding would mend the first and the last. That changes the path of every batch, and was not tried.
+
+## Cost
+
+During such a hang the controller's thread forwards pieces, as many as the node has credit for. That was not measured.
+
 ## Test
 
-Both tests of `HungThreadScenariosTest` are expected to fail.
+In `HungThreadScenariosTest`, `aBatchThatWaitedForTheThreadGoesToTheHeir` and `soDoesOneThatComesAfterTheTakeover` failed without the fix. `soDoesOneAtANodeThatHadNoGroupWhenItsThreadsHung` is expected to fail.

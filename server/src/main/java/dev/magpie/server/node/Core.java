@@ -104,6 +104,7 @@ public final class Core {
     feed = new ResultFeed(context, control, resultsRetentionMs);
     groups = new Groups(context, control, feed::latest, feed::showsWatermarks, feed::slowLimits);
     ingest = new Ingest(context, groupLoops, groups, regions);
+    groups.onHungThread(hung -> ingest.avoid(hung, control));
     Capacity capacity =
         Capacity.of(context.heap(), ownsShards, groupLoops.size(), context.layout());
     credits = new Credits(context.layout(), control, capacity, new CreditWindows());

@@ -14,24 +14,34 @@ class HungThreadScenariosTest {
   private final Simulation world = settled(1, Plan.of(3, 1000, 8000));
 
   @Test
-  @ExpectedToFail(
-      value = "Batches wait for the hung thread, which also forwards them",
-      withExceptions = AssertionError.class)
   void aBatchThatWaitedForTheThreadGoesToTheHeir() {
     assertAReceiptForABatchThatComesAfter(100);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Batches wait for the hung thread, which also forwards them",
-      withExceptions = AssertionError.class)
   void soDoesOneThatComesAfterTheTakeover() {
     assertAReceiptForABatchThatComesAfter(5000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A hung thread is noticed only when it loses a log",
+      withExceptions = AssertionError.class)
+  void soDoesOneAtANodeThatHadNoGroupWhenItsThreadsHung() {
+    Host node = world.ownerOf(Context.groupLog(0));
+    node.groupsHang.lastFor(5000);
+    world.scheduler.runFor(5100);
+
+    assertAReceiptThrough(node, 5000);
   }
 
   private void assertAReceiptForABatchThatComesAfter(long ms) {
     Layout layout = world.plan.layout();
     Host owner = world.ownerOf(Context.groupLog(layout.groupOf(layout.rowStartOf("shop"))));
+    assertAReceiptThrough(owner, ms);
+  }
+
+  private void assertAReceiptThrough(Host owner, long ms) {
     Source sender = new Source(world, "shop", "shop", 0);
     sender.waitWhileHeldAt(owner);
     owner.groupsHang.lastFor(60_000);

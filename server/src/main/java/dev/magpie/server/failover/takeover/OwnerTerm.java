@@ -31,6 +31,10 @@ public final class OwnerTerm {
 
   private record Append(long index, long sentMs, Runnable whenDurable) {}
 
+  /** A loop that is later than this may never come round. */
+  private static final long HUNG_MS = 800;
+
+  private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
   private final String log;
   private final long epoch;
   private final Loop loop;
@@ -302,6 +306,17 @@ public final class OwnerTerm {
   /** Thread-safe. */
   public void end(String reason) {
     loop.execute(() -> endNow(reason));
+    if (uncheckedMs() > HUNG_MS) {
+      abandoned.complete(null);
+    }
+  }
+
+  /**
+   * The action runs if the term is told to end while its loop hangs, which may never come round to
+   * {@link #atEnd}. It runs on the thread that tells it. Thread-safe.
+   */
+  public void ifAbandoned(Runnable action) {
+    abandoned.thenRun(action);
   }
 
   private void fail(Throwable failure) {

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries pieces to one group's owner, many to a message. It holds on to them through a takeover
@@ -54,7 +55,9 @@ final class BatchForwarder {
   private final String log;
   private final Queue<Parcel> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean ticking = new AtomicBoolean();
-  private final List<Trip> trips = new ArrayList<>();
+  private final Queue<Trip> trips = new ConcurrentLinkedQueue<>();
+  // Takes all pieces while the loop hangs.
+  private volatile @Nullable BatchForwarder standIn;
   private long failedEpoch = -1;
   private long pauseEndMs;
   private volatile long busyUntilMs = Long.MIN_VALUE;
@@ -71,8 +74,31 @@ final class BatchForwarder {
   CompletableFuture<OpenWindows> deliver(Batch piece) {
     Parcel parcel = new Parcel(piece, loop.nowMs() + PATIENCE_MS, new CompletableFuture<>());
     waiting.add(parcel);
-    wake();
+    BatchForwarder other = standIn;
+    if (other == null) {
+      wake();
+    } else {
+      passWaitingTo(other);
+    }
     return parcel.answer();
+  }
+
+  /** If that is its loop, it does its work on the spare one until that comes round. Thread-safe. */
+  void avoid(Loop hung, Loop spare) {
+    if (loop.equals(hung) && standIn == null) {
+      BatchForwarder other = new BatchForwarder(context, routes, spare, group);
+      standIn = other;
+      loop.execute(() -> standIn = null);
+      trips.forEach(trip -> other.waiting.addAll(trip.parcels));
+      passWaitingTo(other);
+    }
+  }
+
+  private void passWaitingTo(BatchForwarder other) {
+    for (Parcel parcel = waiting.poll(); parcel != null; parcel = waiting.poll()) {
+      other.waiting.add(parcel);
+    }
+    other.wake();
   }
 
   private void wake() {
@@ -107,8 +133,8 @@ final class BatchForwarder {
       }
     }
     if (epoch != failedEpoch || loop.nowMs() >= pauseEndMs) {
-      while (!waiting.isEmpty()) {
-        send(new Trip(epoch, takeMessage()));
+      for (List<Parcel> parcels = takeMessage(); !parcels.isEmpty(); parcels = takeMessage()) {
+        send(new Trip(epoch, parcels));
       }
     }
     if (!trips.isEmpty() || !waiting.isEmpty()) {
@@ -123,8 +149,11 @@ final class BatchForwarder {
 
   private List<Parcel> takeMessage() {
     List<Parcel> parcels = new ArrayList<>();
-    for (int bytes = 0; bytes < MESSAGE_BYTES && !waiting.isEmpty(); ) {
-      Parcel parcel = waiting.remove();
+    for (int bytes = 0; bytes < MESSAGE_BYTES; ) {
+      Parcel parcel = waiting.poll();
+      if (parcel == null) {
+        break;
+      }
       parcels.add(parcel);
       bytes += parcel.batch().wireBytes();
     }

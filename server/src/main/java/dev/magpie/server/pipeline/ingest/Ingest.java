@@ -79,6 +79,11 @@ public final class Ingest {
     context.peers().serve(Forward.class, forward -> forward.saveIn(groups));
   }
 
+  /** Carries pieces on the spare loop in place of the hung one, until that comes round. */
+  public void avoid(Loop hung, Loop spare) {
+    forwarders.forEach(forwarder -> forwarder.avoid(hung, spare));
+  }
+
   public HeldBatches held() {
     return held;
   }

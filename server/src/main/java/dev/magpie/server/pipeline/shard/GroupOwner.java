@@ -303,6 +303,11 @@ final class GroupOwner {
         () -> term.after(follower.finish(term), state -> new Serving(state).begin()));
   }
 
+  /** Tells the senders of waiting and later batches that the log has moved. Thread-safe. */
+  void turnAway() {
+    inbox.turnAway(moved());
+  }
+
   private void saveOnTheBeat() {
     if (serving.isDone()) {
       boolean busy = inbox.waiting() > 1;

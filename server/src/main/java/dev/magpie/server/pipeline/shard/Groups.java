@@ -90,6 +90,8 @@ public final class Groups {
   /** A node tells an owner of one refusal in so long, which is sample enough. */
   private static final long BACKPRESSURE_PAUSE_MS = 100;
 
+  private static final long HEIR_CHECK_MS = 25;
+
   /** A group may have this much waiting, even if those that are stuck have filled the share. */
   private static final long OWN_INBOX_BYTES = 256 << 10;
 
@@ -109,6 +111,7 @@ public final class Groups {
   // What the batches take that wait for an answer: by group, and of all together.
   private final AtomicLongArray unansweredBytes;
   private final AtomicLong allUnansweredBytes = new AtomicLong();
+  private volatile Consumer<Loop> hungThreadAction = hung -> {};
 
   /**
    * @param published gives the latest window that this node knows to have a result
@@ -286,6 +289,24 @@ public final class Groups {
             slowLimits);
     owners.set(group, owner);
     term.loop().execute(() -> term.atEnd(() -> owners.compareAndSet(group, owner, null)));
+    term.ifAbandoned(() -> loop.execute(() -> leaveToHeir(group, owner, term)));
+  }
+
+  /** Names what to do, on the loop, with a thread that still hangs when its log has moved. */
+  public void onHungThread(Consumer<Loop> action) {
+    hungThreadAction = action;
+  }
+
+  /** This node's batches leave a hung owner when those of other nodes do: once it has an heir. */
+  private void leaveToHeir(int group, GroupOwner owner, OwnerTerm term) {
+    if (context.directory().view().epochOf(term.log()) <= term.epoch()) {
+      if (owner.equals(owners.get(group))) {
+        loop.schedule(HEIR_CHECK_MS, () -> leaveToHeir(group, owner, term));
+      }
+    } else if (owners.compareAndSet(group, owner, null)) {
+      hungThreadAction.accept(term.loop());
+      owner.turnAway();
+    }
   }
 
   /**

@@ -72,6 +72,17 @@ final class Inbox {
     letters.forEach(letter -> letter.answer().completeExceptionally(refusal));
   }
 
+  /**
+   * Refuses all letters, but leaves the waiting ones in place. So an owner that wakes up and can
+   * still write seals no window without them.
+   */
+  void turnAway(Refusal refusal) {
+    synchronized (this) {
+      closed = refusal;
+    }
+    refuse(peekAll(), refusal);
+  }
+
   /** Refuses all letters from now on, and returns those that were still waiting. */
   synchronized List<Letter> close(Refusal refusal) {
     closed = refusal;
