@@ -13,7 +13,7 @@ The voters have the same files and read the same clocks as after a real outage o
 **Senders have a say in the mark.** A window that closes early loses its events to a later one, and gets redated ones instead. So the publisher sets `cut_short` (`EarlyWindows`):
 
 - while any clock that it hears is over a second behind the time, if 1% of the window is redated;
-- while half of them are, also if the window is empty;
+- also if it is empty, while half of them are behind, or any one once the time has been set by a restart of all or a leap;
 - for ten minutes after a start or a leap, if all of the window's events are redated.
 
 The skipped windows were marked already, as those of an outage. In the simulation the marks ended about a minute after the start, while windows still came a minute early.
@@ -23,6 +23,8 @@ Two options were turned down by reasoning. If senders set the time, one hostile 
 ## Cost
 
 A start of all can take half a second longer if a machine without a voter is silent. The first version asked those machines only once the voters were ready, and that delay failed a scenario of takeovers after a crash of all. If half of all clocks are slow, the time starts behind. An idle cluster's windows are marked while half of the voters that answer have slow clocks, as a tester saw with one slow and one stopped, and so is a load of only old events just after a restart.
+
+Once a cluster has restarted as a whole or leapt, one voter's slow clock marks every empty window until it is mended. Two fast clocks of three give the same readings.
 
 ## What remains
 
@@ -34,13 +36,16 @@ A start of all can take half a second longer if a machine without a voter is sil
 
 The machines then read what they would after a longer outage with the other clocks slow, and there they must go on. If all voters' clocks are fast and stay so, the time also leaps to them after five minutes.
 
-While one voter's clock is right, such a window lacks the mark only if it is empty, or its senders go by the cluster's time and so lose nothing. While all are wrong, it also does if it holds an event dated within it, or comes over ten minutes after the start. The cluster then sees what it would if its time were right and the senders were late or idle. `redated_events` shows it.
+While one voter's clock is right, and that voter answers, such a window lacks the mark only if its senders go by the cluster's time and so lose nothing, or if it is empty and the cluster was founded on the fast clocks. While all are wrong, it also does if it is empty, holds an event dated within it, or comes over ten minutes after the start. The cluster then sees what it would if its time were right and the senders were late or idle. `redated_events` shows it.
 
 A reviewer noted that the first rule ignored a single right clock. With two fast clocks of three, the simulation then published windows a minute early and unmarked from the tenth minute on. `earlyWindowsStayMarkedForAsLongAsOneClockIsRight` failed for that, and now one clock and the senders together are enough.
 So while one voter's clock is slow, windows that are 1% redated are marked too.
 
 The start itself still does not follow the earliest clock. Two fast clocks and one slow clock give the same readings, and the second is one fault where the first is two. A start behind would last, since the time leaps only when all voters agree.
 
+Marking every empty window after a start, until an event comes in time, would also cover clocks that are all wrong. It was not built: every idle cluster would then raise an alert after a plain restart, for as long as it stays idle.
+`CutShortScenariosTest.anIdleClusterMarksItsOutageSinceItsFirstSendersMayHaveBegunMeanwhile` demands that those marks end, and the nodes read the same in both cases.
+
 ## Test
 
-`EarlyWindowScenariosTest`. `SuspensionScenariosTest.votersThatAllStartWithFastClocksPublishNoWindowOfTheFuture` is still expected to fail.
+`EarlyWindowScenariosTest`. Without the rule for empty windows, its `emptyEarlyWindowsAreMarkedWhileOneClockIsRight` finds unmarked ones that came 59 s early. `SuspensionScenariosTest.votersThatAllStartWithFastClocksPublishNoWindowOfTheFuture` is still expected to fail.

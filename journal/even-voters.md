@@ -36,6 +36,7 @@ An existing cluster keeps its voters until `add-voters`, which takes an even num
 ## Checks
 
 `models/voters.pml` holds for four and six voters with both of its assumptions about witnesses taken away, in 47,798 and 401,868 states. With five, either breaks it. `EvenVotersTest` has real voters.
+With a quorum put back in place of the cover, its resumed machine fails for four and for six voters, and so does its lost voter: the voters that are left never serve. That shows the wait, and no loss. Its other four tests were not run that way.
 The torture passed once on four real nodes with four voters, with the four faults `lost-and-*` and `old-disk-and-absentee`. With six, it passed a crash, a restart and an old disk beside a lost node. No machine was really resumed.
 
 The simulation has odd numbers. For one trial we gave it four and six. Of 224 runs of the scenarios of time, the eight of two scenarios failed, which both take the fourth node for one without a vote.

@@ -47,6 +47,34 @@ class EarlyWindowScenariosTest {
   }
 
   @Test
+  void emptyEarlyWindowsAreMarkedWhileOneClockIsRight() {
+    Simulation world = idle();
+    world.hosts.forEach(Host::crash);
+    world.scheduler.runFor(10_000);
+    world.hosts.subList(0, 2).forEach(host -> host.commonErrorMs = ERROR_MS);
+    world.hosts.forEach(world::start);
+
+    world.scheduler.runFor(180_000);
+
+    assertEarlyWindowsAreMarked(world);
+  }
+
+  @Test
+  void oneSlowClockMarksNoEmptyWindowOfATimeThatHasRunSinceTheFounding() {
+    Simulation world = idle();
+    long before = world.model.latest();
+    world.hosts.get(2).commonErrorMs = -ERROR_MS;
+
+    world.scheduler.runFor(30_000);
+
+    assertThat(world.model.published())
+        .extracting(Model.Published::result)
+        .filteredOn(result -> result.window() > before)
+        .hasSizeGreaterThan(20)
+        .noneMatch(result -> result.cutShort());
+  }
+
+  @Test
   void earlyWindowsAreMarkedAfterOneOfTwoClockSourcesRanFast() {
     Simulation world = settled(3);
     world.hosts.get(2).crash();
@@ -72,6 +100,16 @@ class EarlyWindowScenariosTest {
         .filteredOn(published -> published.result().complete() && !published.result().cutShort())
         .extracting(Model.Published::lateMs)
         .isEmpty();
+  }
+
+  private static Simulation idle() {
+    Seeds.silenceNodes();
+    Simulation world =
+        new Simulation(new Scheduler(1, line -> {}), Plan.of(3, 1000, 8000), StoragePlan.DEDICATED);
+    world.model.allowLead(Scenario.HOUR_MS);
+    world.hosts.forEach(world::start);
+    world.scheduler.runFor(60_000);
+    return world;
   }
 
   private static Simulation settled(int machines) {

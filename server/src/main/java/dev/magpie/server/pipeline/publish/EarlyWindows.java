@@ -20,19 +20,21 @@ final class EarlyWindows {
   private static boolean mayBeEarly(Context context, long window, long events, long redated) {
     double behind = context.clock().shareOfClocksBehind();
     if (events == 0) {
-      return behind >= 0.5;
+      // No sender can break the tie, and the clocks that set the time do not outvote the others.
+      return behind >= 0.5 || (behind > 0 && followsATrustedStep(context, window));
     }
     return behind > 0
         ? 100 * redated >= events
-        : redated >= events && followsATrustedStep(context, window);
+        : redated >= events
+            && followsATrustedStep(context, window)
+            && context.layout().startOf(window)
+                < context.clock().takenOnTrustMs() + Roster.CHRONIC_MS;
   }
 
   /** The clocks that set the time after an outage, or in a leap, are no witnesses for it. */
   private static boolean followsATrustedStep(Context context, long window) {
     Layout layout = context.layout();
     long trustedMs = context.clock().takenOnTrustMs();
-    return trustedMs >= layout.endOf(context.firstWindow())
-        && layout.endOf(window) > trustedMs
-        && layout.startOf(window) < trustedMs + Roster.CHRONIC_MS;
+    return trustedMs >= layout.endOf(context.firstWindow()) && layout.endOf(window) > trustedMs;
   }
 }
