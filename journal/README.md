@@ -128,6 +128,7 @@ Read these first:
 | [gk-from-cells](gk-from-cells.md) | How are latencies summarised without sorting them? | One recorder for a group and region, whose steps come from fine cells. |
 | [review-of-the-new-format](review-of-the-new-format.md) | What did a reviewer find in the columns and the dictionary? | A valid batch that was refused, and two smaller faults. |
 | [speed-of-the-merged-code](speed-of-the-merged-code.md) | What do the cheaper parts add up to? | A failure at peak costs about a third of the time. No gain in CPU at the reference load, and [a backlog](backlog-with-idle-cores.md) at five times that. |
+| [cost-of-the-fixes-0-5](cost-of-the-fixes-0-5.md) | What do the fixes of 0.5.0 cost in speed? | Results come about 0.02 s later, for a few percent more CPU. |
 | [measured-again](measured-again.md) | Did the rules for overload cost anything? | No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy. |
 | [runs-on-many-machines](runs-on-many-machines.md) | What did 0.2 carry on up to 80 machines, and as 1,000 nodes? | 100 M events a second; a machine among 40 carried 62% of one among five. |
 | [crowds](crowds.md) | What may a node do among a thousand? | Use trees worked out from the view, and pause longer as the cluster grows. |

@@ -96,3 +96,25 @@ The sweep was not repeated after the fixes. These are its 41 failures:
 
 Two of 720 further cases of `Export` fail in another way: case 24 with salt 102, and case 80 with 103. After an outage of 41 s, the test repeats its exports in random order, so new spans of the open windows still arrive 20 s later.
 The windows wait for them, as they must, and the test allows 20 s. We left it unchanged.
+
+## A second sweep
+
+At 6d380794, all 1,569 cases ran with 21 more salts: 301 to 313, and 321 to 328. That makes 28 of the fifty. Only 324 passed, and the others had 33 failures. No judge found a short window without its mark.
+
+| Scenario | Salts | Finding |
+|---|---|---|
+| `ShortWindow.anySendersMeetAnyFault` | 301, 304, 311, 322, 327 twice | [False marks](bug-whole-windows-still-marked.md), not traced |
+| `UnevenSenders.aNodeThatNobodyUses...` | 303, 304, 309, 325, 326 | The same |
+| `UnevenSenders.oneLateSpan...` | 302, 305 | Not traced |
+| `CutShort.aRequestThatWaitedAtANodeWhichHasDied...` | 307 | A false mark, not traced |
+| `Stutter.afterTwoFaults...` | 301, 302, 303, 308 | In the three that we read, the window closed at the deadline of 10.5 s, where the test wants it to wait. By reading, the rule finds time for one try after the outage |
+| `Watermark.throughOneFaultAtTheClose...` | 303 | Traced: [an overtaken batch](bug-overtaken-batches-not-awaited.md). At 594 ms a later batch of its sender came, so the group stopped waiting for the roll call, and 15 events were redated |
+| `Watermark.overdueWindowsThatFillTheMemory...` | 303 | [The backlog was not saved in time](bug-full-memory-stalls-backlog.md) |
+| `Restore.aNodeThatIsCutOff...` | 313, 323 | The node named the restored window, which is true, where the test wants "cannot tell". We left the test unchanged |
+| `Failover.anOwnerWhoseGroupsHangBriefly...` | 321 twice | Probably [the hung thread](bug-hung-thread-holds-batches.md) |
+| `Failover.theHeirsOfAPublisherThatHung...` | 306, 312 | 7,573 ms of 7,500 with the first. Not traced |
+| `Failover.aColdNodeGetsNoLog...` | 310 | Not traced |
+| `Failure.aCleanRestartOfEveryNode...`, `BusyProcessors.aSenderThatHasLeft...` | 307 | Not traced |
+| `Stutter.aLateFailureOfItsWriter...`, `Watermark.afterACrashOfAll...` | 312 | Not traced |
+| `PartialResult.aMemberThatIsDown...` | 313 | Not traced |
+| `HeldUpSenders.aWindowWaits...WhileAllDisksHung` | 328 | Not traced |

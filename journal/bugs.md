@@ -6,9 +6,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Open
 
-- [Nested spans in separate exports can count for the resource's merchant](bug-split-spans-wrong-merchant.md)
-- [A node whose group thread hangs goes on taking batches, and answers none](bug-hung-thread-holds-batches.md)
-- [A connection's rejected span takes the place of its first request](bug-connection-replaces-request.md)
+- [Sparse senders without watermarks mark whole windows after a fault](bug-sparse-senders-mark-takeover.md)
+- [One caller's `tracestate` took `certain` from the whole cluster](bug-caller-sets-sampled.md)
 - [A window closed unmarked while a node held the first batches of new senders](bug-new-senders-held-unseen.md)
 - [A window does not wait for a batch at a paused node, if later ones have overtaken it](bug-overtaken-batches-not-awaited.md)
 - [A small node's limits add up to more than its heap](bug-small-limits-exceed-heap.md)
@@ -26,6 +25,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Partly fixed
 
+- [Nested spans in separate exports can count for the resource's merchant](bug-split-spans-wrong-merchant.md)
+- [A node whose group thread hangs goes on taking batches, and answers none](bug-hung-thread-holds-batches.md)
 - [Some whole windows are still marked around a fault](bug-whole-windows-still-marked.md)
 - [Python and Node date events too early after some suspends](bug-stopped-clock-dates-events-early.md)
 - [A node with a small heap refuses ranges that others answer](bug-small-node-refuses-heavy-range.md)
@@ -35,11 +36,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [One old disk beside a voter that was long away can need an operator](bug-old-disk-looks-like-drill.md)
 - [Spans were doubtful without need, and some retries counted again](bug-needless-doubts.md)
 - [When answers to senders were lost, a window was published empty and unmarked](bug-lost-answers-unmarked-window.md)
-- [A job with long runs was forgotten between them](bug-long-job-unmarked.md)
 - [A few heavy sources of spans could lock out the light ones](bug-heavy-exporters-lock-out-light-ones.md)
 - [With nearly half of its memory full, a group refused a backlog and made no room](bug-full-memory-stalls-backlog.md)
-- [A restore drill that leaves out storage nodes fenced the real logs again and again](bug-drill-fences-real-logs.md)
-- [One caller's `tracestate` took `certain` from the whole cluster](bug-caller-sets-sampled.md)
 - [`--since now` skips oddly dated records that come while the bridge starts](bug-bridge-since-now-gap.md)
 - [A new cluster kept three copies until enough of its machines had joined](bug-absent-founder-three-copies.md)
 - [A failed write beside a lost voter needed an operator](bug-failed-write-beside-lost-voter.md)
@@ -75,6 +73,11 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 
 ## Fixed
 
+- [After a fault, a lone exporter passed for several and marked whole windows](bug-retries-pass-for-shared-name.md)
+- [A job with long runs was forgotten between them](bug-long-job-unmarked.md)
+- [A restore drill that leaves out storage nodes fenced the real logs again and again](bug-drill-fences-real-logs.md)
+- [A connection's rejected span takes the place of its first request](bug-connection-replaces-request.md)
+- [A window lacked part of a job's run, and was not marked](bug-burst-lacks-first-batches.md)
 - [A fuller try saved events after its batch was withdrawn](bug-withdrawal-not-final.md)
 - [Two voters found holes in their logs after a plain restart](bug-voters-holes-when-starved.md)
 - [uvicorn's graceful stop lost a Python client's last events](bug-uvicorn-stop-loses-events.md)
