@@ -73,6 +73,10 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 
 ## Fixed
 
+- [The Node client closed for good although its process went on](bug-node-closes-at-before-exit.md)
+- [The Python client closed before other exit handlers had recorded](bug-python-closes-before-exit-handlers.md)
+- [Python and Node went on dating batches by an offset that a receipt had disproved](bug-batches-cut-by-disproved-offset.md)
+- [A CSV file with a column `status` loaded as all successes, without a word](bug-csv-status-ignored-in-silence.md)
 - [After a fault, a lone exporter passed for several and marked whole windows](bug-retries-pass-for-shared-name.md)
 - [A job with long runs was forgotten between them](bug-long-job-unmarked.md)
 - [A restore drill that leaves out storage nodes fenced the real logs again and again](bug-drill-fences-real-logs.md)

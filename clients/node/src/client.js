@@ -1,37 +1,39 @@
-// The public client, which index.d.ts documents, and its end at the process's exit.
+// The public client, which index.d.ts documents.
 import { nowMs } from "./clock.js";
+import { leavers, TIMEOUT_MS } from "./exit.js";
 import { Outbox } from "./outbox.js";
 import { Sender } from "./sender.js";
 import { checkName, checkNumber, settingsOf } from "./settings.js";
 import { LATENCY_LIMIT_US } from "./wire.js";
 
+/** @import { Leaver } from "./exit.js" */
 /** @import { MagpieClient as Declared, Options } from "./index.js" */
 
-const TIMEOUT_MS = 10_000;
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
 /** @implements {Declared} */
 export class MagpieClient {
-  /** @type {Set<MagpieClient>} */
-  static #open = new Set();
-
-  static {
-    // In the next turn, so that the application's own listeners can still record.
-    process.on("beforeExit", () => this.#open.forEach((client) => setImmediate(() => client.close())));
-    process.on("exit", () => this.#open.forEach((client) => client.#stop()));
-  }
-
   #outbox;
   #sender;
   /** @type {Set<() => void>} */
   #waiters = new Set();
+  /** How many events were settled when a wait before the exit last ran out. */
+  #stuckAt = -1;
+  /** @type {Leaver} */
+  #leaver = {
+    accepted: () => this.#outbox.accepted,
+    settled: () => this.#outbox.settled(),
+    leave: (timeoutMs) => this.#leave(timeoutMs),
+    stay: () => this.#sender.stay(),
+    stop: () => this.#stop(),
+  };
 
   /** @param {Options} options */
   constructor(options) {
     const settings = settingsOf(options);
     this.#outbox = new Outbox(settings);
     this.#sender = new Sender(settings, this.#outbox, () => this.#checkWaiters());
-    MagpieClient.#open.add(this);
+    leavers.add(this.#leaver);
   }
 
   /** @type {Declared["record"]} */
@@ -59,7 +61,7 @@ export class MagpieClient {
 
   async flush(timeoutMs = TIMEOUT_MS) {
     const { accepted } = this.#outbox;
-    this.#sender.sendNow();
+    if (this.#outbox.settled() < accepted) this.#sender.sendNow();
     await this.#until(() => this.#outbox.settled() >= accepted, timeoutMs);
     return this.stats();
   }
@@ -70,15 +72,30 @@ export class MagpieClient {
 
   async close(timeoutMs = TIMEOUT_MS) {
     this.#outbox.closed = true;
-    this.#sender.sendNow();
-    // As a signal's listener, it is passed the signal's name.
-    await this.#until(() => this.#sender.isDone() || !MagpieClient.#open.has(this), isNaN(timeoutMs) ? TIMEOUT_MS : timeoutMs);
+    this.#sender.leave();
+    await this.#until(() => this.#sender.isDone() || !leavers.has(this.#leaver), timeoutMs);
     this.#stop();
     return this.stats();
   }
 
+  /**
+   * Events that come meanwhile do not prolong the wait. A cluster that let one run out gets no other until it answers.
+   * @param {number} timeoutMs
+   */
+  #leave(timeoutMs) {
+    const outbox = this.#outbox;
+    const { accepted } = outbox;
+    const isOver = () => this.#sender.isDone() || !leavers.has(this.#leaver) || (outbox.accepted > accepted && outbox.settled() >= accepted);
+    if (isOver() || outbox.settled() === this.#stuckAt) return undefined;
+    this.#sender.leave();
+    return this.#until(isOver, timeoutMs).then(() => {
+      // A wait that had only the rest of the time proves little.
+      if (!isOver() && timeoutMs > TIMEOUT_MS / 2) this.#stuckAt = outbox.settled();
+    });
+  }
+
   #stop() {
-    MagpieClient.#open.delete(this);
+    leavers.delete(this.#leaver);
     this.#sender.stop();
     this.#outbox.abandon();
     this.#checkWaiters();
@@ -91,7 +108,7 @@ export class MagpieClient {
   /**
    * Its timer keeps the process alive.
    * @param {() => boolean} isOver
-   * @param {number} timeoutMs
+   * @param {number | null} timeoutMs a signal's listener is passed the signal's name, and a callback null
    * @returns {Promise<void>}
    */
   #until(isOver, timeoutMs) {
@@ -102,7 +119,7 @@ export class MagpieClient {
         resolve();
       };
       const check = () => isOver() && end();
-      const timer = setTimeout(end, Math.min(timeoutMs, LONGEST_TIMER_MS));
+      const timer = setTimeout(end, timeoutMs === null || isNaN(timeoutMs) ? TIMEOUT_MS : Math.min(timeoutMs, LONGEST_TIMER_MS));
       this.#waiters.add(check);
       check();
     });

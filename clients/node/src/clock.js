@@ -14,8 +14,8 @@ export const nowMs = () => Math.floor(performance.now());
 
 const systemOffsetMs = () => Date.now() - nowMs();
 
-/** @type {(offsetMs: number, leastMs: number, mostMs: number) => boolean} */
-const fits = (offsetMs, leastMs, mostMs) => offsetMs >= leastMs - TOLERANCE_MS && offsetMs <= mostMs + TOLERANCE_MS;
+/** @type {(offsetMs: number, leastMs: number, mostMs: number, slackMs?: number) => boolean} */
+const fits = (offsetMs, leastMs, mostMs, slackMs = TOLERANCE_MS) => offsetMs >= leastMs - slackMs && offsetMs <= mostMs + slackMs;
 
 export class ClusterClock {
   #systemOffsetMs = systemOffsetMs();
@@ -54,7 +54,9 @@ export class ClusterClock {
    * @param {number} heardAtMs
    */
   check(timeMs, askedAtMs, heardAtMs) {
-    if (!fits(this.offsetMs, timeMs - heardAtMs, timeMs - askedAtMs)) this.#renewAtMs = this.#heardAtMs + RENEW_WRONG_MS;
+    if (!fits(this.offsetMs, timeMs - heardAtMs, timeMs - askedAtMs)) this.#renewAtMs = Math.min(this.#renewAtMs, this.#heardAtMs + RENEW_WRONG_MS);
+    // A batch that has been sent cannot change, so none may be cut by such an offset.
+    if (!fits(this.offsetMs, timeMs - heardAtMs, timeMs - askedAtMs, NOTABLE_MS)) this.#renewAtMs = heardAtMs;
     if (timeMs - heardAtMs > this.#leastOffsetMs(heardAtMs) + TOLERANCE_MS) this.#proofs.push([heardAtMs, timeMs - heardAtMs]);
   }
 

@@ -42,8 +42,8 @@ export interface Stats {
 }
 
 /**
- * Sends one source's events to a Magpie cluster. It does not keep a process alive, and closes by
- * itself when the process has nothing else to do. Await `close` before `process.exit`.
+ * Sends one source's events to a Magpie cluster. It does not keep a process alive, but delivers its
+ * last events when the process has nothing else to do. Await `close` before `process.exit`.
  */
 export class MagpieClient {
   /** The first event makes it connect. Throws if an option is wrong, or a file cannot be read. */

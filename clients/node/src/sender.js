@@ -33,6 +33,7 @@ export class Sender {
   #nodes;
   #session = `stamped:raw:${randomBytes(8).toString("hex")}`;
   #sequence = 0;
+  #leaving = false;
   #stopped = false;
   #woken = false;
   #wokenAtMs = 0;
@@ -75,7 +76,7 @@ export class Sender {
 
   /** Does what is due once the event loop has read its sockets. Timeouts go by the time before that, so that a stall of this process is not held against a node. */
   wake() {
-    if (this.#woken) return;
+    if (this.#woken || this.#stopped) return;
     this.#woken = true;
     this.#wokenAtMs = nowMs();
     setImmediate(() => {
@@ -95,6 +96,20 @@ export class Sender {
   sendNow() {
     this.#cutDue = true;
     if (this.#outbox.accepted > 0) this.wake();
+  }
+
+  /** Sends what is left, with the last watermark. */
+  leave() {
+    this.#leaving = true;
+    this.sendNow();
+  }
+
+  /** Unless the client is closed, has windows wait for this session again. */
+  stay() {
+    this.#leaving = this.#outbox.closed;
+    if (this.#leaving || this.#sentWatermarkMs !== LAST_WATERMARK) return;
+    this.#sentWatermarkMs = NO_WATERMARK;
+    this.sendNow();
   }
 
   /** The last watermark is worth waiting for on a link that works, but not worth a search for one. */
@@ -267,7 +282,7 @@ export class Sender {
    */
   #watermarkMs(link) {
     const [oldest] = this.#outbox.buffer;
-    return this.#outbox.closed && !oldest ? LAST_WATERMARK : (oldest?.recordedMs ?? nowMs()) + link.clock.offsetMs - this.#lagMs;
+    return this.#leaving && !oldest ? LAST_WATERMARK : (oldest?.recordedMs ?? nowMs()) + link.clock.offsetMs - this.#lagMs;
   }
 
   /** A refused batch is not settled before its parts are, or a later watermark would close the window on them. */

@@ -50,3 +50,12 @@ test("the doubt about earlier ones is stated", () => {
 test("a step before the first greeting is stated as doubt", () => {
   assert.equal(new ClusterClock(0, 0, 0).adopt([{ recordedMs: 0, systemMs: -60_000 }]), 60_000);
 });
+
+test("no further batch is cut once a receipt has shown the offset to be far off", () => {
+  for (const [errorMs, isStale] of [[200, false], [3000, true], [-3000, true]]) {
+    hostMs = 50;
+    const clock = new ClusterClock(0, 0, 0);
+    clock.check(50 + errorMs, 50, 50);
+    assert.equal(clock.isStale(), isStale);
+  }
+});

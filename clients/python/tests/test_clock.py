@@ -31,6 +31,13 @@ class ClockTest(unittest.TestCase):
     def test_events_after_a_receipt_are_dated_by_it_though_both_clocks_stood_still(self):
         self.assertEqual(self.dates_around_a_suspend([300, 1900])[0], [60_300, 61_900])
 
+    def test_no_further_batch_is_cut_once_a_receipt_has_shown_the_offset_to_be_far_off(self):
+        self.now_ms = 50
+        for error_ms, is_stale in (200, False), (3000, True), (-3000, True):
+            clock = ClusterClock(0, 0, 0, None)
+            clock.check(50 + error_ms, 50, 50)
+            self.assertEqual(clock.is_stale(), is_stale)
+
     def test_the_doubt_about_earlier_ones_is_stated(self):
         self.assertEqual(self.dates_around_a_suspend([50]), ([50], 60_000))
 

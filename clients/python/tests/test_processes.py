@@ -26,6 +26,16 @@ if os.fork() == 0:
 os._exit(0)
 """
 
+EARLIER_EXIT_HANDLER = """
+import atexit, logging, sys
+atexit.register(lambda: print(client.record("acct", "eu", 1), flush=True))
+from magpie_client import Client, _client
+_client._TIMEOUT = 0.1
+logging.basicConfig(stream=sys.stdout, format="%(message)s")
+client = Client("api-17", sys.argv[1])
+client.record("acct", "eu", 1)
+"""
+
 
 class ProcessesTest(unittest.TestCase):
     def output_of(self, program, *arguments):
@@ -53,6 +63,18 @@ class ProcessesTest(unittest.TestCase):
 
     def test_a_server_that_ends_by_its_signal_closes_the_client(self):
         self.assertEqual(self.output_of([WORKERS], "spawn", "ends_by_signal"), ["3"])
+
+    def test_an_exit_handler_that_is_older_than_the_import_can_still_record(self):
+        self.assertRegex(" ".join(self.output_of(["-c", EARLIER_EXIT_HANDLER])), "^True .* closed with 2 events")
+
+    def test_so_can_those_of_a_spawned_worker(self):
+        self.assertEqual(self.output_of([WORKERS], "spawn", "exit_handlers_record"), ["3"])
+
+    def test_a_worker_closes_only_after_its_finalizers(self):
+        self.assert_closes_once_with_all_events("finalizers_record")
+
+    def test_a_worker_closes_though_it_changes_the_start_method(self):
+        self.assert_closes_once_with_all_events("changes_start_method")
 
     def test_an_idle_thread_pool_does_not_hang_a_worker(self):
         self.assert_closes_once_with_all_events("pool_stays_open")

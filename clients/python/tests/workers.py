@@ -1,12 +1,15 @@
 """Runs one case of test_processes.py. A worker prints how many events its client holds when it is closed."""
 
+import atexit
 import multiprocessing
+import multiprocessing.util
 import signal
 import sys
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 from magpie_client import Client
+from magpie_client._outbox import Outbox
 from magpie_client._sender import Sender
 
 
@@ -17,6 +20,7 @@ def report(sender, timeout):
 
 
 setattr(Sender, "finish_close", report)
+setattr(Outbox, "await_settled", lambda outbox, timeout: None)
 shared = Client("api-17", sys.argv[1])
 pools = []
 if sys.argv[3] == "used_at_import":
@@ -62,6 +66,23 @@ def thread_goes_on():
 
 def thread_begins_late():
     threading.Thread(target=record_late, args=(3,)).start()
+
+
+def finalizers_record():
+    for priority in 0, -1:
+        multiprocessing.util.Finalize(None, record, exitpriority=priority)
+    record()
+
+
+def exit_handlers_record():
+    record()
+    for _ in range(2):
+        atexit.register(record)
+
+
+def changes_start_method():
+    multiprocessing.set_start_method("spawn", force=True)
+    used_at_import()
 
 
 def pool_stays_open():

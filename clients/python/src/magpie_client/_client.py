@@ -1,11 +1,12 @@
 """The public client, and its life across forks and at exit."""
 
-import atexit
+import functools
 import os
 import time
 import uuid
 from collections.abc import Callable, Iterable
 
+from ._exit import at_exit
 from ._nodes import ClusterPin
 from ._outbox import Stats
 from ._sender import Sender
@@ -162,12 +163,23 @@ def _number(field: str, number: float, least: int, limit: int) -> int:
     raise ValueError(f"{field} must be a number in [{least}, {limit})")
 
 
-def _close_all() -> None:
+def _flush_all() -> Callable[[], None]:
+    """Returns what closes them in the rest of the time."""
+    senders = [client._sender() for client in list(_open_clients.values())]
+    for sender in senders:
+        sender.send_now()
+    deadline = time.monotonic() + _TIMEOUT
+    for sender in senders:
+        sender.outbox.await_settled(max(0, deadline - time.monotonic()))
+    return functools.partial(_close_all, deadline - time.monotonic())
+
+
+def _close_all(timeout: float = _TIMEOUT) -> None:
     clients = list(_open_clients.values())
     for client in clients:
         client._closed = True
         client._sender().begin_close()
-    deadline = time.monotonic() + _TIMEOUT
+    deadline = time.monotonic() + timeout
     for client in clients:
         client.close(max(0, deadline - time.monotonic()))
 
@@ -178,7 +190,7 @@ def _forget_inherited_senders() -> None:
         client._senders = {}
 
 
-atexit.register(_close_all)
+at_exit(_flush_all)
 before_own_signal(_close_all)
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_forget_inherited_senders)

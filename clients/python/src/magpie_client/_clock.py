@@ -20,8 +20,8 @@ def _system_offset_ms() -> int:
     return time.time_ns() // 1_000_000 - now_ms()
 
 
-def _fits(offset_ms: int, least_ms: int, most_ms: int) -> bool:
-    return least_ms - _TOLERANCE_MS <= offset_ms <= most_ms + _TOLERANCE_MS
+def _fits(offset_ms: int, least_ms: int, most_ms: int, slack_ms: int = _TOLERANCE_MS) -> bool:
+    return least_ms - slack_ms <= offset_ms <= most_ms + slack_ms
 
 
 class ClusterClock:
@@ -45,7 +45,10 @@ class ClusterClock:
     def check(self, time_ms: int, asked_at_ms: int, heard_at_ms: int) -> None:
         """Takes the time of a receipt. A slew moves both of the host's clocks alike, so only this shows it."""
         if not _fits(self.offset_ms, time_ms - heard_at_ms, time_ms - asked_at_ms):
-            self._renew_at_ms = self._heard_at_ms + _RENEW_WRONG_MS
+            self._renew_at_ms = min(self._renew_at_ms, self._heard_at_ms + _RENEW_WRONG_MS)
+        if not _fits(self.offset_ms, time_ms - heard_at_ms, time_ms - asked_at_ms, _NOTABLE_MS):
+            # A batch that has been sent cannot change, so none may be cut by such an offset.
+            self._renew_at_ms = heard_at_ms
         if time_ms - heard_at_ms > self._least_offset_ms(heard_at_ms) + _TOLERANCE_MS:
             self._proofs.append((heard_at_ms, time_ms - heard_at_ms))
 

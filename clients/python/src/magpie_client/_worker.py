@@ -1,4 +1,4 @@
-"""The end of a child of multiprocessing, which does not run atexit."""
+"""The end of a forked child of multiprocessing, which does not run atexit."""
 
 import contextlib
 import sys
@@ -9,15 +9,24 @@ _THREAD_NAME = "magpie-client-exit"
 
 
 def at_worker_exit(action: Callable[[], None]) -> None:
-    """In such a child, runs the action once the target and all threads but daemons have ended."""
+    """In such a child, runs the action once the target, the finalizers and all threads but daemons have ended."""
     util = sys.modules.get("multiprocessing.util")
     if util and sys.modules["multiprocessing"].parent_process():
-        util.Finalize(None, _finalize, (action,), exitpriority=0)
+        if _is_spawned():
+            return
+        util.Finalize(None, _finalize, (action,), exitpriority=-sys.maxsize)
         if util.is_exiting():
             _start_waiting(action)
     elif util:
         # A child that is still importing its main module does not know its parent yet.
         util.register_after_fork(action, at_worker_exit)
+
+
+def _is_spawned() -> bool:
+    """Such a child ends as any program does. A forked one may have changed the method since, or have inherited the argument."""
+    multiprocessing = sys.modules["multiprocessing"]
+    method: object = getattr(multiprocessing.current_process(), "_start_method", None) or multiprocessing.get_start_method(allow_none=True)
+    return method == "spawn" and "--multiprocessing-fork" in sys.orig_argv
 
 
 def _finalize(action: Callable[[], None]) -> None:

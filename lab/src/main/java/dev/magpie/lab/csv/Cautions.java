@@ -4,6 +4,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Tells, once each, of what a file says clearly but may not mean. */
@@ -61,13 +62,14 @@ final class Cautions {
   }
 
   void checkHeader(FieldPositions columns, long line) {
-    String column = columns.ignoredFailures();
-    if (column != null && !toldOfColumn) {
+    List<String> ignored = columns.possibleFailures().stream().map(FieldParsers::shown).toList();
+    if (!ignored.isEmpty() && !toldOfColumn) {
       toldOfColumn = true;
       warn(
           line,
-          "the column %s is ignored. Only one named failed marks requests that failed"
-              .formatted(FieldParsers.shown(column)));
+          (ignored.size() == 1 ? "the column %s is" : "the columns %s are")
+                  .formatted(String.join(", ", ignored))
+              + " ignored. Only one named failed marks requests that failed, so all count as successes");
     }
   }
 

@@ -152,7 +152,7 @@ public final class EventCsv {
     }
 
     private void skipPlainHeader() throws IOException {
-      String line = new String(firstLine, UTF_8);
+      String line = newDecoder().decode(ByteBuffer.wrap(firstLine)).toString();
       List<String> fields = dialect.firstFieldsOf(line);
       if (line.endsWith("\n") && FieldPositions.lackingIn(fields).isEmpty()) {
         try {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Where a file's rows have the fields of an event. */
 final class FieldPositions {
@@ -89,12 +88,12 @@ final class FieldPositions {
     return fields.get(positions[4]);
   }
 
-  /** A column that seems to tell of failures, if there is none that is read as such. */
-  @Nullable String ignoredFailures() {
+  /** If none is read as {@code failed}, the unknown columns. Any of them may tell of failures. */
+  List<String> possibleFailures() {
+    List<String> known = EventCsv.REPLAY_COLUMNS.stream().map(FieldPositions::keyOf).toList();
     return header.stream()
-        .filter(name -> failedPosition < 0 && keyOf(name).matches(".*(fail|error).*"))
-        .findFirst()
-        .orElse(null);
+        .filter(name -> failedPosition < 0 && !name.isBlank() && !known.contains(keyOf(name)))
+        .toList();
   }
 
   /** Whether every field of the event comes after this position. */

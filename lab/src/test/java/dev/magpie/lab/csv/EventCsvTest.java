@@ -213,6 +213,8 @@ class EventCsvTest {
         "HEADER/20270108,s,m,r,7/NOW,s,m,r,7/ | line 2: time_ms 20270108 is read as milliseconds",
         "HEADER/NOW,s,m,r,7/1799000000,s,m,r,7/NOW,s,m,r,7/ | line 3: time_ms 1799000000 looks like seconds",
         "HEADER,is_failed/NOW,s,m,r,7,1/ | line 1: the column 'is_failed' is ignored",
+        "HEADER,status/NOW,s,m,r,7,500/ | line 1: the column 'status' is ignored",
+        "path,HEADER,success/p,NOW,s,m,r,7,false/ | line 1: the columns 'path', 'success' are ignored",
         "HEADER/NOW,s,m,r,8265/NOW,s,m,r,82 | line 3: the file ends without a line end"
       })
   void whatMayMeanSomethingElseGetsAWarning(String lines, String warning) throws IOException {
