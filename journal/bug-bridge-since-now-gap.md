@@ -31,6 +31,10 @@ End offsets cannot replace the dates, since the first that a bridge can learn is
 | Ask twice, and go back by the rate between the answers | A burst in the gap is still skipped, and a pause makes history count. |
 | Stop if the record before the first new one has an old date | That holds for every topic with a history. |
 
+A last attempt looked for the time of a write anywhere else in Kafka's API, on a real broker of version 4.4. Two topics got the same record with an old date, one 3 s before a given start and the other 3 s after it.
+Every answer was the same for both: `listOffsets` for the earliest, the latest, the greatest timestamp and the start's time, `describeProducers`, `describeLogDirs`, and the fetched records.
+A producer's `lastTimestamp` had been the hope, but it is the record's own date. So a bridge that stopped for the second topic would also stop for the first, which is an ordinary history.
+
 ## Test
 
 In `BeginningTest`, `aRecordWithAnOldDateThatCameAfterTheStartIsRead`, `aRecordThatIsDatedAheadHidesNothingThatCameBeforePromptEnds` and `itDoesNotMakeTheBridgeReadALongHistory` failed before.
