@@ -55,8 +55,8 @@ export class Outbox {
   }
 
   /** @param {number} offsetMs */
-  cut(offsetMs) {
-    const batch = { position: this.accepted - this.buffer.length, events: this.buffer.splice(0, this.batchEvents), offsetMs };
+  cut(offsetMs, mostEvents = this.batchEvents) {
+    const batch = { position: this.accepted - this.buffer.length, events: this.buffer.splice(0, mostEvents), offsetMs };
     this.ready.push(batch);
     return batch;
   }

@@ -51,6 +51,7 @@ export class Sender {
   #afterWindowMs = randomInt(10, 31);
   #cutAtMs = 0;
   #cutDue = false;
+  #watermarkDue = false;
   #lagMs = 0;
   #sentWatermarkMs = NO_WATERMARK;
 
@@ -249,7 +250,7 @@ export class Sender {
     outbox.ready.shift();
     if (outbox.sent.size === 0) this.#advancedAtMs = nowMs();
     outbox.sent.set(this.#sequence++, sent);
-    this.#sentWatermarkMs = watermarkMs;
+    [this.#sentWatermarkMs, this.#watermarkDue] = [watermarkMs, false];
     this.#transmit(link, sent);
     this.wake();
   }
@@ -263,7 +264,8 @@ export class Sender {
   #cut(link) {
     const outbox = this.#outbox;
     if (outbox.buffer.length < outbox.batchEvents) {
-      if (!this.#cutDue) return undefined;
+      // Without events, or each refusal would bring about the next.
+      if (!this.#cutDue) return this.#watermarkDue ? outbox.cut(link.clock.offsetMs, 0) : undefined;
       this.#cutDue = false;
       this.#lagMs = (this.#lagMs * 7) >> 3;
       const endsWindow = Math.floor(this.#watermarkMs(link) / link.windowMs) > Math.floor(this.#sentWatermarkMs / link.windowMs);
@@ -329,7 +331,7 @@ export class Sender {
     this.#connectTimeoutMs = MIN_TIMEOUT_MS;
     this.#silenceMs = Math.max((this.#silenceMs * 3) >> 2, MIN_TIMEOUT_MS);
     // Its watermark was refused with it, or counts only once a later batch says what is settled.
-    if ((answer.status !== 200 && batch.events.length > 0) || batch.partOf !== undefined) [this.#sentWatermarkMs, this.#cutDue] = [NO_WATERMARK, true];
+    if ((answer.status !== 200 && batch.events.length > 0) || batch.partOf !== undefined) [this.#sentWatermarkMs, this.#watermarkDue] = [NO_WATERMARK, true];
     if (answer.field === "stamp") this.#nodes.reconnect();
   }
 }

@@ -82,9 +82,9 @@ class Outbox:
         with self._changed:
             self._counts[fate] += 1
 
-    def cut(self, offset_ms: int) -> Batch:
+    def cut(self, offset_ms: int, most_events: int = _BATCH_EVENTS) -> Batch:
         with self._changed:
-            batch = Batch(self.buffer[:self.batch_events], offset_ms, self._cut_events)
+            batch = Batch(self.buffer[:min(most_events, self.batch_events)], offset_ms, self._cut_events)
             size = len(batch.events)
             self.ready.append(batch)
             del self.buffer[:size]

@@ -51,7 +51,7 @@ class Sender:
         self._phase_ms = _RANDOM.randrange(settings.batch_interval_ms)
         self._after_window_ms = _RANDOM.randint(10, 30)
         self._cut_at_ms = 0
-        self._cut_due = False
+        self._cut_due = self._watermark_due = False
         self._lag_ms = 0
         self._sent_watermark_ms = _wire.NO_WATERMARK
 
@@ -209,7 +209,7 @@ class Sender:
             if len(outbox.sent) == 1:
                 self._advanced_at_ms = now_ms()
             self._sequence += 1
-            self._sent_watermark_ms = watermark_ms
+            self._sent_watermark_ms, self._watermark_due = watermark_ms, False
             self._transmit(link, batch)
 
     def _may_send(self) -> bool:
@@ -222,7 +222,8 @@ class Sender:
             return outbox.ready[0]
         if len(outbox.buffer) < outbox.batch_events:
             if not self._cut_due:
-                return None
+                # Without events, or each refusal would bring about the next.
+                return outbox.cut(link.clock.offset_ms, 0) if self._watermark_due else None
             self._cut_due = False
             self._lag_ms = self._lag_ms * 7 // 8
             window_ms = link.greeting.window_ms
@@ -284,6 +285,6 @@ class Sender:
         self._silence_ms = max(self._silence_ms * 3 // 4, _MIN_TIMEOUT_MS)
         if (answer.status != 200 and batch.events) or batch.part_of is not None:
             # Its watermark was refused with it, or counts only once a later batch says what is settled.
-            self._sent_watermark_ms, self._cut_due = _wire.NO_WATERMARK, True
+            self._sent_watermark_ms, self._watermark_due = _wire.NO_WATERMARK, True
         if answer.field == "stamp":
             self._nodes.reconnect()

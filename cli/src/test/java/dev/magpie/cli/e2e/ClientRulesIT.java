@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -145,6 +146,31 @@ class ClientRulesIT {
       assertThat(node.received.stream().filter(b -> b.size() > 0).map(Batch::id).distinct().count())
           .isLessThan(4);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRefusalDoesNotHastenTheNextEvents(Language language) throws Exception {
+    node.serve(
+        batch -> {
+          if (batch.size() == 0) {
+            return node.save(batch);
+          }
+          // Long enough for further events to be recorded.
+          LockSupport.parkNanos(10_000_000);
+          return refuse(batch, Refusal.INVALID, Batch.WITHDRAWN_REGIONS);
+        });
+    long startNs = System.nanoTime();
+    try (ClientProcess client = new ClientProcess(language, node.url())) {
+      for (int i = 0; i < 1500; i++) {
+        client.record("acct", "bad", i, false);
+        Thread.sleep(2);
+      }
+      assertThat(client.flush()).isEqualTo(new Counts(0, 0, 0, 0, 1500, 0));
+    }
+    long tenthsOfASecond = (System.nanoTime() - startNs) / 100_000_000;
+    assertThat(node.received.stream().filter(b -> b.size() > 0).map(Batch::id).distinct().count())
+        .isLessThan(tenthsOfASecond);
   }
 
   @ParameterizedTest
