@@ -3,6 +3,7 @@ package dev.magpie.server.engine.metadata.voter;
 import com.google.common.collect.Iterables;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
+import dev.magpie.server.contracts.cluster.Guidance;
 import dev.magpie.server.contracts.cluster.Seat;
 import dev.magpie.server.engine.metadata.Identity;
 import dev.magpie.server.engine.metadata.KeptFile;
@@ -347,6 +348,12 @@ public final class Seating {
           holders().stream().map(v -> v.id() + " at " + v.peerAddress()).toList());
     }
     return agree(seats, heard);
+  }
+
+  /** The seats, once those of this guidance are taken in. */
+  List<Seat> seatsWith(Guidance latest) {
+    learn(latest.seats(), true);
+    return seats;
   }
 
   synchronized void takeBack(int index, Seat own) {
