@@ -3,7 +3,6 @@ package dev.magpie.server.engine.metadata.voter;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.magpie.protocol.Refusal;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.Member;
@@ -20,10 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -39,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /** Runs this node's ZooKeeper server, and starts it again whenever it fails. */
 public final class Voter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-  private static final long ROUND_MS = 500;
+  static final long ROUND_MS = 500;
   private static final long POLL_MS = 250;
   private static final long PURGE_ROUNDS = 120;
   private static final long MAX_BACK_OFF_MS = 4000;
@@ -48,7 +45,6 @@ public final class Voter implements AutoCloseable {
   private static final long REPLACED_MS = 10_000;
   // Other nodes ask at least once a second, and a dial into the void takes them another.
   private static final long LISTEN_MS = 2500;
-  private static final long LAST_VOTER_MS = 5000;
 
   static {
     ZooKeeperGlobals.install();
@@ -84,10 +80,11 @@ public final class Voter implements AutoCloseable {
   private final DiskWatch diskWatch = new DiskWatch();
   private final Overrule overrule;
   private final WaitReason reason;
+  private final Reception reception;
+  private final Muster muster;
   private final Thread thread = Threads.daemon("voter", this::keep);
   // Apart from that thread, which may wait for the disk.
   private final ScheduledExecutorService poller = Threads.scheduler("voter-witness");
-  private final Set<Endpoint> callers = ConcurrentHashMap.newKeySet();
   private final long startNanos = System.nanoTime();
   private volatile @Nullable GuardedPeer peer;
   private volatile Supplier<History> history;
@@ -97,7 +94,6 @@ public final class Voter implements AutoCloseable {
   private long backOffMs = ROUND_MS;
   private boolean damagedBefore;
   private @Nullable KeptProof keptProof;
-  private Map<String, Standing> lastHeard = Map.of();
 
   private Voter(
       NodeConfig config, Peers peers, Seating seating, Seating.Place place, LongSupplier elapsedMs)
@@ -113,6 +109,9 @@ public final class Voter implements AutoCloseable {
             seating, place.number(), peers, this::history, roster, new Attendance(dir), elapsedMs);
     overrule = new Overrule(config.id(), place, otherVoters, peers);
     reason = new WaitReason(otherVoters, () -> closed);
+    reception =
+        new Reception(otherVoters, disk, () -> peer, this::history, () -> waitingFor().isEmpty());
+    muster = new Muster(place, otherVoters, this::history, reason);
     fitness =
         new LeaderFitness(
             otherVoters,
@@ -189,13 +188,6 @@ public final class Voter implements AutoCloseable {
   /** Whether the seat is still this node's. */
   boolean isSeated() {
     return place.equals(otherVoters.seating().place());
-  }
-
-  /** Whether its disk is from before a change of voters that its quorum could go on without. */
-  private boolean isSuperseded() {
-    Succession.Known latest = otherVoters.seating().succession().known();
-    return latest.outgrows(place.seats())
-        || (history().hasServed() && latest.supersedes(otherVoters.seating().seats()));
   }
 
   /** Those in its database. */
@@ -297,81 +289,12 @@ public final class Voter implements AutoCloseable {
   }
 
   private CompletableFuture<Standing> answer(Standing.Ask ask) {
-    Standing.Introduction asker = ask.introduction();
-    CompletableFuture<Void> admitted =
-        asker != null && isFromOutside(ask)
-            ? CompletableFuture.runAsync(() -> refuseUnlessListedNow(asker), disk)
-            : CompletableFuture.completedFuture(null);
-    return admitted
-        .thenCompose(ok -> otherVoters.learn(ask))
-        .thenApply(
-            sameSeats -> {
-              if (sameSeats) {
-                recordUnseenMove(ask);
-                noteCallersAddress(ask);
-              }
-              return standing(ask);
-            });
-  }
-
-  /** When all voters get new ports, our own file tells of that. A drill leaves it alone. */
-  private void refuseUnlessListedNow(Standing.Introduction asker) {
-    if (!otherVoters.seating().isListedNow(asker)) {
-      throw new Refusal(
-          Refusal.FORBIDDEN,
-          null,
-          config.id() + " knows neither this node nor any voter in its configuration");
-    }
-  }
-
-  /**
-   * If the other voters were told our new address by their configurations, none has seen us move. A
-   * node that only has another name for our host reaches us as it lists us, without introduction.
-   * One that searches for us sends no roster, whether it has a seat or not.
-   */
-  private void recordUnseenMove(Standing.Ask ask) {
-    if (ask.roster().isEmpty() && ask.introduction() != null && waitingFor().isEmpty()) {
-      otherVoters.seating().claimAddress(ask.seats());
-    }
-  }
-
-  /**
-   * A voter that was down while all others moved can learn their addresses only from their
-   * questions. The voter of a copy must not, and its configuration differs from its database.
-   */
-  private void noteCallersAddress(Standing.Ask ask) {
-    GuardedPeer now = peer;
-    Endpoint sought = otherVoters.bySeat().get(ask.number());
-    if (now != null
-        && !now.serving()
-        && sought != null
-        && ask.history().lastServedEpoch() > history().lastEpoch()
-        && otherVoters.seating().isClaimedElsewhere(ask.number(), ask.seats())
-        && otherVoters.witness().holderOf(ask.number()).isEmpty()
-        && now.database().hasMember(sought.id(), sought.peerAddress())) {
-      callers.add(Endpoint.of(ask.seats().get((int) ask.number() - 1)));
-    }
+    return reception.admit(ask).thenApply(admitted -> standing(ask));
   }
 
   /** Where silent voters have said that they are, since the last call. */
   List<Endpoint> takeCallers() {
-    List<Endpoint> all = List.copyOf(callers);
-    all.forEach(callers::remove);
-    return all;
-  }
-
-  /**
-   * The nodes of a copy of the cluster have our address on their disks. But they are at new
-   * addresses, and list only each other. So may a real heir seem to us, if we missed its handover.
-   */
-  private boolean isFromOutside(Standing.Ask ask) {
-    Standing.Introduction asker = ask.introduction();
-    Seating seating = otherVoters.seating();
-    GuardedPeer now = peer;
-    return asker != null
-        && !seating.sharesAVoterWith(asker)
-        && ask.recordedHandover() <= Seating.lastHandover(seating.seats())
-        && (now == null || !now.database().hasMember(asker.node(), asker.address()));
+    return reception.takeCallers();
   }
 
   private Standing.Vouched accept(Standing.Vouch vouch) {
@@ -477,21 +400,21 @@ public final class Voter implements AutoCloseable {
         fresh.guard().vouch();
       }
       // An election before then could not be accepted, and would only use up epochs.
-      awaitEnough(fresh);
+      muster.awaitEnough(fresh, this::noteMembership);
       if (otherVoters.none()) {
         listenForAddedVoters(database);
-      } else if (lastHeard.values().stream().noneMatch(Standing::proven)) {
+      } else if (muster.lastHeard().stream().noneMatch(Standing::proven)) {
         startedCold = history().hasServed();
-        awaitWordOnHeirs(fresh);
+        muster.awaitWordOnHeirs(fresh);
       }
-      awaitTheLastVoter(fresh);
+      muster.awaitTheLastVoter(fresh);
       if (!isSeated()) {
         throw new IOException("its seat has passed to another node");
       }
-      lastHeard.values().forEach(other -> otherVoters.seating().claimAddress(other.seats()));
+      muster.lastHeard().forEach(other -> otherVoters.seating().claimAddress(other.seats()));
       enter(Phase.ANNOUNCING_RUN);
       fresh.beginRun();
-      awaitEnough(fresh);
+      muster.awaitEnough(fresh, this::noteMembership);
       checkVersion(fresh);
       fresh.followSeats();
       enter(Phase.RUNNING);
@@ -569,7 +492,7 @@ public final class Voter implements AutoCloseable {
         backOffMs = ROUND_MS;
         damagedBefore = false;
       } else {
-        hearsEnough(running);
+        muster.hearsEnough(running);
       }
       if (running.isReplaced()) {
         backOffMs = REPLACED_MS;
@@ -607,7 +530,7 @@ public final class Voter implements AutoCloseable {
 
   /** Ends this life of the server, and with it its proof, if another voter has other writes. */
   private void checkVersion(GuardedPeer running) throws IOException {
-    if (isSuperseded()) {
+    if (muster.isSuperseded()) {
       throw new IOException("its cluster has other voters by now");
     }
     if (otherVoters.versions().isOutvoted()) {
@@ -616,63 +539,6 @@ public final class Voter implements AutoCloseable {
     if (otherVoters.versions().hasGoneBack() && running.guard().hasProof()) {
       throw new IOException("its machine has gone back in time");
     }
-  }
-
-  private void awaitEnough(GuardedPeer starting) throws IOException, InterruptedException {
-    while (!hearsEnough(starting)) {
-      noteMembership();
-      // Those that it waits for may have found their heirs, and left.
-      otherVoters.askForHeirs(starting.database().memberAddresses(), (heir, handover) -> {});
-    }
-  }
-
-  /** Those that suffice allow for one bad disk. With one more, they outlast two. */
-  private void awaitTheLastVoter(GuardedPeer starting) throws InterruptedException {
-    Predicate<Map<String, Standing>> needless =
-        heard ->
-            heard.size() > otherVoters.cover()
-                || starting.guard().proven()
-                || heard.values().stream().filter(Standing::proven).count() >= otherVoters.cover();
-    boolean founded =
-        history().hasServed() || lastHeard.values().stream().anyMatch(Standing::hasHistory);
-    if (otherVoters.hasSpare() && founded && !needless.test(lastHeard)) {
-      reason.awaitsTheLastVoter(lastHeard);
-      otherVoters.hear(LAST_VOTER_MS, needless);
-    }
-  }
-
-  private void awaitWordOnHeirs(GuardedPeer starting) throws InterruptedException {
-    while (true) {
-      Set<String> doubted = otherVoters.checkForHeirs(starting.database().memberAddresses());
-      if (doubted.isEmpty() || starting.guard().proven()) {
-        return;
-      }
-      reason.doubtsHandover(doubted);
-      Thread.sleep(ROUND_MS);
-    }
-  }
-
-  /** Whether enough voters are up for this one to take part. If not, notes which it waits for. */
-  private boolean hearsEnough(GuardedPeer running) throws InterruptedException {
-    if (isSuperseded()) {
-      reason.isSuperseded();
-      Thread.sleep(ROUND_MS);
-      return false;
-    }
-    boolean proven = running.guard().proven();
-    int needed = proven ? otherVoters.quorum() - 1 : otherVoters.cover();
-    Map<String, Standing> heard =
-        otherVoters.hear(ROUND_MS, now -> otherVoters.count(now) >= needed);
-    lastHeard = heard;
-    if (otherVoters.count(heard) >= needed) {
-      reason.hearsEnough(
-          running.unreachedLeader(),
-          running.missesAWrite(heard.values()),
-          proven ? List.of() : running.votersAhead());
-      return true;
-    }
-    reason.hearsTooFew(heard, needed, proven, running.guard().hasLapsed());
-    return false;
   }
 
   /**
