@@ -54,35 +54,22 @@ final class GuardedPeer extends QuorumPeer {
   private static final int LEADER_SILENCE_MS = 500;
   private static final int FOLLOWERS_SILENCE_MS = 1500;
   private static final int STALLS_IN_A_SILENCE = 4;
-  private static final long PROOF_NANOS = (FOLLOWERS_SILENCE_MS + 500) * 1_000_000L;
+  private static final long PROOF_MS = FOLLOWERS_SILENCE_MS + 500;
   static final int SLOW_DISK_MS = 10_000;
   private static final int DIAL_LEADER_MS = 1000;
   private static final int SETTLE_MS = 5000;
-  private static final long STAND_ASIDE_MS = 1000;
-  // The others must first notice that their leader has gone.
-  private static final long LEAVE_TO_OTHERS_MS = 2000;
 
   private final OtherVoters otherVoters;
   private final LeaderFitness fitness;
   private final Guard guard;
+  private final ProofRenewal renewal;
+  private final Handicaps handicaps;
   private volatile @Nullable VoterRun run;
   private volatile @Nullable Term term;
   private volatile @Nullable Elections elections;
   private volatile long promisedEpoch;
-  private volatile long electingSinceNanos = System.nanoTime();
   // What our leader said when we began to follow it.
   private @Nullable Standing followed;
-  // The seat of the leader that we are dialling, until it has answered; or 0.
-  private long dialled;
-  // That of the last leader, if it never answered; or 0.
-  private volatile long unreached;
-  private volatile @Nullable Endpoint lastUnreached;
-  private boolean standAside;
-  // Its last term as the leader ended before a quorum had connected.
-  private volatile boolean deserted;
-  private @Nullable Term watchedTerm;
-  private long watchedSinceNanos;
-  private Guard.Moment watchedMoment;
   private Map<Long, Endpoint> addressed;
 
   GuardedPeer(NodeConfig config, OtherVoters otherVoters, LeaderFitness fitness)
@@ -91,7 +78,8 @@ final class GuardedPeer extends QuorumPeer {
     this.fitness = fitness;
     this.addressed = otherVoters.bySeat();
     this.guard = new Guard(otherVoters, SETTLE_MS);
-    watchedMoment = guard.now();
+    renewal = new ProofRenewal(guard, PROOF_MS);
+    handicaps = new Handicaps(otherVoters, fitness);
     boolean everywhere = bound(config, 0).getAddress().isAnyLocalAddress();
     Map<Long, QuorumServer> servers = new HashMap<>();
     otherVoters
@@ -184,7 +172,7 @@ final class GuardedPeer extends QuorumPeer {
 
   /** The last leader whose port for followers did not answer, since this voter last served. */
   @Nullable Endpoint unreachedLeader() {
-    return lastUnreached;
+    return handicaps.unreachedLeader();
   }
 
   /** Whether it has heard of a committed write that neither it nor any of these voters has. */
@@ -262,21 +250,9 @@ final class GuardedPeer extends QuorumPeer {
     return getZabState() == ZabState.BROADCAST && getPeerState() != ServerState.LOOKING;
   }
 
-  /**
-   * Call now and then, on one thread. A voter that has gone back in time soon finds its connections
-   * dead. So one that serves on in its term has had a false alarm, and is still proven.
-   */
+  /** Call now and then, on one thread. */
   void renewProof() {
-    Term now = serving() ? term : null;
-    if (now == null || !now.equals(watchedTerm)) {
-      watchedTerm = now;
-    } else if (System.nanoTime() - watchedSinceNanos > PROOF_NANOS) {
-      guard.proveAsOf(watchedMoment);
-    } else {
-      return;
-    }
-    watchedSinceNanos = System.nanoTime();
-    watchedMoment = guard.now();
+    renewal.watch(serving() ? term : null, System.nanoTime());
   }
 
   /** Call now and then. */
@@ -375,7 +351,7 @@ final class GuardedPeer extends QuorumPeer {
       if (state == ZabState.DISCOVERY) {
         database().stopServing();
       } else if (state == ZabState.SYNCHRONIZATION && getPeerState() == ServerState.FOLLOWING) {
-        dialled = 0;
+        handicaps.leaderAnswered();
         follow(
             guard.awaitCompany(
                 Objects.requireNonNull(run), getCurrentVote().getId(), promisedEpoch));
@@ -402,7 +378,7 @@ final class GuardedPeer extends QuorumPeer {
   private void caughtUp() throws IOException {
     database().serveIn(promisedEpoch);
     guard.prove();
-    lastUnreached = null;
+    handicaps.served();
     if (getPeerState() == ServerState.FOLLOWING) {
       VoterRun leaderRun = Objects.requireNonNull(Objects.requireNonNull(followed).run());
       Term promised = term;
@@ -417,50 +393,22 @@ final class GuardedPeer extends QuorumPeer {
     }
   }
 
-  /** Without a pause, the same two could elect the same leader before the one ahead is heard. */
   @Override
   protected Election makeLEStrategy() {
-    unreached = dialled;
-    dialled = 0;
-    if (unreached != 0) {
-      lastUnreached = otherVoters.bySeat().get(unreached);
-    }
-    long pauseMs = fitness.isOutclassed() ? LEAVE_TO_OTHERS_MS : standAside ? STAND_ASIDE_MS : 0;
-    if (pauseMs > 0) {
-      standAside = false;
-      try {
-        Thread.sleep(pauseMs);
-      } catch (InterruptedException stop) {
-        Thread.currentThread().interrupt();
-      }
-    }
-    electingSinceNanos = System.nanoTime();
+    handicaps.beforeElection();
     return super.makeLEStrategy();
   }
 
-  /**
-   * A leader to which nobody came may have its port blocked, so it loses the next tie. It is still
-   * its true position that the {@link Guard} goes by.
-   */
+  /** Only a vote has a handicap. It is still the true position that the {@link Guard} goes by. */
   @Override
   public long getLastLoggedZxid() {
     long zxid = super.getLastLoggedZxid();
     boolean voting = Thread.currentThread().equals(this) && getPeerState() == ServerState.LOOKING;
-    // ZooKeeper ignores a vote with -1.
-    long less = zxid == 0 ? Long.MIN_VALUE : zxid - 1;
-    return deserted && voting ? less : zxid;
+    return voting ? handicaps.positionInVote(zxid) : zxid;
   }
 
-  /**
-   * Votes are small, and pass over links that carry nothing else. A voter at the end of such a link
-   * would win with its long history, or draw its followers back, and then fail to lead. So an
-   * election first tries to do without it, and without one whose port for followers is blocked.
-   */
   private boolean ignores(long voter) {
-    return (fitness.canDoWithout(voter)
-            || (voter == unreached && fitness.hearsAQuorumWithout(voter)))
-        && getPeerState() == ServerState.LOOKING
-        && System.nanoTime() - electingSinceNanos < LEAVE_TO_OTHERS_MS * 1_000_000;
+    return getPeerState() == ServerState.LOOKING && handicaps.ignores(voter);
   }
 
   @Override
@@ -475,9 +423,9 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
-    dialled = getCurrentVote().getId();
-    deserted = false;
-    return new CheckedFollower(this, files, getZkDb(), this::promiseFromAfar);
+    long leaderId = getCurrentVote().getId();
+    handicaps.dials(leaderId);
+    return new CheckedFollower(this, files, getZkDb(), () -> promiseFromAfar(leaderId));
   }
 
   /**
@@ -485,8 +433,7 @@ final class GuardedPeer extends QuorumPeer {
    * promise. That is all that ZooKeeper would do if the link failed just after the leader's first
    * message.
    */
-  private void promiseFromAfar() throws IOException {
-    long leaderId = dialled;
+  private void promiseFromAfar(long leaderId) throws IOException {
     if (!otherVoters.needsDetour(leaderId)) {
       return;
     }
@@ -512,7 +459,7 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
-    deserted = true;
+    handicaps.awaitsFollowers();
     return new GuardedLeader(
         new LeaderZooKeeperServer(files, this, getZkDb()) {
           @Override
@@ -575,7 +522,7 @@ final class GuardedPeer extends QuorumPeer {
     public long getEpochToPropose(long voter, long accepted)
         throws IOException, InterruptedException {
       long epoch = super.getEpochToPropose(voter, otherVoters.highestEpoch(accepted));
-      deserted = false;
+      handicaps.followersCame();
       if (accepted > epoch && serving()) {
         server.shutdown();
       }
@@ -594,7 +541,7 @@ final class GuardedPeer extends QuorumPeer {
         try {
           guard.awaitBackers(own);
         } catch (Guard.Opposed opposed) {
-          standAside = true;
+          handicaps.opposed();
           throw opposed;
         }
       }
