@@ -8,6 +8,7 @@ import org.apache.jute.BinaryInputArchive;
 import org.apache.jute.BinaryOutputArchive;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Talks to its leader through a {@link CheckedSocket}. ZooKeeper lets only its own package extend
@@ -16,7 +17,8 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 public final class CheckedFollower extends Follower {
   /** Runs on the server's thread. */
   public interface Unreached {
-    void handle() throws IOException;
+    /** Gives a connection to the leader that was made in another way, if any. */
+    @Nullable Socket handle() throws IOException;
   }
 
   private final Unreached unreached;
@@ -33,8 +35,13 @@ public final class CheckedFollower extends Follower {
     try {
       super.connectToLeader(address, host);
     } catch (IOException e) {
-      unreached.handle();
-      throw e;
+      Socket other = unreached.handle();
+      if (other == null) {
+        throw e;
+      }
+      sock = other;
+      sockBeingClosed.set(false);
+      sock.setSoTimeout(self.getTickTime() * self.getInitLimit());
     }
     Socket checked = new CheckedSocket(sock);
     leaderIs = BinaryInputArchive.getArchive(checked.getInputStream());

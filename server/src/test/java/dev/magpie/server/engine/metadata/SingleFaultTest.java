@@ -14,13 +14,14 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One bad disk, link or port does not stop the voters. Among equals, v2 wins the election. */
 @Timeout(180)
 @Tag("slow")
 class SingleFaultTest {
   private static final String[] ALL = {"v0", "v1", "v2"};
+  // A leader of 0.4.0 does not serve it, so only the election can get around that one's port.
+  private static final String CALL_BACK = "voter.call-back";
 
   @TempDir Path dir;
 
@@ -65,7 +66,7 @@ class SingleFaultTest {
   void theOthersPassOverALeaderWhosePortTheyCannotReachAndNameIt() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3)) {
       int blocked = cluster.endpoint("v2").ports().quorum();
-      cluster.start(cluster.withOtherPorts("v2", blocked));
+      cluster.startWithout(CALL_BACK, cluster.withOtherPorts("v2", blocked));
       // Or by chance v1 might be elected at once.
       cluster.start("v0");
       cluster.overrule("v0", "v2");
@@ -87,16 +88,16 @@ class SingleFaultTest {
       cluster.restart(ALL);
       cluster.stopAll();
 
-      startV0AndABlockedV2(cluster);
+      int blocked = cluster.endpoint("v2").ports().quorum();
+      cluster.startWithout(CALL_BACK, cluster.withOtherPorts("v2", blocked));
+      cluster.start("v0");
+      cluster.overrule("v0", "v2");
 
       cluster.assertNothingLost("v0", "v2");
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only v2 may lead, and its writes leave it by no other port",
-      withExceptions = AssertionError.class)
   void twoVotersGoOnThoughTheOneWithTheLastWritesHasItsPortBlocked() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.stop("v0");
@@ -107,6 +108,25 @@ class SingleFaultTest {
 
       RunningTime.sleep(15_000);
       assertThat(cluster.node("v0").waitingFor()).isEmpty();
+      cluster.write("v0", 5);
+      cluster.assertNothingLost("v0", "v2");
+    }
+  }
+
+  @Test
+  void afterAStopOfAllTheVoterWithTheLastWritesLeadsThoughItsPortIsBlocked() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.stop("v0");
+      cluster.write("v2", 5);
+      cluster.stop("v1");
+      cluster.stop("v2");
+      Rig.delete(cluster.dataDir("v1"));
+
+      int blocked = cluster.endpoint("v2").ports().quorum();
+      cluster.start(cluster.withOtherPorts("v2", blocked));
+      cluster.start("v0", "v1");
+
+      cluster.assertNothingLost(ALL);
     }
   }
 

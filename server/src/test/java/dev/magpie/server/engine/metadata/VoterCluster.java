@@ -118,6 +118,21 @@ final class VoterCluster implements AutoCloseable {
     }
   }
 
+  private record Without(Peers real, String name) implements Peers {
+    @Override
+    public <R> CompletableFuture<R> ask(String address, Request<R> request, long timeoutMs) {
+      return real.ask(address, request, timeoutMs);
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void serve(
+        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+      if (!type.getAnnotation(Peers.Named.class).value().equals(name)) {
+        real.serve(type, handler);
+      }
+    }
+  }
+
   private interface Visit {
     void with(ZooKeeper client) throws KeeperException, InterruptedException;
   }
@@ -215,6 +230,11 @@ final class VoterCluster implements AutoCloseable {
   Node start(NodeConfig config) throws IOException {
     running.put(config.id(), new Node(config));
     return node(config.id());
+  }
+
+  /** Starts a voter that serves no request of that name, like an earlier release. */
+  void startWithout(String request, NodeConfig config) throws IOException {
+    running.put(config.id(), new Node(config, real -> new Without(real, request)));
   }
 
   /** Starts a voter that reaches none of the other's ports. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.SocketException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -61,6 +62,7 @@ final class GuardedPeer extends QuorumPeer {
 
   private final OtherVoters otherVoters;
   private final LeaderFitness fitness;
+  private final CallBacks callBacks;
   private final Guard guard;
   private final ProofRenewal renewal;
   private final Handicaps handicaps;
@@ -72,10 +74,12 @@ final class GuardedPeer extends QuorumPeer {
   private @Nullable Standing followed;
   private Map<Long, Endpoint> addressed;
 
-  GuardedPeer(NodeConfig config, OtherVoters otherVoters, LeaderFitness fitness)
+  GuardedPeer(
+      NodeConfig config, OtherVoters otherVoters, LeaderFitness fitness, CallBacks callBacks)
       throws IOException {
     this.otherVoters = otherVoters;
     this.fitness = fitness;
+    this.callBacks = callBacks;
     this.addressed = otherVoters.bySeat();
     this.guard = new Guard(otherVoters, SETTLE_MS);
     renewal = new ProofRenewal(guard, PROOF_MS);
@@ -425,7 +429,15 @@ final class GuardedPeer extends QuorumPeer {
   protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
     long leaderId = getCurrentVote().getId();
     handicaps.dials(leaderId);
-    return new CheckedFollower(this, files, getZkDb(), () -> promiseFromAfar(leaderId));
+    return new CheckedFollower(this, files, getZkDb(), () -> reachOtherwise(leaderId));
+  }
+
+  private @Nullable Socket reachOtherwise(long leaderId) throws IOException {
+    Socket call = callBacks.request(leaderId);
+    if (call == null) {
+      promiseFromAfar(leaderId);
+    }
+    return call;
   }
 
   /**
@@ -511,7 +523,7 @@ final class GuardedPeer extends QuorumPeer {
     GuardedLeader(LeaderZooKeeperServer server) throws IOException {
       super(GuardedPeer.this, server);
       this.server = server;
-      VoterPorts.checkFollowers(this, isSslQuorum());
+      VoterPorts.checkFollowers(this, isSslQuorum(), callBacks.openForLeader());
     }
 
     /**

@@ -82,6 +82,7 @@ public final class Voter implements AutoCloseable {
   private final WaitReason reason;
   private final Reception reception;
   private final Muster muster;
+  private final CallBacks callBacks;
   private final Thread thread = Threads.daemon("voter", this::keep);
   // Apart from that thread, which may wait for the disk.
   private final ScheduledExecutorService poller = Threads.scheduler("voter-witness");
@@ -112,6 +113,7 @@ public final class Voter implements AutoCloseable {
     reception =
         new Reception(otherVoters, disk, () -> peer, this::history, () -> waitingFor().isEmpty());
     muster = new Muster(place, otherVoters, this::history, reason);
+    callBacks = new CallBacks(config, otherVoters, peers);
     fitness =
         new LeaderFitness(
             otherVoters,
@@ -383,7 +385,7 @@ public final class Voter implements AutoCloseable {
       throws IOException, InterruptedException {
     enter(Phase.LOADING);
     Database.checkRoom(dir);
-    GuardedPeer fresh = new GuardedPeer(config, otherVoters, fitness);
+    GuardedPeer fresh = new GuardedPeer(config, otherVoters, fitness, callBacks);
     Database database = new Database(dir, failures::add);
     history = database::history;
     load(fresh, database);

@@ -59,13 +59,16 @@ final class VoterPorts {
   }
 
   /** Call before the leader accepts any. */
-  static void checkFollowers(Leader leader, boolean tls) throws IOException {
+  static void checkFollowers(Leader leader, boolean tls, ServerSocket calledBack)
+      throws IOException {
     @SuppressWarnings("unchecked")
     List<ServerSocket> listeners =
         (List<ServerSocket>) Internals.get(Leader.class, "serverSockets", leader);
     for (int i = 0; i < listeners.size(); i++) {
       listeners.set(i, new FollowersPort(listeners.get(i), tls));
     }
+    // Those have shaken hands already.
+    listeners.add(new FollowersPort(calledBack, false));
   }
 
   interface Callers {

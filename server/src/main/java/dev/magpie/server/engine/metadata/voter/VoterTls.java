@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.UnifiedServerSocket.UnifiedSocket;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +106,25 @@ public final class VoterTls implements Supplier<SSLContext> {
         });
   }
 
-  private static void close(Socket socket) {
+  /** For a connection that ZooKeeper has not made. The follower is the client, whoever dialled. */
+  static Socket shakeHands(Socket plain, boolean following) throws IOException {
+    // So that closing never waits for a writer that waits for a paused voter.
+    plain.setSoLinger(true, 0);
+    SSLSocket secure =
+        (SSLSocket)
+            new VoterTls()
+                .get()
+                .getSocketFactory()
+                .createSocket(
+                    plain, plain.getInetAddress().getHostAddress(), plain.getPort(), true);
+    secure.setEnabledProtocols(new String[] {NodeTls.PROTOCOL});
+    secure.setUseClientMode(following);
+    secure.setNeedClientAuth(true);
+    secure.startHandshake();
+    return secure;
+  }
+
+  static void close(Socket socket) {
     try {
       socket.close();
     } catch (IOException e) {
