@@ -35,6 +35,7 @@ final class VoterSearch {
   private final Supplier<@Nullable Voter> voter;
   private final BooleanSupplier serves;
   private final Supplier<@Nullable String> clusterId;
+  private final LastReached lastReached;
   private final Map<String, CompletableFuture<?>> introductions = new HashMap<>();
   // The addresses of the voters that have answered this node.
   private final Set<String> welcomeAt = ConcurrentHashMap.newKeySet();
@@ -56,6 +57,7 @@ final class VoterSearch {
     this.voter = voter;
     this.serves = serves;
     this.clusterId = clusterId;
+    lastReached = new LastReached(config.dataDir());
   }
 
   /** Why a voter has last turned this node away. */
@@ -69,6 +71,9 @@ final class VoterSearch {
 
   void connected() {
     votersWaitFor = List.of();
+    if (voter.get() == null) {
+      lastReached.note(seating.seats());
+    }
   }
 
   /** The answers to the last search, once. */
@@ -111,8 +116,10 @@ final class VoterSearch {
     if (now != null) {
       locate(now.takeCallers());
       if (!joined && !serves.getAsBoolean()) {
-        now.members().forEach(this::askAtFormerAddress);
+        now.members().forEach(member -> askAtFormerAddress(member.id(), member.peerAddress()));
       }
+    } else if (!joined) {
+      lastReached.voters().forEach(former -> askAtFormerAddress(former.id(), former.peerAddress()));
     }
     locate(Stream.concat(seating.holders().stream(), config.voters().stream()).toList())
         .thenAccept(
@@ -126,10 +133,9 @@ final class VoterSearch {
    * The configuration may be ahead of a voter, which then tells where it still is. It hears nothing
    * of ours unless it accepts this node, which might be of a copy of the cluster.
    */
-  private void askAtFormerAddress(Member member) {
-    String address = member.peerAddress();
+  private void askAtFormerAddress(String id, String address) {
     Standing.Introduction own = seating.introductionTo(address);
-    if (own != null && seating.isVoter(member.id())) {
+    if (own != null && seating.isVoter(id)) {
       peers.ask(address, Standing.Ask.onlyIntroducing(own, 0), ASK_MS).thenRun(() -> ask(address));
     }
   }
