@@ -14,7 +14,7 @@ If the third voter goes down before then, the two that are left are no quorum.
 
 ## Fix
 
-None was built. Three changes were considered, and each lets committed metadata be lost where it is safe today.
+None. Two [attempts](#attempts) were built. Three changes were considered, and each lets committed metadata be lost where it is safe today.
 
 - **Ignore steps, and rely on the witnesses.** The other voter misses a resumed machine if it was frozen meanwhile together with its clocks, or if the snapshot is under five seconds old. The step is then the only sign.
 - **Ignore steps of under five seconds.** That gives up the second of those cases, and a larger step would still hang.
@@ -29,6 +29,20 @@ A and B have the same memory and readings in both, and in the second they lack c
 
 That covers three machines. For four in three zones, let the fourth machine share C's zone and fail with it, so that it is silent in both runs. For five voters, put two voters in A's place and two in C's.
 Four machines otherwise have four voters, and most larger clusters six, which depend on no proof.
+
+## Attempts
+
+The proof has C crash at the step. In the case that showed the bug it lived half a second longer, so B could have asked it.
+
+**A roll call.** B is proven again once both others have answered a question from after the step, neither has promised a later epoch, and the next leader holds all that they have logged. [The patch](roll-call-of-voters.patch) does that with `roll-call.beside-a-term`.
+On three real nodes with a gap of 0.5 s, the voters then had a leader in three runs of three, and in none without it.
+
+But it loses a write. C leads, and has a slow disk. B acknowledges a write that A never gets, and is resumed from just before. C answers the roll call, logs the write, confirms it, and crashes. A and B then go on, where today they wait.
+`GuardTest.aResumedVoterDoesNotLeadOnTheWordOfALeaderThatStillHadAWriteUnderWay` has those answers, and fails with the patch. Leaving out answers of voters that serve closes that, and then a step beside a working leader is never cured.
+An answer that also told of proposals under way was not tried.
+
+**An earlier renewal.** The two seconds of service could count from the step, and not from the end of the current two. [That patch](earlier-renewal.patch) passes its unit test, and would cut the longest time at risk from about five seconds to three.
+It leaves the case above as it is, and gives a resumed machine's term less time to end on average. We left it out.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # New ports for all voters could not be rolled out
 
-Status: partly fixed. A voter still waits if no other has its new file yet, and so does a node without a vote that is restarted first.
+Status: partly fixed. A voter still waits if no other has its new file yet.
 
 ## How it showed
 
@@ -21,20 +21,24 @@ So before a running voter refuses it, it reads its own file again, which a drill
 Stop one voter, and start its disk with a list of new addresses. That is the first step of the change, or else of a drill from that disk, which may run on the same machines. While the other voters' files are unchanged, every node has the same in both.
 Going on would hand a real seat to the drill, whose other voters would then form a second quorum with it. This holds for any number of voters.
 
-## What remains
+## A node without a vote
 
 A tester of the fix changed all ports of four nodes with three voters, installed every file, and restarted the node without a vote first. In both runs it was not ready after 100 s, and said that each voter "does not answer".
-The voters then answered `/-/safe-to-stop` with 503, so a scripted rollout stops. Nothing is lost, and the rollout passes if the voters go first.
+The voters then answered `/-/safe-to-stop` with 503, so a scripted rollout stopped. Nothing was lost.
 
-Only a voter has the former addresses in a database, and a running voter admits only an asker that its new file lists as a voter.
-A fix must tell other nodes where to look, and admit any asker that lists a voter of that file. That widens the check which keeps drills out, and was not tried.
+Only a voter had the former addresses, in its database. And a running voter admitted only an asker that its new file listed as a voter.
+
+Such a node now notes in `last-reached` where it has used the voters, and introduces itself there while it cannot join. A voter admits it if its own file by now has all of today's voters, each at an address that the asker lists.
+One shared address would not do: an old file may list retired founders, on whose machines a drill runs.
+
+We repeated the tester's case once on each build. Before, the node was not ready after 60 s. Now it was after 7 s, and the three voters followed in 6 to 9 s each, with `/-/safe-to-stop` asked before each.
 
 ## Cost
 
-A drill's voters introduce themselves to the real ones once a second until they have a quorum. Each refusal reads one file.
+A drill's voters introduce themselves to the real ones once a second until they have a quorum. Each refusal reads one file. Its other nodes do the same until they have joined, and each node without a vote keeps one more small file.
 
 ## Test
 
 `FormerVotersTest.newPortsForAllVotersAreRolledOutOnceTheyAreInEveryFile`. `aVoterRejoinsThoughItListsTheOthersAtTheirFutureAddresses` is its first step without the others' files, and is expected to fail.
-So is `aRolloutOfNewPortsMayBeginWithANodeWithoutAVote`.
+`aRolloutOfNewPortsMayBeginWithANodeWithoutAVote` was too, until the second fix. `aNodeWithoutAVoteIsRefusedWhileNoVoterHasItsListOfAddresses` has the drill.
 On three real nodes, each was ready within 8 s of its restart.

@@ -60,6 +60,7 @@ Four machines now get four voters, and six or more get six. [Those need no witne
 | Six or more otherwise, also in three zones | 6 | never |
 
 In each row that is left, two sets of machines must each go on alone, and share just one machine. A cluster that has kept three or five voters from before has the row of that number.
+Outside three zones, no promise makes three of five go on, so [that row is a choice](review-of-the-rare-faults.md#five-machines-without-zones).
 
 Two further ways were weighed for three voters, and neither was built:
 

@@ -47,7 +47,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [A batch can get 400 although another try of it is saved](bug-retired-region-refuses-saved-batch.md)
 - [One token's holder could stop or displace another's](bug-token-displaces-others.md)
 - [Two bad disks can lose metadata, even among five voters](bug-two-bad-voter-disks.md)
-- [A voter whose quorum port is blocked keeps winning elections](bug-unreachable-leader-wins-again.md)
 - [A first voter with an old disk served alone beside the grown cluster](bug-first-voter-serves-past.md)
 - [A restore silently had no summaries for the hour in which the new cluster began](bug-restore-drops-shared-hour.md)
 - [With two copies of three, a resumed writer lost entries beside a link that had been cut](bug-resumed-writer-beside-cut-link.md)
@@ -74,6 +73,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 ## Fixed
 
 - [With a refused region, Python and Node sent batches as fast as they were answered](bug-refusal-hastens-next-batch.md)
+- [A voter whose quorum port is blocked keeps winning elections](bug-unreachable-leader-wins-again.md)
 - [The Node client closed for good although its process went on](bug-node-closes-at-before-exit.md)
 - [The Python client closed before other exit handlers had recorded](bug-python-closes-before-exit-handlers.md)
 - [Python and Node went on dating batches by an offset that a receipt had disproved](bug-batches-cut-by-disproved-offset.md)

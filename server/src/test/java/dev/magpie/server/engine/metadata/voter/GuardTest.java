@@ -74,6 +74,29 @@ class GuardTest {
     guard.awaitBackers(OURS);
   }
 
+  /**
+   * Voter 3 leads. We have acknowledged its next write, which its own slow disk has not taken yet,
+   * and are then resumed. It answers, logs the write, confirms it and crashes. Voter 2 never got
+   * it.
+   */
+  @Test
+  void aResumedVoterDoesNotLeadOnTheWordOfALeaderThatStillHadAWriteUnderWay() throws Exception {
+    AtomicLong clockOffsetMs = new AtomicLong();
+    OtherVoters voters = otherVoters(3);
+    Guard guard = new Guard(voters, 500, clockOffsetMs::get);
+    guard.prove();
+    Term earlier = new Term(run(3), 6, HERE);
+    answers.put(2, () -> in(run(2), earlier, true));
+    answers.put(3, () -> in(run(3), earlier, true));
+
+    clockOffsetMs.set(2000);
+    assertThat(voters.hear(60_000, heard -> heard.size() == 2)).hasSize(2);
+
+    answers.remove(3);
+    answers.put(2, () -> in(run(2), OURS, true));
+    assertThatIOException().isThrownBy(() -> guard.awaitBackers(OURS));
+  }
+
   /** We have stayed in touch with voter 2 throughout, and nothing has gone back. */
   @Test
   @ExpectedToFail(
