@@ -74,6 +74,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 
 - [With a refused region, Python and Node sent batches as fast as they were answered](bug-refusal-hastens-next-batch.md)
 - [A voter whose quorum port is blocked keeps winning elections](bug-unreachable-leader-wins-again.md)
+- [The end of a `with Pool()` block lost its workers' last events, in silence](bug-pool-kills-workers-with-events.md)
 - [The Node client closed for good although its process went on](bug-node-closes-at-before-exit.md)
 - [The Python client closed before other exit handlers had recorded](bug-python-closes-before-exit-handlers.md)
 - [Python and Node went on dating batches by an offset that a receipt had disproved](bug-batches-cut-by-disproved-offset.md)

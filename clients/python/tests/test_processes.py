@@ -76,6 +76,12 @@ class ProcessesTest(unittest.TestCase):
     def test_a_worker_closes_though_it_changes_the_start_method(self):
         self.assert_closes_once_with_all_events("changes_start_method")
 
+    def test_the_end_of_a_pools_block_lets_its_workers_close(self):
+        self.assert_closes_once_with_all_events("pool_block")
+
+    def test_a_pool_with_a_job_is_still_killed(self):
+        self.assertEqual(self.output_of([WORKERS], "fork", "busy_pool"), ["-15"])
+
     def test_an_idle_thread_pool_does_not_hang_a_worker(self):
         self.assert_closes_once_with_all_events("pool_stays_open")
 

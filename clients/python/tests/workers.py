@@ -6,6 +6,7 @@ import multiprocessing.util
 import signal
 import sys
 import threading
+import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 from magpie_client import Client
@@ -85,6 +86,12 @@ def changes_start_method():
     used_at_import()
 
 
+def hangs():
+    record()
+    begun.release()
+    time.sleep(3600)
+
+
 def pool_stays_open():
     pools.append(ThreadPoolExecutor())
     for _ in range(3):
@@ -96,5 +103,15 @@ if __name__ == "__main__":
     if sys.argv[3] == "passed":
         with ProcessPoolExecutor(1) as pool:
             list(pool.map(record, [shared] * 3))
+    elif sys.argv[3] == "pool_block":
+        with multiprocessing.Pool(1) as workers:
+            workers.starmap(used_at_import, [()])
+    elif sys.argv[3] == "busy_pool":
+        begun = multiprocessing.Semaphore(0)
+        with multiprocessing.Pool(1) as workers:
+            workers.apply_async(hangs)
+            begun.acquire()
+            worker, = multiprocessing.active_children()
+        print(worker.exitcode)
     else:
         multiprocessing.Process(target=globals()[sys.argv[3]]).start()

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from ._exit import at_exit
 from ._nodes import ClusterPin
 from ._outbox import Stats
+from ._pool import let_idle_workers_exit
 from ._sender import Sender
 from ._settings import Credentials, FilePath, Settings, parse_url
 from ._signals import before_own_signal
@@ -192,5 +193,6 @@ def _forget_inherited_senders() -> None:
 
 at_exit(_flush_all)
 before_own_signal(_close_all)
+let_idle_workers_exit(_TIMEOUT + 1)
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_forget_inherited_senders)
