@@ -6,6 +6,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Open
 
+- [Without a quorum of voters, one event with an unknown region holds up its whole client](bug-unknown-region-holds-up-client.md)
 - [Sparse senders without watermarks mark whole windows after a fault](bug-sparse-senders-mark-takeover.md)
 - [One caller's `tracestate` took `certain` from the whole cluster](bug-caller-sets-sampled.md)
 - [A window closed unmarked while a node held the first batches of new senders](bug-new-senders-held-unseen.md)

@@ -163,6 +163,23 @@ class RegionScenariosTest {
     assertThat(late).isCompletedWithValue(OpenWindows.WITHDRAWN);
   }
 
+  /** Only a final answer lets a client send the other events again. */
+  @Test
+  @ExpectedToFail(
+      value = "The batch stays unsettled until the voters answer",
+      withExceptions = AssertionError.class)
+  void aRegionThatWaitsForTheVotersDoesNotHoldUpTheRestOfItsBatch() {
+    world.regions.registrationMs = 60_000;
+    BatchBuilder builder = new BatchBuilder();
+    builder.add(eventIn(0, "eu"));
+    builder.add(eventIn(1, Regions.NEW));
+    BatchId id = new BatchId(SOURCE, "stamped:session", 0);
+    world.model.withdrawn.add(id);
+
+    assertThat(answerTo(Batch.parse(builder.toBytes(id, 0, world.scheduler.timeOfDayMs()))))
+        .isIn(Refusal.INVALID, Refusal.TOO_OLD);
+  }
+
   @Test
   void aTryThatWasLetInBeforeItsRegionWasRetiredIsNotSavedAfterARefusal() {
     BatchId id = new BatchId(SOURCE, "session", 0);
