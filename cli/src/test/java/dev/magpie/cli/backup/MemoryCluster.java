@@ -23,6 +23,7 @@ import dev.magpie.server.contracts.cluster.Guidance;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Ownership;
 import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.failover.takeover.OwnerTerm;
@@ -153,7 +154,14 @@ final class MemoryCluster implements AutoCloseable {
       publisher.tell(feed);
       publisher.confirmThrough(context.peers());
       past = new RestoredPast(context, stores.documents, loop, feed);
-      rollups = new Rollups(context, stores.documents, loop, feed, past);
+      rollups =
+          new Rollups(
+              context,
+              stores.documents,
+              loop,
+              feed,
+              past,
+              new Loans(context.heap().groupsAndLoans(true)));
       restores = new Restores(context, stores.documents, feed);
       OwnerTerm term = new OwnerTerm(Context.RESULTS_LOG, stores.nextEpoch(), loop);
       rollups.accompany(term);

@@ -12,6 +12,7 @@ import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.api.metrics.Page;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.pipeline.credit.Credits;
@@ -147,6 +148,9 @@ public interface Backend {
 
   /** One group's events of these windows. Refused unless all are sealed and none has expired. */
   CompletableFuture<Replay> replay(int group, long from, long to, EventFilter filter);
+
+  /** Where a replay gets its memory. */
+  Loans loans();
 
   RegionRegistry regions();
 

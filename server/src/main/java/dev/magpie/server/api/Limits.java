@@ -31,19 +31,15 @@ public record Limits(
   // Beside what it holds, a connection was measured to take 2.2 KB, or 4.3 KB with TLS.
   static final int HEAP_BYTES_PER_CONNECTION = 4400 + FREE_HELD_BYTES;
 
-  public static Limits forThisProcess() {
-    return of(HeapShares.ofThisProcess());
-  }
-
-  static Limits of(HeapShares shares) {
+  public static Limits of(HeapShares shares) {
     long connections = Math.min(100_000, shares.connections() / HEAP_BYTES_PER_CONNECTION);
     if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
       // Callers must not take the descriptors that storage needs.
       long descriptors = unix.getMaxFileDescriptorCount();
       connections = Math.min(connections, Math.max(descriptors / 2, descriptors - 2048));
     }
-    int replays = (int) Math.min(64, shares.replays() / HeapShares.BYTES_PER_REPLAY);
-    return new Limits((int) connections, replays, shares.portBuffer(), 60_000, 300_000, 5_000);
+    return new Limits(
+        (int) connections, shares.replays(), shares.portBuffer(), 60_000, 300_000, 5_000);
   }
 
   /** How long an HTTP request waits for credit or a parser. It cannot be told that it is held. */

@@ -1,5 +1,6 @@
 package dev.magpie.server.node;
 
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.otlp.AttributeDecider;
@@ -62,6 +63,7 @@ public final class Core {
   private final BooleanSupplier leadsVoters;
   private final ResultFeed feed;
   private final Groups groups;
+  private final Loans loans;
   private final Ingest ingest;
   private final Credits credits;
   private final AttributeDecider spanAttributes;
@@ -103,6 +105,8 @@ public final class Core {
     logs = Context.logsOf(context.layout());
     feed = new ResultFeed(context, control, resultsRetentionMs);
     groups = new Groups(context, control, feed::latest, feed::showsWatermarks, feed::slowLimits);
+    loans = new Loans(context.heap().groupsAndLoans(ownsShards));
+    groups.lendTo(loans);
     ingest = new Ingest(context, groupLoops, groups, regions);
     groups.onHungThread(hung -> ingest.avoid(hung, control));
     Capacity capacity =
@@ -114,8 +118,8 @@ public final class Core {
     restores = new Restores(context, documents, feed);
     feeds = new Feeds(documents);
     past = new RestoredPast(context, documents, rollupLoop, feed);
-    rollups = new Rollups(context, documents, rollupLoop, feed, past);
-    queries = new Queries(context, control, scanThreads, feed, past);
+    rollups = new Rollups(context, documents, rollupLoop, feed, past, loans);
+    queries = new Queries(context, control, scanThreads, feed, past, loans);
     NodeFold.serve(context, control, groups);
     SecondRound.serve(context, groups);
     if (ownsShards) {
@@ -147,6 +151,10 @@ public final class Core {
 
   public Groups groups() {
     return groups;
+  }
+
+  public Loans loans() {
+    return loans;
   }
 
   public ResultFeed feed() {

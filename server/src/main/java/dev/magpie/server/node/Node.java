@@ -1,6 +1,7 @@
 package dev.magpie.server.node;
 
 import dev.magpie.server.Context;
+import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.port.ApiServer;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
@@ -122,7 +123,11 @@ public final class Node implements AutoCloseable {
       ApiSecurity security = files == null ? null : own(ApiSecurity.open(files));
       api =
           new ApiServer(
-              own(EventLoops.forClients()), listenOn(config.ports().client()), backend, security);
+              own(EventLoops.forClients()),
+              listenOn(config.ports().client()),
+              backend,
+              security,
+              Limits.of(heap()));
     } catch (IOException | JoinRefused | InterruptedException | RuntimeException e) {
       closeResources();
       throw e;
@@ -213,9 +218,7 @@ public final class Node implements AutoCloseable {
             members,
             clock,
             processors.compute(),
-            new HeapShares(
-                HeapShares.ofThisProcess().heapBytes(),
-                config.member().roles().equals(Set.of(Role.SHARD))));
+            heap());
     List<Loop> groupLoops = IntStream.range(0, threads).mapToObj(i -> loop("groups-" + i)).toList();
     Core core =
         new Core(
@@ -333,6 +336,11 @@ public final class Node implements AutoCloseable {
   private static ScanThreads scanThreads(int cores) {
     int count = Math.max(1, cores - 1);
     return new ScanThreads(Threads.onDemand("query", count), count);
+  }
+
+  private HeapShares heap() {
+    return new HeapShares(
+        HeapShares.ofThisProcess().heapBytes(), config.member().roles().equals(Set.of(Role.SHARD)));
   }
 
   private Loop loop(String name) {

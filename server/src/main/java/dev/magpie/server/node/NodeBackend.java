@@ -17,6 +17,7 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.contracts.time.ClusterClock;
@@ -244,6 +245,11 @@ final class NodeBackend implements Backend {
   @Override
   public CompletableFuture<Replay> replay(int group, long from, long to, EventFilter filter) {
     return coreAs(Role.API).replays().open(group, from, to, filter).thenApply(steps -> steps::get);
+  }
+
+  @Override
+  public Loans loans() {
+    return coreAs(Role.API).loans();
   }
 
   @Override

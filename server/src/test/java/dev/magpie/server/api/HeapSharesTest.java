@@ -4,25 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Layout;
 import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.pipeline.credit.Capacity;
+import dev.magpie.server.pipeline.fold.FoldLimits;
 import dev.magpie.server.pipeline.publish.LargeSummaries;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapSharesTest {
-  /** Adds up the limits as the port gets them, so a minimum that exceeds its share would show. */
+  /** Adds up the limits as their users get them, so a minimum that exceeds its share would show. */
   @Test
   void theLimitsAddUpAtEveryHeapThatANodeStartsWith() {
     for (long bytes = HeapShares.LEAST_BYTES; bytes < 64L << 30; bytes += bytes / 50) {
       HeapShares heap = new HeapShares(bytes);
       heap.checkSize();
       Limits limits = Limits.of(heap);
-      long sum = sharesBesideQueries(heap);
 
-      assertThat(sum).as("of %d MB", bytes >> 20).isLessThanOrEqualTo(bytes * 89 / 100);
-      assertThat(sum + heap.queries()).isLessThanOrEqualTo(bytes * 93 / 100);
+      assertThat(mostHeld(heap, true)).as("of %d MB", bytes >> 20).isLessThanOrEqualTo(room(bytes));
+      assertThat(mostHeld(heap, false)).isLessThanOrEqualTo(room(bytes));
+      assertThat(mostHeld(new HeapShares(bytes, true), true)).isLessThanOrEqualTo(room(bytes));
       assertThat(heap.parsers()).isGreaterThanOrEqualTo(2);
-      assertThat(limits.replays()).isGreaterThanOrEqualTo(bytes < 200 << 20 ? 1 : 2);
+      assertThat(limits.replays()).isGreaterThanOrEqualTo(2);
       assertThat(limits.connections()).isGreaterThan(400);
       assertThat(limits.bufferBytes())
           .isGreaterThanOrEqualTo(Math.max(Batch.MAX_BYTES, 2L * heap.largestBody()));
@@ -30,21 +32,14 @@ class HeapSharesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A publisher's least needs exceed their shares of a small heap",
-      withExceptions = AssertionError.class)
-  void theLimitsOfASmallNodeWithAllItsRolesFitItsHeap() {
-    HeapShares heap = new HeapShares(120 << 20);
-    long beyondShares = LargeSummaries.foldBytes(heap) - heap.rangeFold();
+  void aSmallNodeWhoseGroupsAreHalfFullCanLendForItsLargestFold() {
+    HeapShares heap = new HeapShares(117 << 20);
 
-    assertThat(sharesBesideQueries(heap) + heap.queries() + beyondShares)
-        .isLessThan(heap.heapBytes());
+    assertThat(heap.groups() / 2 + LargeSummaries.foldBytes(heap))
+        .isLessThan(heap.groupsAndLoans(true));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A small heap has room for one replay, and its reader never has to give way",
-      withExceptions = AssertionError.class)
   void oneTokenCannotTakeAllReplaysOfASmallNode() {
     Budget replays = new Budget(Limits.of(new HeapShares(120 << 20)).replays());
     for (int tries = 0; tries < 100; tries++) {
@@ -53,19 +48,27 @@ class HeapSharesTest {
     assertThat(replays.tryTake("other", 1)).isTrue();
   }
 
-  private static long sharesBesideQueries(HeapShares heap) {
+  /** Without what the program itself needs. */
+  private static long room(long heapBytes) {
+    return heapBytes - Math.max(14 << 20, heapBytes / 100 * 7);
+  }
+
+  private static long mostHeld(HeapShares heap, boolean ownsShards) {
     Limits limits = Limits.of(heap);
-    return heap.groups()
-        + heap.ingest()
-        + heap.inboxes()
-        + heap.publishing()
+    FoldLimits fold = new FoldLimits(heap.publishing(), heap.heapBytes(), 3);
+    long forLogs =
+        heap.inboxes() + heap.publishing() * 2 / 5 + fold.heldBytes(true) + fold.largePartBytes();
+    long forSenders =
+        Capacity.of(heap, ownsShards, 1, Layout.of(10_000, 16, 4)).nodeBytes()
+            + 3L * heap.parsers() * heap.largestBody();
+    return Math.max(ownsShards ? heap.groups() : 0, heap.groupsAndLoans(ownsShards))
+        + (ownsShards ? forLogs : 0)
+        + (heap.onlyShards() ? 0 : forSenders)
         + heap.results()
+        + heap.answers()
         + heap.rollups()
-        + 2 * heap.rangeFold()
-        + 3L * heap.parsers() * heap.largestBody()
         + limits.bufferBytes() * 13 / 4
-        + (long) limits.connections() * Limits.HEAP_BYTES_PER_CONNECTION
-        + (long) limits.replays() * HeapShares.BYTES_PER_REPLAY;
+        + (long) limits.connections() * Limits.HEAP_BYTES_PER_CONNECTION;
   }
 
   @Test

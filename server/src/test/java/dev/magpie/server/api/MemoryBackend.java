@@ -15,6 +15,7 @@ import dev.magpie.server.api.metrics.Page;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.pipeline.credit.Credits;
@@ -40,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A backend whose every answer a test can script. */
 final class MemoryBackend implements Backend, RegionRegistry {
+  static final long MEMORY_BYTES = 1 << 30;
+
+  final Loans loans = new Loans(MEMORY_BYTES);
+
   record Waiter(long window, CompletableFuture<Void> published) {}
 
   static final Layout LAYOUT = new Layout(10_000, 8, 2, 2);
@@ -261,6 +266,11 @@ final class MemoryBackend implements Backend, RegionRegistry {
   @Override
   public CompletableFuture<Replay> replay(int group, long from, long to, EventFilter filter) {
     return replays.apply(group);
+  }
+
+  @Override
+  public Loans loans() {
+    return loans;
   }
 
   @Override

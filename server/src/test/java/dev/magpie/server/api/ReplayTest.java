@@ -12,6 +12,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SavedBatch;
+import dev.magpie.server.contracts.runtime.HeapShares;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -152,6 +153,24 @@ class ReplayTest extends ServedApi {
     backend.replays = group -> replayOf(0, LARGE, completedFuture(List.of()));
     stalled.close();
     awaitFreePlace();
+  }
+
+  @Test
+  void aReaderThatStallsGivesItsMemoryToTheGroupsAndIsToldOfTheCut() throws Exception {
+    backend.replays = group -> replayOf(5000, LARGE, completedFuture(List.of()));
+    Socket stalled = connectAndSay(rawGet(PATH));
+    settled(steps::get);
+    assertThat(backend.loans.lentBytes()).isEqualTo(HeapShares.BYTES_PER_REPLAY);
+
+    backend.loans.setGroupBytes(MemoryBackend.MEMORY_BYTES);
+
+    await(() -> backend.loans.lentBytes() == 0);
+    problem(429, get(PATH));
+    assertThat(readToEnd(stalled)).contains("BROKEN OFF: this node has no memory to spare");
+    backend.loans.setGroupBytes(0);
+    backend.replays = group -> replayOf(1, LARGE, completedFuture(List.of()));
+    assertThat(get(PATH).statusCode()).isEqualTo(200);
+    await(() -> backend.loans.lentBytes() == 0);
   }
 
   @Test

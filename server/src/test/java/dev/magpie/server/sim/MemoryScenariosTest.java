@@ -3,18 +3,21 @@ package dev.magpie.server.sim;
 import static dev.magpie.protocol.Durations.FOREVER_MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.failover.takeover.LogState;
 import dev.magpie.server.node.Core;
 import dev.magpie.server.pipeline.rollup.LatencyQuestion;
@@ -64,6 +67,34 @@ class MemoryScenariosTest {
     Scenario.assertCompleteFor(world, 8000, Scenario.FRESH_MS);
     assertThat(troubles).noneMatch(trouble -> trouble.contains("memory"));
     world.start(dead);
+    recover(world);
+  }
+
+  @Test
+  void aLoanIsRecalledOnceTheGroupsNeedItsMemory() {
+    Simulation world = cluster(0, Plan.of(3, 2000, 8000), node -> 120 * MB);
+    Host host = world.hosts.get(0);
+    Core core = requireNonNull(host.core());
+    long allButLittle = host.heap.groupsAndLoans(true) - core.groups().reservedBytes() - 2 * MB;
+    Loans.Loan loan = core.loans().line(allButLittle, Runnable::run).draw();
+    CompletableFuture<Void> recalled = loan.whenRecalled();
+    world.scheduler.runFor(3000);
+    assertThat(recalled).isNotDone();
+    assertThatThrownBy(
+            () ->
+                core.queries()
+                    .ask(
+                        core.feed().latest(),
+                        core.feed().latest(),
+                        EventFilter.ALL,
+                        LatencyQuestion.USUAL))
+        .matches(Loans::isShortage);
+
+    flood(world, 4);
+    world.scheduler.runFor(3000);
+
+    assertThat(recalled).isCompletedExceptionally();
+    loan.close();
     recover(world);
   }
 

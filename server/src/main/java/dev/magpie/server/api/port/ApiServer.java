@@ -72,12 +72,6 @@ public final class ApiServer implements AutoCloseable {
 
   /** Starts listening. The backend need not have joined its cluster yet. */
   public ApiServer(
-      EventLoops loops, InetSocketAddress listen, Backend backend, @Nullable ApiSecurity security)
-      throws IOException {
-    this(loops, listen, backend, security, Limits.forThisProcess());
-  }
-
-  public ApiServer(
       EventLoops loops,
       InetSocketAddress listen,
       Backend backend,

@@ -12,6 +12,8 @@ import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
 import dev.magpie.server.api.http.StreamedBody;
 import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -34,16 +36,20 @@ final class ReplayBody implements StreamedBody {
   private final Budget replays;
   private final String token;
   private final ReplayFormat format;
+  private final Loans.Loan loan;
   private final Queue<Backend.Replay> groups = new ArrayDeque<>();
   private final Queue<Predicate<ByteBuf>> batches = new ArrayDeque<>();
   // The next batches, which are read and decoded while the last are sent.
   private volatile @Nullable CompletableFuture<List<SavedBatch>> ahead;
   private boolean begun;
   private boolean ended;
+  private @Nullable Throwable recall;
   private volatile boolean closed;
   private volatile CompletableFuture<?> making = completedFuture(null);
 
-  private ReplayBody(Executor workers, Budget replays, String token, ReplayFormat format) {
+  private ReplayBody(
+      Executor workers, Budget replays, String token, ReplayFormat format, Loans.Loan loan) {
+    this.loan = loan;
     this.token = token;
     this.workers = workers;
     this.replays = replays;
@@ -55,13 +61,17 @@ final class ReplayBody implements StreamedBody {
       Request request, Backend backend, Executor workers, Budget replays) {
     WindowParameters.Range range = new WindowParameters(backend).range(request);
     Layout layout = backend.layout();
-    ReplayBody body =
-        new ReplayBody(workers, replays, request.grant().token(), formatOf(request, layout, range));
+    ReplayFormat format = formatOf(request, layout, range);
     List<Integer> groups = groupsOf(request, layout);
     EventFilter filter = FilterParameters.of(request);
-    if (!replays.tryTake(body.token, 1)) {
+    String token = request.grant().token();
+    Loans.Loan loan = backend.loans().line(HeapShares.BYTES_PER_REPLAY, workers).draw();
+    if (!replays.tryTake(token, 1)) {
+      loan.close();
       throw Refusal.overloaded("this node is serving too many replays");
     }
+    ReplayBody body = new ReplayBody(workers, replays, token, format, loan);
+    loan.whenRecalled().whenComplete((never, why) -> body.giveUp(why));
     return completedFuture(range.from())
         .thenCompose(backend::lookForRestored)
         .thenApply(
@@ -138,7 +148,9 @@ final class ReplayBody implements StreamedBody {
     return Futures.valuesOf(opening)
         .thenApply(
             opened -> {
-              groups.addAll(opened);
+              synchronized (this) {
+                groups.addAll(opened);
+              }
               return Response.streamed(format.contentType(), this);
             });
   }
@@ -151,7 +163,20 @@ final class ReplayBody implements StreamedBody {
     return piece.thenApply(bytes -> bytes.length == 0 ? List.of() : List.of(bytes));
   }
 
-  private void fill(ByteBuf out, CompletableFuture<byte[]> piece) {
+  /** Frees the memory at once, since a reader that stalls may not ask again for a long time. */
+  private synchronized void giveUp(Throwable why) {
+    recall = why;
+    groups.clear();
+    batches.clear();
+    ahead = null;
+    loan.close();
+  }
+
+  private synchronized void fill(ByteBuf out, CompletableFuture<byte[]> piece) {
+    if (recall != null) {
+      piece.completeExceptionally(recall);
+      return;
+    }
     try {
       if (!begun) {
         begun = true;
@@ -186,17 +211,24 @@ final class ReplayBody implements StreamedBody {
             piece.completeExceptionally(failure);
             return;
           }
-          if (more.isEmpty()) {
-            groups.remove();
-          }
-          ahead =
-              closed || groups.isEmpty()
-                  ? null
-                  : completedFuture(groups.element()).thenCompose(Backend.Replay::next);
-          more.forEach(batch -> batches.add(format.writerOf(batch)));
+          take(more);
           fill(out, piece);
         },
         workers);
+  }
+
+  private synchronized void take(List<SavedBatch> more) {
+    if (recall != null) {
+      return;
+    }
+    if (more.isEmpty()) {
+      groups.remove();
+    }
+    ahead =
+        closed || groups.isEmpty()
+            ? null
+            : completedFuture(groups.element()).thenCompose(Backend.Replay::next);
+    more.forEach(batch -> batches.add(format.writerOf(batch)));
   }
 
   @Override
@@ -218,6 +250,10 @@ final class ReplayBody implements StreamedBody {
     making
         .handle((piece, failure) -> ahead)
         .thenCompose(step -> step == null ? completedFuture(null) : step)
-        .whenComplete((last, failure) -> replays.giveBack(token, 1));
+        .whenComplete(
+            (last, failure) -> {
+              loan.close();
+              replays.giveBack(token, 1);
+            });
   }
 }

@@ -27,8 +27,7 @@ public record Capacity(long nodeBytes, long groupBytes, long bufferedBytes) {
   private static final long MOST_GROUP_BYTES = 10 << 20;
 
   public static Capacity of(HeapShares heap, boolean ownsShards, int threads, Layout layout) {
-    // A node without shards has their share to spare.
-    long nodeBytes = heap.ingest() + (ownsShards ? 0 : heap.groups() / 2);
+    long nodeBytes = heap.ingest(ownsShards);
     int queues = Math.min(layout.groups(), layout.spread());
     long groupBytes = BYTES_PER_THREAD * threads / Math.min(BUSY_GROUPS, queues);
     // Half of what an owner has for all its groups' batches is for their copies in entries.

@@ -15,18 +15,6 @@ public record FoldLimits(long shareBytes, long heapBytes, long owners) {
   /** What an ordinary part takes on the heap, and twice what it takes as bytes. */
   private static final int ORDINARY_BYTES = 1 << 20;
 
-  /**
-   * Merging early costs a cut of the counters, so it is not done for ordinary parts. But a fold
-   * holds its inputs and its output at once, so they get an eighth of the heap at most.
-   */
-  private static final long MIN_HELD_BYTES = 40L * ORDINARY_BYTES;
-
-  /**
-   * Shrinking costs the rank bound, which the reference load keeps on any heap. A part is copied a
-   * few times on its way, so it gets a 32nd of the heap at most.
-   */
-  private static final long MIN_LARGE_PART_BYTES = 16L * ORDINARY_BYTES;
-
   public static FoldLimits of(Context context) {
     return new FoldLimits(
         context.heap().publishing(),
@@ -44,10 +32,10 @@ public record FoldLimits(long shareBytes, long heapBytes, long owners) {
   }
 
   /** For all the parts of one window, be it the next or one that waits. */
-  long heldBytes(boolean next) {
+  public long heldBytes(boolean next) {
     long bytes = shareBytes * 2 / 5;
     return next
-        ? Math.max(Math.min(MIN_HELD_BYTES, heapBytes / 8), bytes)
+        ? Math.max(HeapShares.leastForNextWindow(heapBytes), bytes)
         : bytes / (windowsAtOnce() - 1);
   }
 
@@ -65,7 +53,7 @@ public record FoldLimits(long shareBytes, long heapBytes, long owners) {
   /** The root takes its place, while that is made and read. */
   public int largePartBytes() {
     return (int)
-        Math.min(1 << 30, Math.max(Math.min(MIN_LARGE_PART_BYTES, heapBytes / 32), shareBytes / 5));
+        Math.min(1 << 30, Math.max(HeapShares.leastForLargePart(heapBytes), shareBytes / 5));
   }
 
   private long replies() {

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.pipeline.publish.ResultFeed;
@@ -50,10 +51,16 @@ public final class Queries {
   private final RestoredPast past;
   private final Semaphore running = new Semaphore(MAX_RUNNING);
   private final QueryMemory foldMemory;
+  private final Loans.Line foldLine;
 
   /** The loop gets only short tasks. */
   public Queries(
-      Context context, Loop loop, ScanThreads threads, ResultFeed feed, RestoredPast past) {
+      Context context,
+      Loop loop,
+      ScanThreads threads,
+      ResultFeed feed,
+      RestoredPast past,
+      Loans loans) {
     this.context = context.withCompute(threads.executor());
     this.loop = loop;
     this.threads =
@@ -61,20 +68,31 @@ public final class Queries {
     this.feed = feed;
     this.past = past;
     long bytes = context.heap().queries();
-    this.foldMemory = new QueryMemory(Math.max(MIN_BYTES, bytes / 4));
-    new Scans(context, loop, new ScanThreads(this.threads, threads.count()), bytes * 3 / 4).serve();
+    long foldBytes = Math.max(MIN_BYTES, bytes / 4);
+    this.foldMemory = new QueryMemory(foldBytes);
+    // Parts that wait for a thread take as much again.
+    this.foldLine = loans.line(2 * foldBytes, loop);
+    new Scans(context, loop, new ScanThreads(this.threads, threads.count()), bytes * 3 / 4, loans)
+        .serve();
   }
 
   /** Both ends are included. Complete or cancel the future to stop the query on all nodes. */
   public CompletableFuture<QueryAnswer> ask(
       long from, long to, EventFilter filter, LatencyQuestion latencies) {
     WindowRuns.checkStart(from, context.layout());
+    Loans.Loan loan = foldLine.draw();
     if (!running.tryAcquire()) {
+      loan.close();
       throw Refusal.overloaded("this node is running " + MAX_RUNNING + " queries already");
     }
     CompletableFuture<QueryAnswer> answer = new CompletableFuture<>();
     Query query = new Query(from, to, filter, latencies, answer);
-    answer.whenComplete((value, failure) -> running.release());
+    answer.whenComplete(
+        (value, failure) -> {
+          running.release();
+          loan.close();
+        });
+    loan.whenRecalled().whenComplete((never, why) -> answer.completeExceptionally(why));
     Futures.doneOrAfter(answer, loop, MAX_MS)
         .thenRun(() -> answer.completeExceptionally(tooSlow()));
     // "Not published" is never said from a view that may lag.

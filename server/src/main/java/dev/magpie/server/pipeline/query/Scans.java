@@ -8,6 +8,7 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
@@ -75,9 +76,10 @@ final class Scans {
   private final Executor threads;
   private final Throttle turns;
   private final QueryMemory memory;
+  private final Loans.Line line;
   private final Map<Scan, Job> jobs = new HashMap<>();
 
-  Scans(Context context, Loop loop, ScanThreads threads, long bytes) {
+  Scans(Context context, Loop loop, ScanThreads threads, long bytes, Loans loans) {
     // A search reads only heads, and would time out if each waited behind the scans.
     this.context = context.withCompute(Runnable::run);
     this.loop = loop;
@@ -86,8 +88,9 @@ final class Scans {
     // More scans than threads take turns, so that no thread is idle while the last scan runs.
     int atOnce =
         (int) Math.max(1, Math.min(2L * threads.count(), bytes * 3 / 5 / FIXED_BYTES_PER_SCAN));
-    this.memory =
-        new QueryMemory(Math.max(Queries.MIN_BYTES, bytes - atOnce * FIXED_BYTES_PER_SCAN));
+    long tallyBytes = Math.max(Queries.MIN_BYTES, bytes - atOnce * FIXED_BYTES_PER_SCAN);
+    this.memory = new QueryMemory(tallyBytes);
+    this.line = loans.line(tallyBytes + atOnce * FIXED_BYTES_PER_SCAN, loop);
     this.turns = new Throttle(atOnce, MAX_JOBS, "the nodes are busy with other queries", loop);
   }
 
@@ -151,18 +154,19 @@ final class Scans {
         turns.run(
             () ->
                 job.wanted
-                    ? scan(request.entries(), request.filter(), job)
+                    ? line.during(loan -> scan(request.entries(), request.filter(), job, loan))
                     : failedFuture(Refusal.unavailable("nobody waited for the scan"))),
         job.outcome::complete,
         failure -> job.outcome.completeExceptionally(refusalOf(failure)));
     return job;
   }
 
-  private CompletableFuture<Part> scan(WindowEntries entries, EventFilter filter, Job job) {
+  private CompletableFuture<Part> scan(
+      WindowEntries entries, EventFilter filter, Job job, Loans.Loan loan) {
     String log = Context.groupLog(entries.group());
     return new LogScan(
             entries,
-            index -> context.logs().read(log, index, entries.end()),
+            index -> loan.guard(context.logs().read(log, index, entries.end())),
             new EntryTally(
                 filter, context.layout(), context.foldSettings(), entries.from(), entries.to()),
             threads,

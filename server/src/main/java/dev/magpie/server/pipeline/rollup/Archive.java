@@ -12,6 +12,7 @@ import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -47,12 +49,20 @@ final class Archive {
   private final Loop loop;
   private final ResultFeed feed;
   private final RestoredPast past;
+  private final Loans loans;
   private final Cache<FixedRange, RangeSummary> cache;
   private final HistoryLog history;
   private final LossChecks losses;
   private final AtomicLong durableBlocks = new AtomicLong();
 
-  Archive(Context context, Documents documents, Loop loop, ResultFeed feed, RestoredPast past) {
+  Archive(
+      Context context,
+      Documents documents,
+      Loop loop,
+      ResultFeed feed,
+      RestoredPast past,
+      Loans loans) {
+    this.loans = loans;
     this.past = past;
     this.context = context;
     this.loop = loop;
@@ -86,6 +96,11 @@ final class Archive {
   /** Thread-safe. */
   Loop loop() {
     return loop;
+  }
+
+  /** Does the work with so much borrowed memory, or fails with a shortage. Thread-safe. */
+  <T> CompletableFuture<T> borrowing(long bytes, Function<Loans.Loan, CompletableFuture<T>> work) {
+    return loans.line(bytes, loop).during(work);
   }
 
   /** Thread-safe. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.summary.RangeSummary;
 import java.util.List;
@@ -22,14 +23,16 @@ final class ArchiveWalk {
   static final long MAX_MS = 10_000;
 
   private final Archive archive;
+  private final Loans.Loan loan;
   private final Loop loop;
   private final long deadlineMs;
   private int reads;
 
-  ArchiveWalk(Archive archive, Loop loop) {
+  ArchiveWalk(Archive archive, Loans.Loan loan, long askedMs) {
     this.archive = archive;
-    this.loop = loop;
-    this.deadlineMs = loop.nowMs() + MAX_MS;
+    this.loan = loan;
+    this.loop = archive.loop();
+    this.deadlineMs = askedMs + MAX_MS;
   }
 
   static Refusal tooSlow() {
@@ -39,11 +42,11 @@ final class ArchiveWalk {
 
   /** Gives each block's summary in turn. One that is not stored is folded from its children. */
   CompletableFuture<Void> forEach(List<? extends FixedRange> blocks, Consumer<RangeSummary> sink) {
-    return archive.lookOutFor(blocks).thenCompose(known -> walk(blocks, sink));
+    return loan.guard(archive.lookOutFor(blocks)).thenCompose(known -> walk(blocks, sink));
   }
 
   CompletableFuture<WindowResult> resultOf(long window) {
-    return archive.resultOf(window);
+    return loan.guard(archive.resultOf(window));
   }
 
   private CompletableFuture<Void> walk(
@@ -57,8 +60,7 @@ final class ArchiveWalk {
     if (reads > MAX_READS || loop.nowMs() > deadlineMs) {
       throw tooSlow();
     }
-    return archive
-        .find(batch)
+    return loan.guard(archive.find(batch))
         .thenCompose(found -> deliver(batch, found, sink))
         .thenCompose(done -> walk(blocks.subList(batch.size(), blocks.size()), sink));
   }

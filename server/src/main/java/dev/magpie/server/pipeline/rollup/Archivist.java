@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.publish.LargeSummaries;
@@ -80,7 +82,10 @@ final class Archivist {
     if (context.firstWindow() + block.start() < archive.oldestKept()) {
       return completedFuture(NOT_STORED);
     }
-    return fold(block, block.children(), archive.newMerger())
+    return archive
+        .borrowing(
+            context.heap().rangeFold() + LogStore.MAX_ENTRY_BYTES,
+            loan -> fold(block, block.children(), archive.newMerger(), loan))
         .exceptionallyCompose(
             failure ->
                 LargeSummaries.isBeyondHeap(failure)
@@ -89,10 +94,9 @@ final class Archivist {
   }
 
   private CompletableFuture<byte[]> fold(
-      Block block, List<? extends FixedRange> unread, RangeMerger merger) {
+      Block block, List<? extends FixedRange> unread, RangeMerger merger, Loans.Loan loan) {
     int count = Math.min(unread.size(), archive.readsAtOnce());
-    return archive
-        .find(unread.subList(0, count))
+    return loan.guard(archive.find(unread.subList(0, count)))
         .thenCompose(
             found -> {
               if (found.stream().anyMatch(Optional::isEmpty)) {
@@ -106,7 +110,7 @@ final class Archivist {
               } catch (Refusal tooLarge) {
                 return completedFuture(NOT_STORED);
               }
-              return fold(block, unread.subList(count, unread.size()), merger);
+              return fold(block, unread.subList(count, unread.size()), merger, loan);
             });
   }
 

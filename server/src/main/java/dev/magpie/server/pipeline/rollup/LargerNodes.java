@@ -10,6 +10,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
@@ -20,12 +21,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a question that is too heavy for this node's heap to other nodes, and answers theirs. None
- * is passed on twice. Belongs to the archive's loop.
+ * Passes a question that is too heavy for this node's heap, or for what is free of it, to other
+ * nodes, and answers theirs. None is passed on twice. Belongs to the archive's loop.
  */
 final class LargerNodes {
   @Peers.Named("rollup.answer")
@@ -38,18 +40,22 @@ final class LargerNodes {
 
   private static final int SINCE_FORMAT = 10;
   private static final int MOST_TRIED = 3;
+  private static final long SLOW_MS = 2000;
   private static final long PATIENCE_MS = ArchiveWalk.MAX_MS + Archive.PATIENCE_MS;
 
   private final Context context;
+  private final Archive archive;
   private final Loop loop;
   private final Function<Asked, CompletableFuture<Answer>> here;
   private final Throttle turns;
   // The answer that another node is fetching.
   private @Nullable Lent lent;
+  private @Nullable String lastAnswerer;
 
-  LargerNodes(Context context, Loop loop, Function<Asked, CompletableFuture<Answer>> here) {
+  LargerNodes(Context context, Archive archive, Function<Asked, CompletableFuture<Answer>> here) {
     this.context = context;
-    this.loop = loop;
+    this.archive = archive;
+    this.loop = archive.loop();
     this.here = here;
     this.turns = new Throttle(1, Rollups.MAX_WAITING, Rollups.BUSY, loop);
     context
@@ -73,54 +79,114 @@ final class LargerNodes {
         .toList();
   }
 
-  CompletableFuture<Answer> ask(Asked asked) {
-    if (context.format() < SINCE_FORMAT) {
-      return failedFuture(LargeSummaries.beyondHeap());
+  static boolean mayBeAsked(Context context) {
+    return context.format() >= SINCE_FORMAT;
+  }
+
+  /** If none of them answers, it fails as this node did. */
+  CompletableFuture<Answer> ask(Asked asked, Throwable ownFailure) {
+    if (!mayBeAsked(context)) {
+      return failedFuture(ownFailure);
     }
     long deadlineMs = loop.nowMs() + PATIENCE_MS;
-    return turns.run(
-        () -> askInTurn(around(context).stream().limit(MOST_TRIED).toList(), asked, deadlineMs));
+    return turns.run(() -> new Round(asked, ownFailure, deadlineMs).begin());
   }
 
-  private CompletableFuture<Answer> askInTurn(List<String> nodes, Asked asked, long deadlineMs) {
-    if (nodes.isEmpty() || loop.nowMs() > deadlineMs) {
-      return failedFuture(LargeSummaries.beyondHeap());
+  /** Asks one node, and the next as well once that has failed or is slow. */
+  private final class Round {
+    private final Asked asked;
+    private final Throwable ownFailure;
+    private final long deadlineMs;
+    private final List<String> nodes =
+        around(context).stream()
+            .sorted(Comparator.comparing(address -> !address.equals(lastAnswerer)))
+            .limit(MOST_TRIED)
+            .toList();
+    private @Nullable CompletableFuture<Answer> outcome;
+    private int begun;
+    private int failed;
+
+    Round(Asked asked, Throwable ownFailure, long deadlineMs) {
+      this.asked = asked;
+      this.ownFailure = ownFailure;
+      this.deadlineMs = deadlineMs;
     }
-    return fetch(nodes.get(0), asked, 0)
-        .thenCompose(first -> collect(nodes.get(0), asked, 0, first, roomFor(first.total)))
-        .exceptionallyComposeAsync(
-            failure ->
-                Retry.asRefusal(failure).status() == Refusal.INVALID
-                    ? failedFuture(Retry.asRefusal(failure))
-                    : askInTurn(nodes.subList(1, nodes.size()), asked, deadlineMs),
-            loop);
-  }
 
-  private byte[] roomFor(int bytes) {
-    if (bytes > ReportQuestion.roomIn(context.heap())) {
-      throw LargeSummaries.beyondHeap();
+    CompletableFuture<Answer> begin() {
+      CompletableFuture<Answer> answer = new CompletableFuture<>();
+      outcome = answer;
+      askNext();
+      return answer;
     }
-    return new byte[bytes];
-  }
 
-  private CompletableFuture<AnswerSlice> fetch(String address, Asked asked, int offset) {
-    return context.peers().ask(address, new AskForAnswer(asked, offset), PATIENCE_MS);
-  }
-
-  private CompletableFuture<Answer> collect(
-      String address, Asked asked, int offset, AnswerSlice slice, byte[] whole) {
-    int next = offset + slice.bytes.length;
-    if (slice.total == whole.length) {
-      System.arraycopy(slice.bytes, 0, whole, offset, slice.bytes.length);
-      if (next < whole.length) {
-        return fetch(address, asked, next)
-            .thenCompose(more -> collect(address, asked, next, more, whole));
+    private void askNext() {
+      if (outcome == null || begun == nodes.size() || loop.nowMs() > deadlineMs) {
+        if (failed == begun) {
+          end(open -> open.completeExceptionally(ownFailure));
+        }
+        return;
       }
-      if (checksumOf(whole) == slice.checksum) {
-        return completedFuture(new Answer(whole, slice.lacks));
+      String address = nodes.get(begun);
+      int turn = ++begun;
+      loop.schedule(
+          SLOW_MS,
+          () -> {
+            if (begun == turn) {
+              askNext();
+            }
+          });
+      loop.after(
+          fetch(address, 0).thenComposeAsync(first -> collect(address, first), loop),
+          answer -> {
+            lastAnswerer = address;
+            end(open -> open.complete(answer));
+          },
+          failure -> {
+            failed++;
+            Refusal refusal = Retry.asRefusal(failure);
+            if (refusal.status() == Refusal.INVALID) {
+              end(open -> open.completeExceptionally(refusal));
+            }
+            askNext();
+          });
+    }
+
+    /** A timer or a silent node must not keep the answer in memory. */
+    private void end(Consumer<CompletableFuture<Answer>> how) {
+      CompletableFuture<Answer> open = outcome;
+      outcome = null;
+      if (open != null) {
+        how.accept(open);
       }
     }
-    throw Refusal.unavailable("the answer has changed between two slices");
+
+    private CompletableFuture<AnswerSlice> fetch(String address, int offset) {
+      return context.peers().ask(address, new AskForAnswer(asked, offset), PATIENCE_MS);
+    }
+
+    private CompletableFuture<Answer> collect(String address, AnswerSlice first) {
+      if (outcome == null || first.total > ReportQuestion.roomIn(context.heap())) {
+        throw LargeSummaries.beyondHeap();
+      }
+      return archive.borrowing(
+          first.total, loan -> collect(address, 0, first, new byte[first.total], loan));
+    }
+
+    private CompletableFuture<Answer> collect(
+        String address, int offset, AnswerSlice slice, byte[] whole, Loans.Loan loan) {
+      int next = offset + slice.bytes.length;
+      if (slice.total == whole.length) {
+        System.arraycopy(slice.bytes, 0, whole, offset, slice.bytes.length);
+        if (next < whole.length) {
+          return loan.guard(fetch(address, next))
+              .thenCompose(more -> collect(address, next, more, whole, loan));
+        }
+        if (checksumOf(whole) == slice.checksum) {
+          return completedFuture(new Answer(whole, slice.lacks));
+        }
+      }
+      throw Refusal.unavailable("the answer has changed between two slices");
+    }
   }
 
   private CompletableFuture<AnswerSlice> slice(AskForAnswer request) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.pipeline.publish.LargeSummaries;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
 import dev.magpie.summary.RangeSummary;
@@ -20,23 +21,24 @@ import java.util.concurrent.CompletableFuture;
 final class PeriodFold {
   private final Context context;
   private final Archive archive;
+  private final Loans.Loan loan;
 
-  private PeriodFold(Context context, Archive archive) {
+  private PeriodFold(Context context, Archive archive, Loans.Loan loan) {
+    this.loan = loan;
     this.context = context;
     this.archive = archive;
   }
 
   /** Empty if it is too large for this node. An hour that is stored already loses no window. */
   static CompletableFuture<Optional<RangeSummary>> of(
-      Period period, Context context, Archive archive) {
-    PeriodFold fold = new PeriodFold(context, archive);
+      Period period, Context context, Archive archive, Loans.Loan loan) {
+    PeriodFold fold = new PeriodFold(context, archive, loan);
     HistoryLog history = archive.history();
     CompletableFuture<RangeSummary> made =
         period.level() > 0
             ? fold.fold(List.of(), period.children())
             : history.isDurable(period)
-                ? history
-                    .storedHour(period)
+                ? loan.guard(history.storedHour(period))
                     .thenComposeAsync(
                         stored -> fold.mend(stored, fold.foldWindows(period.from(), period.to())),
                         archive.loop())
@@ -72,7 +74,7 @@ final class PeriodFold {
     CompletableFuture<Void> done = completedFuture(null);
     for (LoggedRange part : parts) {
       done =
-          done.thenCompose(before -> find(part))
+          done.thenCompose(before -> loan.guard(find(part)))
               .thenCompose(
                   found -> {
                     found.ifPresent(merger::add);

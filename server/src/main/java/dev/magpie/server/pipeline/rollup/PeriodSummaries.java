@@ -1,6 +1,7 @@
 package dev.magpie.server.pipeline.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -8,6 +9,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.common.hash.Hashing;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.Context;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
@@ -23,13 +25,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Folds periods for the history, and reads stored hours back. An hour that is too large for this
- * node's heap is left to another node. Its methods are thread-safe, and the rest belongs to the
- * archive's loop.
+ * node's heap is left to another node, and so is any period for which it has no memory just now.
+ * Its methods are thread-safe, and the rest belongs to the archive's loop.
  */
 final class PeriodSummaries {
-  /** With {@code stored}, the reply tells of the history's entry, and has no bytes. */
+  /**
+   * For the period that begins with this hour. With {@code stored}, the reply tells of the
+   * history's entry, and has no bytes.
+   */
   @Peers.Named("rollup.hour")
-  record AskForHour(long hour, boolean stored, long durablePeriods, int offset)
+  record AskForHour(long hour, int level, boolean stored, long durablePeriods, int offset)
       implements Peers.BulkyRequest<Slice> {}
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -91,14 +96,16 @@ final class PeriodSummaries {
   }
 
   private CompletableFuture<Optional<Encoded>> here(Period period, boolean stored) {
-    return stored
-        ? archive
-            .history()
-            .storedHour(period)
-            .thenApply(hour -> Optional.of(Encoded.of(hour, new byte[0])))
-        : completedFuture(period)
-            .thenComposeAsync(same -> PeriodFold.of(period, context, archive), loop)
-            .thenApply(made -> made.map(summary -> Encoded.of(summary, summary.toBytes())));
+    return archive.borrowing(
+        LargeSummaries.foldBytes(context.heap()),
+        loan ->
+            stored
+                ? loan.guard(archive.history().storedHour(period))
+                    .thenApply(hour -> Optional.of(Encoded.of(hour, new byte[0])))
+                : completedFuture(period)
+                    .thenComposeAsync(same -> PeriodFold.of(period, context, archive, loan), loop)
+                    .thenApply(
+                        made -> made.map(summary -> Encoded.of(summary, summary.toBytes()))));
   }
 
   private CompletableFuture<Optional<Encoded>> hereOrElsewhere(Period period, boolean stored) {
@@ -108,10 +115,22 @@ final class PeriodSummaries {
             made ->
                 made.isPresent() || period.level() > 0
                     ? completedFuture(made)
-                    : completedFuture(
-                            new AskForHour(
-                                period.firstHour(), stored, archive.history().durable(), 0))
-                        .thenComposeAsync(this::elsewhere, loop));
+                    : elsewhere(period, stored))
+        .exceptionallyCompose(
+            failure ->
+                Loans.isShortage(failure) && LargerNodes.mayBeAsked(context)
+                    // A shortage passes, so it is no reason to leave a period out.
+                    ? elsewhere(period, stored)
+                        .thenCompose(
+                            made ->
+                                made.isPresent() ? completedFuture(made) : failedFuture(failure))
+                    : failedFuture(failure));
+  }
+
+  private CompletableFuture<Optional<Encoded>> elsewhere(Period period, boolean stored) {
+    long durable = archive.history().durable();
+    return completedFuture(new AskForHour(period.firstHour(), period.level(), stored, durable, 0))
+        .thenComposeAsync(this::elsewhere, loop);
   }
 
   private CompletableFuture<Optional<Encoded>> elsewhere(AskForHour asked) {
@@ -123,7 +142,11 @@ final class PeriodSummaries {
     return context
         .peers()
         .ask(address, asked, TIMEOUT_MS)
-        .thenCompose(first -> collect(address, asked, first, new byte[first.total]))
+        .thenCompose(
+            first ->
+                archive.borrowing(
+                    first.total,
+                    loan -> collect(address, asked, first, new byte[first.total], loan)))
         .exceptionally(
             failure -> {
               LOG.warn("{} has not given an hour: {}", address, Retry.reasonOf(failure));
@@ -132,28 +155,30 @@ final class PeriodSummaries {
   }
 
   private CompletableFuture<Optional<Encoded>> collect(
-      String address, AskForHour asked, Slice slice, byte[] whole) {
+      String address, AskForHour asked, Slice slice, byte[] whole, Loans.Loan loan) {
     System.arraycopy(slice.bytes, 0, whole, asked.offset, slice.bytes.length);
     AskForHour next =
         new AskForHour(
-            asked.hour, asked.stored, asked.durablePeriods, asked.offset + slice.bytes.length);
+            asked.hour,
+            asked.level,
+            asked.stored,
+            asked.durablePeriods,
+            asked.offset + slice.bytes.length);
     if (next.offset == slice.total) {
       // A deposed publisher may have had another hour folded meanwhile.
       return completedFuture(
           Optional.of(new Encoded(slice.absent, whole))
               .filter(all -> checksumOf(asked, whole) == slice.checksum));
     }
-    return context
-        .peers()
-        .ask(address, next, TIMEOUT_MS)
-        .thenCompose(more -> collect(address, next, more, whole));
+    return loan.guard(context.peers().ask(address, next, TIMEOUT_MS))
+        .thenCompose(more -> collect(address, next, more, whole, loan));
   }
 
   private CompletableFuture<Slice> slice(AskForHour asked) {
     if (asked.offset > 0) {
       return completedFuture(sliceOfLent(asked.offset));
     }
-    Period hour = new Period(Hours.of(context), asked.hour, 0);
+    Period hour = new Period(Hours.of(context), asked.hour, asked.level);
     archive.history().noteDurable(asked.durablePeriods);
     return archive
         .lookOutFor(hour.children())
@@ -170,7 +195,13 @@ final class PeriodSummaries {
   }
 
   private static int checksumOf(AskForHour asked, byte[] bytes) {
-    return Hashing.crc32c().newHasher().putLong(asked.hour).putBytes(bytes).hash().asInt();
+    return Hashing.crc32c()
+        .newHasher()
+        .putLong(asked.hour)
+        .putInt(asked.level)
+        .putBytes(bytes)
+        .hash()
+        .asInt();
   }
 
   private Slice sliceOfLent(int offset) {

@@ -11,6 +11,8 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.failover.takeover.OwnerTerm;
@@ -42,7 +44,6 @@ public final class Rollups {
   public static final int MAX_DAYS = 400;
   public static final int MAX_WAITING = 32;
   static final String BUSY = "this node is busy with other ranges";
-  private static final long ANSWER_CACHE_BYTES = 4 << 20;
 
   /** It is encoded once, here, however many readers ask or leave without waiting for it. */
   public record Answer(byte[] json, Lacks lacks) {
@@ -70,16 +71,20 @@ public final class Rollups {
   private final Queue<Runnable> waiting = new ArrayDeque<>();
 
   public Rollups(
-      Context context, Documents documents, Loop loop, ResultFeed feed, RestoredPast past) {
+      Context context,
+      Documents documents,
+      Loop loop,
+      ResultFeed feed,
+      RestoredPast past,
+      Loans loans) {
     this.past = past;
-    this.answers =
-        Archive.cacheOf(Math.min(ANSWER_CACHE_BYTES, context.heap().results()), Answer::heapBytes);
+    this.answers = Archive.cacheOf(context.heap().answers(), Answer::heapBytes);
     this.context = context;
     this.loop = loop;
     this.feed = feed;
-    this.archive = new Archive(context, documents, loop, feed, past);
+    this.archive = new Archive(context, documents, loop, feed, past, loans);
     this.periods = new PeriodSummaries(context, archive, loop);
-    this.larger = new LargerNodes(context, loop, this::askHere);
+    this.larger = new LargerNodes(context, archive, this::askHere);
   }
 
   /** Stores blocks and trims for as long as this node is the publisher. */
@@ -135,8 +140,8 @@ public final class Rollups {
     return askHere(asked)
         .exceptionallyComposeAsync(
             failure ->
-                LargeSummaries.isBeyondHeap(failure)
-                    ? larger.ask(asked)
+                LargeSummaries.isBeyondHeap(failure) || Loans.isShortage(failure)
+                    ? larger.ask(asked, failure)
                     : CompletableFuture.failedFuture(failure),
             loop);
   }
@@ -195,9 +200,9 @@ public final class Rollups {
       throw Refusal.overloaded(BUSY);
     }
     CompletableFuture<Answer> outcome = new CompletableFuture<>();
-    ArchiveWalk walk = new ArchiveWalk(archive, loop);
+    long askedMs = loop.nowMs();
     open.put(question, outcome);
-    waiting.add(() -> run(question, walk, outcome));
+    waiting.add(() -> run(question, askedMs, outcome));
     startNext();
     return outcome;
   }
@@ -213,11 +218,15 @@ public final class Rollups {
     }
   }
 
-  private <A> void run(Question<A> question, ArchiveWalk walk, CompletableFuture<Answer> outcome) {
+  private <A> void run(Question<A> question, long askedMs, CompletableFuture<Answer> outcome) {
     loop.after(
-        completedFuture(walk)
-            .thenCompose(begun -> question.answer(context, begun))
-            .thenApply(value -> new Answer(question.encode(value), question.lacksIn(value))),
+        archive.borrowing(
+            ReportQuestion.roomIn(context.heap()) + LogStore.MAX_ENTRY_BYTES,
+            loan ->
+                question
+                    .answer(context, new ArchiveWalk(archive, loan, askedMs))
+                    .thenApply(
+                        value -> new Answer(question.encode(value), question.lacksIn(value)))),
         answer -> {
           if (answer.isFinal()) {
             answers.put(question, answer);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -47,6 +48,7 @@ final class GroupMemory {
   // Those that were short of memory and have not finished since, oldest first.
   private final List<Lease> queue = new ArrayList<>();
   private long used;
+  private LongConsumer watcher = bytes -> {};
   private volatile int plannedGroups = 1;
   private volatile int ownedGroups;
 
@@ -59,6 +61,11 @@ final class GroupMemory {
     this.readBytes = Math.min(READ_BYTES, capacity / 6);
     this.clock = clock;
     this.patienceMs = patienceMs;
+  }
+
+  /** It is told of each change in what is used, under this account's lock. */
+  synchronized void watch(LongConsumer usedBytes) {
+    watcher = usedBytes;
   }
 
   /** Makes room for two nodes' even shares of the groups. */
@@ -169,6 +176,7 @@ final class GroupMemory {
         long size = closed ? 0 : roundUp(bytes);
         used += size - held;
         held = size;
+        watcher.accept(used);
       }
     }
 

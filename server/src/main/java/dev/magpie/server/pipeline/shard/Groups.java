@@ -10,6 +10,7 @@ import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.log.DurableMark;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.failover.takeover.OwnerTerm;
@@ -295,6 +296,11 @@ public final class Groups {
   /** Names what to do, on the loop, with a thread that still hangs when its log has moved. */
   public void onHungThread(Consumer<Loop> action) {
     hungThreadAction = action;
+  }
+
+  /** Lends what the groups leave unused. Call it before the first one starts. */
+  public void lendTo(Loans loans) {
+    memory.watch(loans::setGroupBytes);
   }
 
   /** This node's batches leave a hung owner when those of other nodes do: once it has an heir. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
+import dev.magpie.server.contracts.runtime.HeapShares;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -49,7 +50,7 @@ class HeldBytesTest {
   }
 
   private Connection connectionOn(EmbeddedChannel channel) {
-    Limits limits = Limits.forThisProcess();
+    Limits limits = Limits.of(HeapShares.ofThisProcess());
     CompletableFuture<Void> ended = new CompletableFuture<>();
     Gate.Port port = new Gate.Port(new InetSocketAddress(0), null, limits);
     return new Connection(

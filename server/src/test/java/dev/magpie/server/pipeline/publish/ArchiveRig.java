@@ -23,7 +23,9 @@ import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.contracts.log.LogWriter;
 import dev.magpie.server.contracts.log.LostEntries;
+import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.engine.storage.MemoryDocuments;
 import dev.magpie.server.failover.takeover.OwnerTerm;
@@ -41,6 +43,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,7 @@ public final class ArchiveRig {
   private Context context;
   private ResultFeed feed;
   private Rollups rollups;
+  private Loans loans = new Loans(0);
   private OwnerTerm term = new OwnerTerm(Context.RESULTS_LOG, 1, loop);
   private Expired expired;
 
@@ -121,8 +125,11 @@ public final class ArchiveRig {
       case "serve" ->
           handlers.put(List.of(id, arguments[0]), (Function<Object, Object>) arguments[1]);
       case "ask" ->
-          requireNonNull(handlers.get(List.of(arguments[0], arguments[1].getClass())))
-              .apply(arguments[1]);
+          arguments[0].equals("hung")
+              ? Futures.after(loop, (long) arguments[2])
+                  .thenCompose(due -> failedFuture(new TimeoutException()))
+              : requireNonNull(handlers.get(List.of(arguments[0], arguments[1].getClass())))
+                  .apply(arguments[1]);
       default -> null;
     };
   }
@@ -135,7 +142,12 @@ public final class ArchiveRig {
     ResultFeed largeFeed = new ResultFeed(large, loop, feed.retentionMs());
     largeFeed.learnFromLog(latest(), null, expired);
     return new Rollups(
-        large, documents, loop, largeFeed, new RestoredPast(large, documents, loop, largeFeed));
+        large,
+        documents,
+        loop,
+        largeFeed,
+        new RestoredPast(large, documents, loop, largeFeed),
+        loansOf(large));
   }
 
   /** It takes effect at the next restart. */
@@ -153,8 +165,28 @@ public final class ArchiveRig {
   }
 
   private Rollups newRollups() {
+    loans = loansOf(context);
     return new Rollups(
-        context, documents, loop, feed, new RestoredPast(context, documents, loop, feed));
+        context, documents, loop, feed, new RestoredPast(context, documents, loop, feed), loans);
+  }
+
+  private static Loans loansOf(Context node) {
+    return new Loans(node.heap().groupsAndLoans(true));
+  }
+
+  /** Has this node's groups take so much of their share. */
+  public void fillGroups(double part) {
+    loans.setGroupBytes((long) (part * context.heap().groups()));
+  }
+
+  public long lentBytes() {
+    return loans.lentBytes();
+  }
+
+  /** Adds a member that is asked before the large node, and never answers. */
+  public void addSilentNode() {
+    members.put(
+        "hung", new Member("hung", "h", null, Set.of(), "", "hung", "", Availability.READY));
   }
 
   /** Stores blocks and periods from now on. */
