@@ -1,6 +1,5 @@
 package dev.magpie.server.node;
 
-import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.server.Context;
 import dev.magpie.server.api.otlp.AttributeDecider;
@@ -9,6 +8,7 @@ import dev.magpie.server.contracts.cluster.FailoverSettings;
 import dev.magpie.server.contracts.cluster.RegionRegistry;
 import dev.magpie.server.contracts.log.DurableMark;
 import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.WatchedExecutor;
 import dev.magpie.server.failover.placement.Processors;
@@ -129,6 +129,7 @@ public final class Core {
               context, control, failoverSettings, processors, new Duties(processors));
     } else {
       failover = null;
+      control.repeat(failoverSettings.heartbeatMs(), this::watchLoopsWithoutGroups);
     }
     Heartbeats.serve(context.peers(), control, this::ownedLogs);
   }
@@ -274,6 +275,11 @@ public final class Core {
     }
 
     @Override
+    public void watchOtherLoops() {
+      watchLoopsWithoutGroups();
+    }
+
+    @Override
     public long computeOverdueMs() {
       return compute.overdueMs();
     }
@@ -303,6 +309,19 @@ public final class Core {
     public boolean leadsVoters() {
       return leadsVoters.getAsBoolean();
     }
+  }
+
+  /** One that runs a group may only be busy, and is avoided once that group has an heir. */
+  private void watchLoopsWithoutGroups() {
+    for (Loop loop : groupLoops) {
+      if (groupTerms.stream().noneMatch(term -> term.loop().equals(loop) && isCurrent(term))) {
+        ingest.avoidIfHung(loop, control);
+      }
+    }
+  }
+
+  private boolean isCurrent(OwnerTerm term) {
+    return !term.hasEnded() && context.directory().view().epochOf(term.log()) <= term.epoch();
   }
 
   private long groupsOn(Loop loop) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node's group threads hang for good, while its port still takes batches. */
 class HungThreadScenariosTest {
@@ -24,9 +23,6 @@ class HungThreadScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A hung thread is noticed only when it loses a log",
-      withExceptions = AssertionError.class)
   void soDoesOneAtANodeThatHadNoGroupWhenItsThreadsHung() {
     Host node = world.ownerOf(Context.groupLog(0));
     node.groupsHang.lastFor(5000);

@@ -107,6 +107,9 @@ public final class FailoverController {
 
     /** Completes when each thread that runs groups has come round, and so does not hang. */
     CompletableFuture<Void> whenLoopsTurn();
+
+    /** Looks for a hang among the threads that run no log, since no takeover would show it. */
+    void watchOtherLoops();
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(FailoverController.class);
@@ -218,6 +221,7 @@ public final class FailoverController {
       return;
     }
     followView();
+    duties.watchOtherLoops();
     if (!leaving) {
       announceAvailability();
       standBy();

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,12 @@ final class BatchForwarder {
 
   /** For so long after a window's end, its result may be waiting for any piece. */
   private static final long CLOSING_MS = 200;
+
+  /** A loop that is later than this may never come round. */
+  private static final long HUNG_MS = 800;
+
+  /** A pause of the whole process makes a tick late too, but for fewer looks than this. */
+  private static final int HUNG_LOOKS = 3;
 
   private record Parcel(Batch batch, long deadlineMs, CompletableFuture<OpenWindows> answer) {}
 
@@ -58,6 +65,12 @@ final class BatchForwarder {
   private final Queue<Trip> trips = new ConcurrentLinkedQueue<>();
   // Takes all pieces while the loop hangs.
   private volatile @Nullable BatchForwarder standIn;
+  private final AtomicLong ticks = new AtomicLong();
+  // These belong to the spare loop.
+  private long ticksSeen = -1;
+  private long seenSinceMs;
+  private int looks;
+  // These belong to the loop.
   private long failedEpoch = -1;
   private long pauseEndMs;
   private volatile long busyUntilMs = Long.MIN_VALUE;
@@ -81,6 +94,21 @@ final class BatchForwarder {
       passWaitingTo(other);
     }
     return parcel.answer();
+  }
+
+  /** Avoids that loop if pieces have waited too long for it. Call it often, on the spare one. */
+  void avoidIfHung(Loop watched, Loop spare) {
+    if (!loop.equals(watched)) {
+      return;
+    }
+    long done = ticking.get() ? ticks.get() : -1;
+    if (done < 0 || done != ticksSeen) {
+      ticksSeen = done;
+      seenSinceMs = spare.nowMs();
+      looks = 0;
+    } else if (++looks >= HUNG_LOOKS && spare.nowMs() - seenSinceMs > HUNG_MS) {
+      avoid(watched, spare);
+    }
   }
 
   /** If that is its loop, it does its work on the spare one until that comes round. Thread-safe. */
@@ -126,6 +154,7 @@ final class BatchForwarder {
   }
 
   private void tick() {
+    ticks.incrementAndGet();
     long epoch = context.directory().view().epochOf(log);
     for (Trip trip : List.copyOf(trips)) {
       if (trip.epoch != epoch) {

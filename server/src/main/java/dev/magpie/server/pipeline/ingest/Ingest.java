@@ -84,6 +84,11 @@ public final class Ingest {
     forwarders.forEach(forwarder -> forwarder.avoid(hung, spare));
   }
 
+  /** The same, if pieces have waited too long for that loop. Call it often, on the spare one. */
+  public void avoidIfHung(Loop watched, Loop spare) {
+    forwarders.forEach(forwarder -> forwarder.avoidIfHung(watched, spare));
+  }
+
   public HeldBatches held() {
     return held;
   }
