@@ -13,9 +13,6 @@ import dev.magpie.summary.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,11 +40,6 @@ public final class RangeSummary {
   /** Of all the parts of a fold. Beyond this, a summary is decoded a second time for its merge. */
   private static final int MAX_UNPACKED_BYTES = 8 << 20;
 
-  // The kinds of gap, as they are written.
-  private static final int UNKNOWN = 0;
-  private static final int LACKS_SHARDS = 1;
-  private static final int LOST = 2;
-
   // Version 1, that of 0.3, does not say which windows were cut short, or what was sampled or
   // failed.
   private static final Envelope ENVELOPE = new Envelope('R', 2, 1);
@@ -74,7 +66,7 @@ public final class RangeSummary {
       return shards.size() == 0;
     }
 
-    private Gap within(long first, long last) {
+    Gap within(long first, long last) {
       return new Gap(Math.max(from, first), Math.min(to, last), shards, lost);
     }
   }
@@ -170,7 +162,7 @@ public final class RangeSummary {
    *     the last of the one before. So no window can count twice, or be passed over in silence
    */
   public static RangeSummary fold(List<RangeSummary> parts, FoldSettings settings) {
-    return fold(parts, gapsOf(parts), settings);
+    return fold(parts, RangeGaps.ofConsecutive(parts), settings);
   }
 
   private static RangeSummary fold(
@@ -220,42 +212,7 @@ public final class RangeSummary {
    *     window, and each window between the first and the last lies in the range of one
    */
   public static RangeSummary interleave(List<RangeSummary> parts, FoldSettings settings) {
-    if (parts.isEmpty()) {
-      throw new IllegalArgumentException("there is nothing to fold");
-    }
-    // From one edge to the next, no part changes what it says of its windows.
-    NavigableSet<Long> edges = new TreeSet<>();
-    for (RangeSummary part : parts) {
-      edges.addAll(List.of(part.from, part.to + 1));
-      part.gaps.forEach(gap -> edges.addAll(List.of(gap.from, gap.to + 1)));
-    }
-    List<Gap> gaps = new ArrayList<>();
-    long next = edges.first();
-    for (long end : edges.tailSet(next, false)) {
-      long first = next;
-      gapAt(first, parts).ifPresent(gap -> extend(gaps, List.of(gap.within(first, end - 1))));
-      next = end;
-    }
-    return fold(parts, List.copyOf(gaps), settings);
-  }
-
-  /** What the part with this window's summary lacks of it, or else why no part has one. */
-  private static Optional<Gap> gapAt(long window, List<RangeSummary> parts) {
-    List<Optional<Gap>> said =
-        parts.stream()
-            .filter(part -> part.from <= window && window <= part.to)
-            .map(
-                part ->
-                    part.gaps.stream()
-                        .filter(gap -> gap.from <= window && window <= gap.to)
-                        .findFirst())
-            .toList();
-    List<Optional<Gap>> covering =
-        said.stream().filter(gap -> gap.filter(Gap::whole).isEmpty()).toList();
-    if (said.isEmpty() || covering.size() > 1) {
-      throw new IllegalArgumentException("window " + window + " must be in exactly one part");
-    }
-    return (covering.isEmpty() ? said : covering).get(0);
+    return fold(parts, RangeGaps.ofInterleaved(parts), settings);
   }
 
   /**
@@ -483,22 +440,6 @@ public final class RangeSummary {
     return LatencySettings.DEFAULT.rankError() + folds * RANK_ERROR_PER_FOLD;
   }
 
-  private static List<Gap> gapsOf(List<RangeSummary> parts) {
-    if (parts.isEmpty()) {
-      throw new IllegalArgumentException("there is nothing to fold");
-    }
-    List<Gap> gaps = new ArrayList<>();
-    long next = parts.get(0).from;
-    for (RangeSummary part : parts) {
-      if (part.from != next) {
-        throw new IllegalArgumentException("window " + next + " must come next, not " + part.from);
-      }
-      next = Math.addExact(part.to, 1);
-      extend(gaps, part.gaps);
-    }
-    return List.copyOf(gaps);
-  }
-
   /** Decodes a leaf only for its step, so a chain holds two summaries however long it is. */
   private static <T> T execute(
       MergePlan plan,
@@ -588,22 +529,8 @@ public final class RangeSummary {
   private void writeTo(WireWriter out) {
     out.writeSignedVarint(from);
     out.writeVarint(to - from);
-    out.writeVarint(gaps.size());
-    for (Gap gap : gaps) {
-      out.writeVarint(gap.from - from);
-      out.writeVarint(gap.to - from);
-      if (gap.shards.size() > 0) {
-        out.writeByte(LACKS_SHARDS);
-        gap.shards.writeTo(out);
-      } else {
-        out.writeByte(gap.lost ? LOST : UNKNOWN);
-      }
-    }
-    out.writeVarint(cutShort.size());
-    for (Run run : cutShort) {
-      out.writeVarint(run.from - from);
-      out.writeVarint(run.to - from);
-    }
+    RangeGaps.writeGaps(out, gaps, from);
+    RangeGaps.writeRuns(out, cutShort, from);
     out.writeVarint(events);
     out.writeVarint(redated);
     out.writeVarint(sampled);
@@ -617,35 +544,12 @@ public final class RangeSummary {
     doubts.writeTo(out);
   }
 
-  private static List<Run> readRuns(WireReader in, long from, long span) {
-    List<Run> runs = new ArrayList<>();
-    long end = -1;
-    for (int left = in.readCount("the number of runs", 2); left > 0; left--) {
-      long start = in.readLong("a run's start", end + 1, span);
-      end = in.readLong("a run's end", start, span);
-      runs.add(new Run(from + start, from + end));
-    }
-    return List.copyOf(runs);
-  }
-
   private static RangeSummary readFrom(WireReader in, int version) {
     long from = in.readSignedVarint();
     long span = in.readLong("the range's length", 0, Integer.MAX_VALUE);
     long to = Math.addExact(from, span);
-    List<Gap> gaps = new ArrayList<>();
-    long end = -1;
-    for (int left = in.readCount("the number of gaps", 3); left > 0; left--) {
-      long start = in.readLong("a gap's start", end + 1, span);
-      end = in.readLong("a gap's end", start, span);
-      int kind = in.readInt("a gap's kind", UNKNOWN, LOST);
-      gaps.add(
-          new Gap(
-              from + start,
-              from + end,
-              kind == LACKS_SHARDS ? ShardSet.readFrom(in, ShardSet.MAX_SHARDS) : ShardSet.of(),
-              kind == LOST));
-    }
-    List<Run> cutShort = version > 1 ? readRuns(in, from, span) : List.of();
+    List<Gap> gaps = RangeGaps.readGaps(in, from, span);
+    List<Run> cutShort = version > 1 ? RangeGaps.readRuns(in, from, span) : List.of();
     long events = in.readLong("the number of events", 0, Long.MAX_VALUE);
     long redated = in.readLong("the number of redated events", 0, events);
     long sampled = version > 1 ? in.readLong("the number of sampled events", 0, events) : 0;
@@ -657,7 +561,7 @@ public final class RangeSummary {
     return new RangeSummary(
         from,
         to,
-        List.copyOf(gaps),
+        gaps,
         cutShort,
         events,
         redated,

@@ -151,7 +151,7 @@ class PlantedBugsTest {
         new Bug(
             "a rollup that forgets missing shards",
             List.of(Promise.ROLLUP_NAMES_WHAT_IT_LACKS),
-            new Edit(SUMMARY + "RangeSummary.java", "extend(gaps, part.gaps);", "")),
+            new Edit(SUMMARY + "RangeGaps.java", "RangeSummary.extend(gaps, part.gaps());", "")),
         new Bug(
             "trimming what is not published",
             List.of(RETAINED),

@@ -10,13 +10,9 @@ import dev.magpie.server.contracts.log.DurableMark;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
-import dev.magpie.server.contracts.runtime.Retry;
-import dev.magpie.server.contracts.runtime.SharedQuestion;
-import dev.magpie.server.contracts.runtime.Throttle;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.baseline.SlowLimits;
 import dev.magpie.server.pipeline.retention.Stamp;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -82,7 +77,6 @@ public final class ResultFeed {
 
   private record Waiter(long window, CompletableFuture<Void> published) {}
 
-  private static final int CACHED = 64;
   private static final int ARRIVALS_KEPT = 256;
 
   /** A larger result would delay the news of it. Those who want it read it from the log. */
@@ -91,13 +85,11 @@ public final class ResultFeed {
   private static final long FOLLOW_WAIT_MS = 400;
   private static final long FOLLOW_TIMEOUT_MS = FOLLOW_WAIT_MS + 400;
   private static final long TICK_MS = 25;
-  private static final long CONFIRM_PAUSE_MS = 10;
-  private static final long CONFIRM_TIMEOUT_MS = 700;
 
   /** A relay that has no news this long after the seal may be cut off itself. */
   private static final long OVERDUE_MS = 1500;
 
-  private static final long PATIENCE_MS = 2500;
+  static final long PATIENCE_MS = 2500;
 
   private final Context context;
   private final Loop loop;
@@ -107,17 +99,11 @@ public final class ResultFeed {
   private final AtomicReference<Expired> logged;
   private final SummaryHold summaryHold = new SummaryHold();
   private final AtomicLong latest;
-  private final NavigableMap<Long, byte[]> cache = new ConcurrentSkipListMap<>();
+  private final StoredResults stored;
   // When each of the last runs of results became known here, by its first window.
   private final NavigableMap<Long, OptionalLong> arrivalsMs = new ConcurrentSkipListMap<>();
-  // Readers share the connections to storage with appends, and must leave them room.
-  private final Throttle reads;
-  // These may keep their turns for seconds and then fail, so they wait in a line of their own.
-  private final Throttle doubtfulReads;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
-  private final SharedQuestion<Latest> confirmations;
-  // As the publisher: each proof costs the metadata store a vote.
-  private final SharedQuestion<Latest> proofs;
+  private final Confirmations confirmations;
   private final Map<String, DurableMark> heardMarks = new ConcurrentHashMap<>();
   private volatile KnownLimits limits = new KnownLimits(Long.MIN_VALUE, SlowLimits.NONE);
   private volatile long learnedMs = Long.MIN_VALUE;
@@ -139,16 +125,10 @@ public final class ResultFeed {
     this.expired = new AtomicReference<>(nothingExpired());
     this.logged = new AtomicReference<>(nothingExpired());
     this.latest = new AtomicLong(context.firstWindow() - 1);
-    this.reads = new Throttle(2, 128, "this node is reading too many old results", loop);
-    this.doubtfulReads = new Throttle(2, 128, "this node is looking for too many results", loop);
+    this.stored = new StoredResults(context, loop, latest::get);
     this.relays = new Relays(context.self());
-    this.confirmations = new SharedQuestion<>(loop, CONFIRM_PAUSE_MS, this::confirm);
-    this.proofs = new SharedQuestion<>(loop, CONFIRM_PAUSE_MS, this::confirmAsPublisher);
     context.peers().serve(Follow.class, this::answer);
-    context
-        .peers()
-        .serve(Confirm.class, confirm -> confirm.passOn() ? askPublisher() : proofs.ask());
-    context.peers().serve(ConfirmAbove.class, request -> confirmations.ask());
+    this.confirmations = new Confirmations(context, loop, relays, this);
     loop.repeat(TICK_MS, this::follow);
   }
 
@@ -194,7 +174,7 @@ public final class ResultFeed {
         context.directory().view(), SharedSettings::resultsRetentionMs, retentionMs);
   }
 
-  private Expired expired() {
+  Expired expired() {
     return Objects.requireNonNull(expired.get());
   }
 
@@ -216,7 +196,7 @@ public final class ResultFeed {
    * "the next window has not ended yet" would rest on a clock, which may have stood still.
    */
   public CompletableFuture<Long> confirmedLatest() {
-    return confirmations.ask().thenApply(Latest::window);
+    return confirmations.latest().thenApply(Latest::window);
   }
 
   public CompletableFuture<Void> whenPublished(long window) {
@@ -238,36 +218,7 @@ public final class ResultFeed {
     if (from < oldestKept()) {
       throw new Refusal(Refusal.EXPIRED, null, "the result of window " + from + " has expired");
     }
-    byte[] cached = cache.get(from);
-    if (cached != null) {
-      return CompletableFuture.completedFuture(List.of(cached));
-    }
-    long first = context.firstWindow();
-    long end = Math.min(to, latest()) + 1;
-    boolean inReach = context.logs().isWithinReach(Context.RESULTS_LOG, from - first, end - first);
-    Throttle line = inReach ? reads : doubtfulReads;
-    return line.run(
-        () ->
-            Retry.within(
-                PATIENCE_MS,
-                loop,
-                () ->
-                    context
-                        .logs()
-                        .read(Context.RESULTS_LOG, from - first, end - first)
-                        .thenCompose(entries -> resultsOf(entries, from))
-                        .exceptionallyCompose(failure -> refuseIfLost(failure, from))));
-  }
-
-  /** To try again would not help, so it is answered as one that has expired. */
-  private static <T> CompletableFuture<T> refuseIfLost(Throwable failure, long window) {
-    return CompletableFuture.failedFuture(
-        LostEntries.in(failure) == null
-            ? failure
-            : new Refusal(
-                Refusal.EXPIRED,
-                null,
-                "window " + window + " may have been published, but its result is lost"));
+    return stored.read(from, to);
   }
 
   /** The summaries' places, by one or more of the results log's entries {@code [from, end)}. */
@@ -326,29 +277,6 @@ public final class ResultFeed {
     return entryOf(window).thenApply(entry -> ResultEntry.overflowIn(entry, window));
   }
 
-  /** A result from the overflow log is large, and so is given alone. */
-  private CompletableFuture<List<byte[]>> resultsOf(List<byte[]> entries, long from) {
-    List<byte[]> results = new ArrayList<>();
-    for (byte[] entry : entries) {
-      long window = from + results.size();
-      byte[] json = ResultEntry.jsonIn(entry, window);
-      if (json.length == 0) {
-        break;
-      }
-      results.add(json);
-      remember(window, json);
-    }
-    if (!results.isEmpty()) {
-      return CompletableFuture.completedFuture(results);
-    }
-    return Overflow.read(context.logs(), ResultEntry.overflowIn(entries.get(0), from))
-        .thenApply(
-            json -> {
-              remember(from, json);
-              return List.of(json);
-            });
-  }
-
   /** As the publisher: what holds the next result up, in words, if no log's trouble shows it. */
   public List<String> waitingFor() {
     return waitingFor;
@@ -365,15 +293,20 @@ public final class ResultFeed {
     publisher = term;
   }
 
+  /** Its last term as the publisher, which may have ended. */
+  @Nullable OwnerTerm publisher() {
+    return publisher;
+  }
+
   /** This window's entry, which says what has expired, is durable in the results log. */
   void learnFromLog(long window, byte @Nullable [] json, Expired gone) {
     learn(window, json, gone);
     logged.accumulateAndGet(gone, Expired::max);
   }
 
-  private void learn(long window, byte @Nullable [] json, Expired gone) {
+  void learn(long window, byte @Nullable [] json, Expired gone) {
     if (json != null) {
-      remember(window, json);
+      stored.remember(window, json);
     }
     long before = latest.getAndAccumulate(window, Math::max);
     // Only now, so that the latest window never seems to have expired.
@@ -408,9 +341,8 @@ public final class ResultFeed {
 
   /** Whether the newest result at hand had a source that was done before its window closed. */
   public boolean showsWatermarks() {
-    Map.Entry<Long, byte[]> newest = cache.lastEntry();
-    WindowResult.Sources sources =
-        newest == null ? null : WindowResult.sourcesIn(newest.getValue());
+    byte[] newest = stored.newestAtHand();
+    WindowResult.Sources sources = newest == null ? null : WindowResult.sourcesIn(newest);
     return sources != null && sources.reporting() > sources.behind();
   }
 
@@ -431,19 +363,6 @@ public final class ResultFeed {
     return known.window() > window ? new LimitNews(known.window(), known.limits().toBytes()) : null;
   }
 
-  private void remember(long window, byte[] json) {
-    cache.put(window, json);
-    cache.headMap(latest() - CACHED).clear();
-    long bytes = 0;
-    for (Map.Entry<Long, byte[]> newer : cache.descendingMap().entrySet()) {
-      bytes += newer.getValue().length;
-      if (bytes > context.heap().results()) {
-        cache.headMap(newer.getKey()).clear();
-        break;
-      }
-    }
-  }
-
   private CompletableFuture<Latest> answer(Follow request) {
     CompletableFuture<Void> news = whenPublished(request.after() + 1);
     loop.schedule(FOLLOW_WAIT_MS, () -> news.complete(null));
@@ -451,7 +370,7 @@ public final class ResultFeed {
         waited -> {
           Expired gone = expired();
           long window = latest();
-          byte[] json = window > request.after() ? cache.get(window) : null;
+          byte[] json = window > request.after() ? stored.atHand(window) : null;
           return new Latest(
               window,
               json != null && json.length <= MAX_SENT_BYTES ? json : null,
@@ -519,70 +438,5 @@ public final class ResultFeed {
   private boolean isOverdue() {
     long sealMs = context.layout().endOf(latest() + 1) + context.graceMs();
     return context.timeMs() > sealMs + OVERDUE_MS;
-  }
-
-  private CompletableFuture<Latest> confirm() {
-    AtomicInteger failures = new AtomicInteger();
-    return Retry.within(PATIENCE_MS, loop, () -> confirmOnce(failures.getAndIncrement()))
-        .handle(
-            (reply, failure) -> {
-              if (failure != null) {
-                throw Refusal.unavailable(
-                    "cannot tell which result is the latest: " + Retry.reasonOf(failure));
-              }
-              learn(reply.window(), null, reply.expired());
-              return latestWithoutResult();
-            });
-  }
-
-  /** First up the tree. If that fails, straight to the publisher and through a helper in turn. */
-  private CompletableFuture<Latest> confirmOnce(int failures) {
-    ClusterView view = context.directory().view();
-    Member relay = relays.parent(view, loop.nowMs());
-    boolean hasRelay = relay != null && !relay.equals(view.ownerOf(Context.RESULTS_LOG));
-    if (relay != null && hasRelay && failures == 0) {
-      return context.peers().ask(relay.peerAddress(), new ConfirmAbove(), CONFIRM_TIMEOUT_MS);
-    }
-    int turn = hasRelay ? failures - 1 : failures;
-    Member helper = turn % 2 == 0 ? null : relays.helper(view, turn / 2);
-    return helper == null
-        ? askPublisher()
-        : context.peers().ask(helper.peerAddress(), new Confirm(true), CONFIRM_TIMEOUT_MS);
-  }
-
-  private CompletableFuture<Latest> askPublisher() {
-    return context
-        .askOwner(Context.RESULTS_LOG, new Confirm(false), CONFIRM_TIMEOUT_MS)
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure)));
-  }
-
-  private CompletableFuture<Latest> confirmAsPublisher() {
-    OwnerTerm term = publisher;
-    Refusal deposed = Refusal.unavailable("the publisher is changing");
-    if (term == null || !term.canWrite()) {
-      return CompletableFuture.failedFuture(deposed);
-    }
-    return context
-        .directory()
-        .isCurrent(term.log(), term.epoch())
-        .thenCombine(
-            // The epoch is still current if this machine was resumed from a snapshot.
-            term.confirmEnd()
-                .exceptionallyCompose(
-                    failure -> CompletableFuture.failedFuture(Retry.asRefusal(failure))),
-            (current, end) -> {
-              if (!current) {
-                throw deposed;
-              }
-              // The term's loop may not have heard yet that the last entry is durable.
-              Expired gone = expired();
-              long window = Math.max(latest(), context.firstWindow() + end - 1);
-              return new Latest(window, null, gone, Map.of(), null);
-            });
-  }
-
-  private Latest latestWithoutResult() {
-    Expired gone = expired();
-    return new Latest(latest(), null, gone, Map.of(), null);
   }
 }
