@@ -67,7 +67,7 @@ Read these first:
 | [resumes-by-deployment](resumes-by-deployment.md) | Which deployments outvote a machine that goes back? | Four machines keep four copies, and five in three zones need all three. |
 | [spare-copy](spare-copy.md) | When must two bad disks lose an entry? | Only if the other machines are away. A receipt now waits for a last member that keeps pace, or for a fifth machine. |
 | [superseded-voters](superseded-voters.md) | Who stops voters that return from the past? | Any node that knows their successors. |
-| [memory-budgets](memory-budgets.md) | What bounds each queue and buffer? | Most have a budget. The sum does not fit a small node with all its roles. |
+| [memory-budgets](memory-budgets.md) | What bounds each queue and buffer? | Most have a budget. The sum fits a small node since [readers borrow from the groups](bug-small-limits-exceed-heap.md). |
 | [suspected-storage-losses](suspected-storage-losses.md) | Which suspected losses in storage were real? | Four. The counts of shared files held. |
 | [former-members](former-members.md) | What if the metadata loses a segment whose members are down? | No entry counts in it until the members before it know of it. |
 | [old-disk-voters](old-disk-voters.md) | What if a voter does? | An election needs one more promise while a voter is unproven. |

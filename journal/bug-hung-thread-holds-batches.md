@@ -21,9 +21,12 @@ The forwarders of the hung thread hand their pieces to stand-ins on the controll
 
 Unlike the attempt, this leaves the batches in the inbox. An owner that woke before it was fenced might otherwise seal a window without them.
 
+A thread that runs no group loses no log, so its hang went unnoticed at first. The controller's thread now looks at the forwarders of such threads at each heartbeat, and stands in for one whose pieces have waited for 800 ms and three looks.
+The three looks tell a hang from a pause of the whole process. A thread that runs a group is left to the takeover, since it may only be busy, and its work would then slow the heartbeats.
+
 ## What remains
 
-- A hung thread that loses no log, or that hangs only as it loses one, goes unnoticed. It still holds the pieces that it should forward.
+- A hung thread whose group no other node can take still holds the pieces that it should forward.
 - Batches in an entry that was being written keep their credit.
 - While the first group thread hangs, the node announces no held batches and looks for no relay.
 
@@ -35,4 +38,5 @@ During such a hang the controller's thread forwards pieces, as many as the node 
 
 ## Test
 
-In `HungThreadScenariosTest`, `aBatchThatWaitedForTheThreadGoesToTheHeir` and `soDoesOneThatComesAfterTheTakeover` failed without the fix. `soDoesOneAtANodeThatHadNoGroupWhenItsThreadsHung` is expected to fail.
+In `HungThreadScenariosTest`, `aBatchThatWaitedForTheThreadGoesToTheHeir` and `soDoesOneThatComesAfterTheTakeover` failed without the fix. So did `soDoesOneAtANodeThatHadNoGroupWhenItsThreadsHung` without the second part.
+With the first part, 300 seeds of the simulation passed, and so did `anOwnerWhoseGroupsHangBrieflyKeepsThemButNotIfThatLasts` with the salt 321.

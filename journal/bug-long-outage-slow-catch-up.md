@@ -15,6 +15,7 @@ That gave 200 windows a second at first, and 500 to 700 later. On those machines
 ## Fix
 
 None yet. We tried to gather 64 windows at once instead of eight. The simulated publisher then worked off 306 windows a second instead of 274, where ten days need about 1,000. So the limit is that each window is folded by itself.
+A second reading of the publisher found no timer in that path while the disks have room: each arrival and each append starts the next step at once. No profile was taken.
 
 A run of windows that all groups know to be empty could be gathered in one request, and its results appended together.
 That changes the messages between publisher and owners, and the pace at which results use up the reserve of full disks. It has not been tried.

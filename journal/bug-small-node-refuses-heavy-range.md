@@ -14,6 +14,9 @@ Three fixes were weighed:
 
 `LargerNodes` asks up to three other nodes, one question at a time, and fetches the answer in slices. A summary that is too large is no longer read again for 2.5 s first.
 
+At first it asked them strictly in turn, and waited 12.5 s for each, which was also the time for all together. So one silent node that was still a member kept the others from being asked. That was found by reading.
+Now the next is asked as well after 2 s, and the node that answered last is asked first. A question that takes longer than that is so worked on by up to three nodes.
+
 ## Cost
 
 A new message, which is sent only in format 10. The work up to the refusal is done twice. An answer that is passed back may take 5% of the heap, and 8 MB in any case, as a report may.
@@ -22,4 +25,5 @@ Beyond that, or if no larger node is up, the answer is still 503.
 ## Test
 
 `RangeMergerTest.aNodeWithOnlyTheRoleApiAnswersWhatOthersDo` gets the refusal from a lone node, and then the same bytes as from a larger one.
-It replaces a test that asked the merger alone, and was expected to fail.
+`BorrowedMemoryTest.aLargerNodeAnswersMeanwhileThoughTheFirstIsSilent` shows the silent node.
+The first test replaces a test that asked the merger alone, and was expected to fail.

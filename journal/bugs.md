@@ -11,7 +11,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [One caller's `tracestate` took `certain` from the whole cluster](bug-caller-sets-sampled.md)
 - [A window closed unmarked while a node held the first batches of new senders](bug-new-senders-held-unseen.md)
 - [A window does not wait for a batch at a paused node, if later ones have overtaken it](bug-overtaken-batches-not-awaited.md)
-- [A small node's limits add up to more than its heap](bug-small-limits-exceed-heap.md)
 - [Two of three wrong answers on crowded processors are not traced](bug-untraced-wrong-answers.md)
 - [New spans and batches are refused if they look like forgotten retries](bug-late-new-data-refused.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
@@ -26,6 +25,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Partly fixed
 
+- [A small node's limits add up to more than its heap](bug-small-limits-exceed-heap.md)
 - [Nested spans in separate exports can count for the resource's merchant](bug-split-spans-wrong-merchant.md)
 - [A node whose group thread hangs goes on taking batches, and answers none](bug-hung-thread-holds-batches.md)
 - [Some whole windows are still marked around a fault](bug-whole-windows-still-marked.md)

@@ -20,7 +20,7 @@ Small nodes exited [behind a slow link](bug-slow-link-stops-small-node.md) and [
 
 With the port's unread answers and the free 4 KB of each connection, the direct memory adds up to 44 of 48 MB. Each budget can be exceeded by its last item, and the pools keep some unused room, so that is no proof.
 A failed allocation for a message or an entry therefore fails only that request. One for compressing would still stop the node.
-Two things have no sum: entries for several slow storage nodes that share no logs, and a storage node's answers to slow readers. Storage nodes are never small. The heap's sum [does not fit a small node with all its roles](bug-small-limits-exceed-heap.md).
+Two things have no sum: entries for several slow storage nodes that share no logs, and a storage node's answers to slow readers. Storage nodes are never small. The heap's sum [did not fit a small node with all its roles](bug-small-limits-exceed-heap.md) until readers had to borrow.
 
 ## Choices
 

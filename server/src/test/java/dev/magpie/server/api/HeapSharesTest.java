@@ -3,6 +3,7 @@ package dev.magpie.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.contracts.runtime.HeapShares;
@@ -37,6 +38,17 @@ class HeapSharesTest {
 
     assertThat(heap.groups() / 2 + LargeSummaries.foldBytes(heap))
         .isLessThan(heap.groupsAndLoans(true));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The largest answer that is being read has no share",
+      withExceptions = AssertionError.class)
+  void theLargestAnswerFitsBesideAllElseThatASmallNodeHolds() {
+    HeapShares heap = new HeapShares(120 << 20);
+    long largestReport = 8 << 20;
+
+    assertThat(mostHeld(heap, true) + largestReport).isLessThanOrEqualTo(room(heap.heapBytes()));
   }
 
   @Test
