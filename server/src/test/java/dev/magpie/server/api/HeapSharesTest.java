@@ -3,7 +3,6 @@ package dev.magpie.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.contracts.runtime.HeapShares;
@@ -11,6 +10,7 @@ import dev.magpie.server.pipeline.credit.Capacity;
 import dev.magpie.server.pipeline.fold.FoldLimits;
 import dev.magpie.server.pipeline.publish.LargeSummaries;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapSharesTest {
   /** Adds up the limits as their users get them, so a minimum that exceeds its share would show. */
