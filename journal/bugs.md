@@ -569,6 +569,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A bookie on the smaller side of a split believed that it was in touch](bug-split-bookie-seems-in-touch.md)
 - [Bad links made standbys take logs from healthy owners](bug-split-fight.md)
 - [A stall of the machine failed the tests of voters](bug-stall-fails-voter-tests.md)
+- [A test of the failover rules could pick the wrong scenario](bug-rule-test-picks-wrong-scenario.md)
 - [After a publisher had hung, standbys slowed the new owners down](bug-standbys-compete-with-heirs.md)
 - [Just after many claims, the standbys of a log could all leave the first place to another](bug-standbys-leave-first-place-empty.md)
 - [magpie status always exited with 0](bug-status-exit-code.md)

@@ -435,6 +435,7 @@ class FailoverRulesTest {
     Method scenario =
         Arrays.stream(scenarios.getDeclaredMethods())
             .filter(method -> method.getName().startsWith(name[1]))
+            .filter(method -> method.isAnnotationPresent(RepeatedTest.class))
             .findAny()
             .orElseThrow();
     // These are the very seeds with which the scenario passes when the rule is there.
