@@ -110,7 +110,7 @@ public final class Loans {
   /** Whoever holds one must {@link #guard} all that it waits for. */
   public final class Loan {
     private final Line line;
-    private final Set<CompletableFuture<?>> awaited = new LinkedHashSet<>();
+    private final List<Runnable> onRecall = new ArrayList<>();
     private boolean recalled;
 
     private Loan(Line line) {
@@ -120,16 +120,17 @@ public final class Loans {
     /** The step's outcome, or a refusal at the recall, which frees all that waited for the step. */
     public <T> CompletableFuture<T> guard(CompletableFuture<T> step) {
       CompletableFuture<T> outcome = new CompletableFuture<>();
+      Runnable refuse = () -> outcome.completeExceptionally(Refusal.overloaded(SHORTAGE));
       synchronized (this) {
         if (recalled) {
           return CompletableFuture.failedFuture(Refusal.overloaded(SHORTAGE));
         }
-        awaited.add(outcome);
+        onRecall.add(refuse);
       }
       step.whenComplete(
           (value, failure) -> {
             synchronized (this) {
-              awaited.remove(outcome);
+              onRecall.remove(refuse);
             }
             if (failure == null) {
               outcome.complete(value);
@@ -146,13 +147,13 @@ public final class Loans {
     }
 
     private void recall() {
-      List<CompletableFuture<?>> failing;
+      List<Runnable> failing;
       synchronized (this) {
         recalled = true;
-        failing = List.copyOf(awaited);
-        awaited.clear();
+        failing = List.copyOf(onRecall);
+        onRecall.clear();
       }
-      failing.forEach(outcome -> outcome.completeExceptionally(Refusal.overloaded(SHORTAGE)));
+      failing.forEach(Runnable::run);
     }
 
     public void close() {
