@@ -6,6 +6,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Open
 
+- [On a wrong clock, Python and Node misdate events while every answer is slow in one direction](bug-one-sided-delay-misdates.md)
 - [Without a quorum of voters, one event with an unknown region holds up its whole client](bug-unknown-region-holds-up-client.md)
 - [Sparse senders without watermarks mark whole windows after a fault](bug-sparse-senders-mark-takeover.md)
 - [One caller's `tracestate` took `certain` from the whole cluster](bug-caller-sets-sampled.md)
@@ -76,6 +77,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [With a refused region, Python and Node sent batches as fast as they were answered](bug-refusal-hastens-next-batch.md)
 - [A voter whose quorum port is blocked keeps winning elections](bug-unreachable-leader-wins-again.md)
 - [The end of a `with Pool()` block lost its workers' last events, in silence](bug-pool-kills-workers-with-events.md)
+- [On Python 3.12.1 a client sent nothing if its first event followed the main thread's end](bug-python-no-thread-at-shutdown.md)
 - [The Node client closed for good although its process went on](bug-node-closes-at-before-exit.md)
 - [The Python client closed before other exit handlers had recorded](bug-python-closes-before-exit-handlers.md)
 - [Python and Node went on dating batches by an offset that a receipt had disproved](bug-batches-cut-by-disproved-offset.md)

@@ -56,6 +56,21 @@ class ClientTest(unittest.TestCase):
                 interrupted.set()
                 self.assertEqual(client.close(), Stats(saved=1))
 
+    def test_close_sends_by_itself_if_no_thread_can_start(self):
+        def save_all(sender):
+            sender.outbox.cut(0)
+            sender.outbox.number(0)
+            sender.outbox.settle(_wire.Answer(0, 200, "", "", "", [], 1, 0))
+            sender._sent_watermark_ms = _wire.LAST_WATERMARK
+
+        with mock.patch.object(threading.Thread, "start", side_effect=RuntimeError), self.assertLogs("magpie_client"):
+            saving, unheard = Client("api-17", self.url), Client("api-17", self.url)
+            saving.record("acct", "eu", 1)
+            unheard.record("acct", "eu", 1)
+            self.assertEqual(unheard.close(0.1), Stats(dropped=1))
+            with mock.patch.object(_sender.Sender, "_connect", save_all):
+                self.assertEqual(saving.close(), Stats(saved=1))
+
     def test_close_without_a_cluster_reports_what_was_never_sent(self):
         client = Client("api-17", self.url)
         for latency_us in 1, 2.5, Decimal("3.5"):

@@ -22,6 +22,11 @@ class ClockTest(unittest.TestCase):
     def test_a_slow_first_greeting_gives_its_middle(self):
         self.assertEqual(ClusterClock(41_300, 0, 2600, None).offset_ms, 40_000)
 
+    # journal/bug-one-sided-delay-misdates.md
+    @unittest.expectedFailure
+    def test_a_first_greeting_that_a_busy_node_begins_late_gives_the_true_offset(self):
+        self.assertAlmostEqual(ClusterClock(42_600, 0, 2600, None).offset_ms, 40_000, delta=500)
+
     def test_a_wrong_clock_that_is_slewed_is_not_followed(self):
         self.assertLess(self.worst_error_ms_in_slew(20_000), 500)
 

@@ -170,7 +170,7 @@ def _flush_all() -> Callable[[], None]:
     for sender in senders:
         sender.send_now()
     deadline = time.monotonic() + _TIMEOUT
-    for sender in senders:
+    for sender in filter(Sender.has_thread, senders):
         sender.outbox.await_settled(max(0, deadline - time.monotonic()))
     return functools.partial(_close_all, deadline - time.monotonic())
 

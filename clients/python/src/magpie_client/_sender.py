@@ -1,5 +1,7 @@
 """The thread that sends one session's batches until each is settled."""
 
+import contextlib
+import math
 import random
 import secrets
 import threading
@@ -46,6 +48,7 @@ class Sender:
         self._link: Link | None = None
         self._last_clock: ClusterClock | None = None
         self._sequence = 0
+        self._end_at_ms = math.inf
 
         # Each client has its own phases, so that a fleet does not send all at once.
         self._phase_ms = _RANDOM.randrange(settings.batch_interval_ms)
@@ -72,12 +75,20 @@ class Sender:
         if self._waiter or self.outbox.buffer:
             self._wake()
 
+    def has_thread(self) -> bool:
+        return self._starting.locked()
+
     def begin_close(self) -> None:
         self.outbox.closed = True
         self.send_now()
 
     def finish_close(self, timeout: float | None) -> None:
-        if self._starting.locked():
+        if self.outbox.buffer and self._starting.acquire(blocking=False):
+            # No thread could be started, as in early releases of Python 3.12 once the main one has ended.
+            self._end_at_ms = now_ms() + 1000 * (math.inf if timeout is None else timeout)
+            with contextlib.suppress(OSError):
+                self._run(Waiter())
+        elif self.has_thread():
             self.outbox.await_senders_end(timeout)
         self.outbox.abandon()
         if self._waiter:
@@ -98,7 +109,7 @@ class Sender:
 
     def _run(self, waiter: Waiter) -> None:
         try:
-            while not self._is_done():
+            while not self._is_done() and now_ms() < self._end_at_ms:
                 try:
                     if self._link:
                         self._serve(self._link, waiter)
