@@ -80,6 +80,8 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [On Python 3.12.1 a client sent nothing if its first event followed the main thread's end](bug-python-no-thread-at-shutdown.md)
 - [The Node client closed for good although its process went on](bug-node-closes-at-before-exit.md)
 - [The Python client closed before other exit handlers had recorded](bug-python-closes-before-exit-handlers.md)
+- [An earlier cluster's note could keep a voter out for good](bug-foreign-note-strands-voter.md)
+- [A leaver could go while the only other voter had its writes only in memory](bug-leaver-goes-before-handover-is-saved.md)
 - [Python and Node went on dating batches by an offset that a receipt had disproved](bug-batches-cut-by-disproved-offset.md)
 - [A CSV file with a column `status` loaded as all successes, without a word](bug-csv-status-ignored-in-silence.md)
 - [After a fault, a lone exporter passed for several and marked whole windows](bug-retries-pass-for-shared-name.md)

@@ -766,6 +766,33 @@ class FormerVotersTest {
     Rig.copy(lagging, cluster.dataDir("v0"));
   }
 
+  /** The node has joined the new cluster, and crashes before it has saved that one's seats. */
+  @Test
+  void anEarlierClustersNoteLeavesNoSeatsInTheDataFolder() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.handOver("v0", "x");
+      cluster.awaitNoted("v0", "x");
+      cluster.stopAll();
+      Path note = cluster.retirement("v0");
+      Path spare = Files.move(note, dir.resolve("spare"));
+      for (String node : List.of("v0", "v1", "v2", "x")) {
+        Rig.delete(cluster.dataDir(node));
+      }
+      cluster.found().stopAll();
+      Path joined = cluster.backUp("v0");
+      Rig.delete(cluster.dataDir("v0"));
+      Files.move(spare, note);
+
+      cluster.start("v0");
+      await("it has searched", () -> !cluster.node("v0").seatKeeper.votersWaitFor().isEmpty());
+      cluster.stop("v0");
+      Files.createDirectories(cluster.dataDir("v0"));
+      Files.copy(joined.resolve("identity"), cluster.dataDir("v0").resolve("identity"));
+
+      cluster.restart(FOUNDERS);
+    }
+  }
+
   @Test
   void anEarlierClustersNoteKeepsNoVoterOut() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {

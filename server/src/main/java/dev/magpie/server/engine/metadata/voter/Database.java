@@ -80,6 +80,8 @@ final class Database extends ZKDatabase {
   private History savedHistory;
   // That of the leader with which this voter catches up, until it is on disk.
   private final AtomicReference<History> unsavedGoal = new AtomicReference<>();
+  // While the tree may hold what a leader has sent and the files lack: the seats from before.
+  private volatile @Nullable List<Seat> seatsBeforeCatchingUp;
 
   Database(Path dir, Consumer<IOException> writeFailed) throws IOException {
     this(new FailStopFiles(dir, writeFailed), historyFileIn(dir));
@@ -111,10 +113,19 @@ final class Database extends ZKDatabase {
     return fingerprints;
   }
 
-  /** The seats in the guidance, as far as this database has come; none if they never changed. */
+  /**
+   * The seats in the guidance, as far as this database has come; none if they never changed. A
+   * leaver goes on this word, so it leaves out what a lost connection to that one would undo.
+   */
   List<Seat> recordedSeats() {
     DataNode guidance = getNode(Metadata.GUIDANCE_PATH);
-    return guidance == null ? List.of() : Json.read(guidance.getData(), Guidance.class).seats();
+    byte[] data = guidance == null ? null : guidance.getData();
+    // Only now, or the tree could change after this look.
+    List<Seat> before = seatsBeforeCatchingUp;
+    if (before != null) {
+      return before;
+    }
+    return data == null ? List.of() : Json.read(data, Guidance.class).seats();
   }
 
   /** Where the cluster's members listen for peers, as far as this database has come. */
@@ -159,7 +170,13 @@ final class Database extends ZKDatabase {
 
   /** Call before a leader with this chain sends what this voter lacks. */
   void catchUpWith(int seats, List<History.Epoch> chain) {
+    seatsBeforeCatchingUp = recordedSeats();
     unsavedGoal.set(new History(seats, chain, 0));
+  }
+
+  /** Call once the files hold all that the leader has sent for that. */
+  void hasCaughtUp() {
+    seatsBeforeCatchingUp = null;
   }
 
   /** Call before the files take data of an epoch that this voter may not have entered. */
@@ -375,6 +392,7 @@ final class Database extends ZKDatabase {
     long reached = super.loadDataBase();
     checkReread(expected == NOT_READ || (reached >= expected && !hasHoles()));
     fingerprints.load(folder.logs(), ListFile.read(sentPrintsFile(), Print[].class), reached);
+    seatsBeforeCatchingUp = null;
     lastLogged = getmaxCommittedLog();
     syncedZxid = reached;
     return reached;

@@ -341,6 +341,7 @@ final class GuardedPeer extends QuorumPeer {
               ? standing(List.of(), List.of())
               : Objects.requireNonNull(followed);
       database().enter(getView().size(), chainOf(leading));
+      database().hasCaughtUp();
     }
     writeEpoch(() -> super.setCurrentEpoch(epoch));
   }

@@ -153,6 +153,9 @@ public final class SeatKeeper implements AutoCloseable {
           "%s has passed its seat on, as %s says, so it looks for today's voters, or waits for an operator; see \"Former voters\" in docs/reference/recovery.md"
               .formatted(config.id(), Retirement.fileOf(config)));
     }
+    if (now == null && seating.place() != null) {
+      return List.of("voter " + config.id() + " is starting");
+    }
     List<String> reasons = now == null ? List.of() : now.waitingFor();
     String refused = search.rebuff();
     return refused == null || metadata != null || (now != null && reasons.isEmpty())

@@ -57,6 +57,9 @@ public final class Seating {
   private final List<Seat> configured;
   private final Retirement note;
   private boolean believesNote;
+  // The folder has no cluster yet, and may come to have another than the note's.
+  private boolean noteInDoubt;
+  private volatile boolean noteDropped;
   private volatile boolean unseatedByNote;
   private volatile List<Seat> seats;
   private volatile Holders holders = new Holders(List.of(), List.of());
@@ -93,8 +96,9 @@ public final class Seating {
     configured = kept.isEmpty() ? seats : List.of();
     boolean seated = isVoter(self.id());
     note = Retirement.read(config);
-    if (!note.isOfAnotherClusterThan(
-        Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null))) {
+    String clusterId = Identity.of(config.dataDir()).map(Identity::clusterId).orElse(null);
+    noteInDoubt = clusterId == null && note.clusterId() != null;
+    if (!note.isOfAnotherClusterThan(clusterId)) {
       learn(note.seats(), true);
       believesNote = true;
     }
@@ -189,8 +193,12 @@ public final class Seating {
    * @param told the seats in that cluster's guidance, or none
    */
   synchronized void forgetForeignNote(@Nullable String clusterId, List<Seat> told) {
+    if (clusterId != null) {
+      noteInDoubt = false;
+    }
     if (believesNote && note.isOfAnotherClusterThan(clusterId)) {
       believesNote = false;
+      noteDropped = true;
       unseatedByNote = false;
       yieldTo(told.isEmpty() ? firstSeatsOf(note.configured()) : told);
     }
@@ -385,15 +393,20 @@ public final class Seating {
 
   /**
    * For one thread only. A configuration that nothing has confirmed may yet be corrected, so it is
-   * saved only in the place of other seats.
+   * saved only in the place of other seats, or of a note's.
    */
   void save(List<Seat> now) throws IOException {
     succession.save();
-    boolean unconfirmed = now.equals(configured) && now.size() != fixedCount;
-    if (!now.equals(saved) && !(unconfirmed && saved.isEmpty())) {
+    boolean unconfirmed = now.equals(configured) && now.size() != fixedCount && !noteDropped;
+    if (!now.equals(saved) && !(unconfirmed && saved.isEmpty()) && !mayBeForeign(now)) {
       file.write(ListFile.bytesOf(now));
       saved = now;
     }
+  }
+
+  /** A note is dropped if it turns out to be another cluster's, but saved seats never would be. */
+  private synchronized boolean mayBeForeign(List<Seat> read) {
+    return noteInDoubt || lastHandover(read) > lastHandover(seats);
   }
 
   /** Saves again what was saved last, if that was deleted. May wait for the disk. */

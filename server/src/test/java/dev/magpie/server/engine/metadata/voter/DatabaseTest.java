@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.base.Splitter;
+import dev.magpie.protocol.Json;
+import dev.magpie.server.contracts.cluster.Guidance;
+import dev.magpie.server.contracts.cluster.Seat;
+import dev.magpie.server.engine.metadata.Metadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +68,24 @@ class DatabaseTest {
     // What it would send: the hole goes unnoticed, and the follower would have it too.
     assertThat(database.getProposalsFromTxnLog(zxidOf(1), Long.MAX_VALUE)).toIterable().hasSize(14);
     assertThat(database.isTxnLogSyncEnabled()).isFalse();
+  }
+
+  /** A leader's tree is in memory first. If that leader left now, this voter would lose it again. */
+  @Test
+  void aHandoverFromTheLeaderIsNotRecordedBeforeTheVoterHasCaughtUp() throws Exception {
+    List<Seat> seats = List.of(new Seat("heir", "host", List.of(1, 2, 3, 4, 5, 6), 1, 0));
+    byte[] guidance = Json.toBytes(Guidance.NONE.withSeats(seats));
+
+    database.catchUpWith(1, database.history().epochs());
+    String path = "";
+    for (String name : Splitter.on('/').omitEmptyStrings().split(Metadata.GUIDANCE_PATH)) {
+      path += "/" + name;
+      database.getDataTree().createNode(path, guidance, ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, zxidOf(21), 0);
+    }
+    assertThat(database.recordedSeats()).isEmpty();
+
+    database.hasCaughtUp();
+    assertThat(database.recordedSeats()).isEqualTo(seats);
   }
 
   @Test
