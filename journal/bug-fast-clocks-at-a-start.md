@@ -26,6 +26,13 @@ A start of all can take half a second longer if a machine without a voter is sil
 
 Once a cluster has restarted as a whole or leapt, one voter's slow clock marks every empty window until it is mended. Two fast clocks of three give the same readings.
 
+## A cluster that was founded on fast clocks
+
+One clock did not mark the empty windows of a time that had run since the founding, so that a clock which later goes wrong marks nothing. [A reviewer](review-of-the-rare-faults.md) noted that a clock which was behind all along can be told from that.
+So one clock now marks them too until the publisher has once heard all voters, with no clock behind. `emptyEarlyWindowsAreMarkedInAClusterThatWasFoundedOnFastClocks` failed before. It was run only in the simulation.
+
+Only memory holds that. So a publisher that starts while one voter's clock is slow marks empty windows until that clock is mended.
+
 ## What remains
 
 | Deployment | The time starts ahead if these clocks are fast |
@@ -36,7 +43,7 @@ Once a cluster has restarted as a whole or leapt, one voter's slow clock marks e
 
 The machines then read what they would after a longer outage with the other clocks slow, and there they must go on. If all voters' clocks are fast and stay so, the time also leaps to them after five minutes.
 
-While one voter's clock is right, and that voter answers, such a window lacks the mark only if its senders go by the cluster's time and so lose nothing, or if it is empty and the cluster was founded on the fast clocks. While all are wrong, it also does if it is empty, holds an event dated within it, or comes over ten minutes after the start. The cluster then sees what it would if its time were right and the senders were late or idle. `redated_events` shows it.
+While one voter's clock is right, and that voter answers, such a window lacks the mark only if its senders go by the cluster's time and so lose nothing. While all are wrong, it also does if it is empty, holds an event dated within it, or comes over ten minutes after the start. The cluster then sees what it would if its time were right and the senders were late or idle. `redated_events` shows it.
 
 A reviewer noted that the first rule ignored a single right clock. With two fast clocks of three, the simulation then published windows a minute early and unmarked from the tenth minute on. `earlyWindowsStayMarkedForAsLongAsOneClockIsRight` failed for that, and now one clock and the senders together are enough.
 So while one voter's clock is slow, windows that are 1% redated are marked too.

@@ -60,6 +60,20 @@ class EarlyWindowScenariosTest {
   }
 
   @Test
+  void emptyEarlyWindowsAreMarkedInAClusterThatWasFoundedOnFastClocks() {
+    for (int machines = 3; machines <= 5; machines++) {
+      Simulation world = unstarted(machines);
+      world.hosts.forEach(host -> host.commonErrorMs = ERROR_MS);
+      world.hosts.get(0).commonErrorMs = 0;
+      world.hosts.forEach(world::start);
+
+      world.scheduler.runFor(180_000);
+
+      assertEarlyWindowsAreMarked(world);
+    }
+  }
+
+  @Test
   void oneSlowClockMarksNoEmptyWindowOfATimeThatHasRunSinceTheFounding() {
     Simulation world = idle();
     long before = world.model.latest();
@@ -103,12 +117,18 @@ class EarlyWindowScenariosTest {
   }
 
   private static Simulation idle() {
-    Seeds.silenceNodes();
-    Simulation world =
-        new Simulation(new Scheduler(1, line -> {}), Plan.of(3, 1000, 8000), StoragePlan.DEDICATED);
-    world.model.allowLead(Scenario.HOUR_MS);
+    Simulation world = unstarted(3);
     world.hosts.forEach(world::start);
     world.scheduler.runFor(60_000);
+    return world;
+  }
+
+  private static Simulation unstarted(int machines) {
+    Seeds.silenceNodes();
+    Simulation world =
+        new Simulation(
+            new Scheduler(1, line -> {}), Plan.of(machines, 1000, 8000), StoragePlan.DEDICATED);
+    world.model.allowLead(Scenario.HOUR_MS);
     return world;
   }
 

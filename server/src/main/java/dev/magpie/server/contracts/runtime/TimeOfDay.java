@@ -15,6 +15,11 @@ public interface TimeOfDay {
     return 0;
   }
 
+  /** Whether this node has ever heard every voter's clock to have come as far as the time. */
+  default boolean wasBorneOut() {
+    return true;
+  }
+
   /** The time to which it was last set on the clocks' word alone, at a start or in a leap. */
   default long takenOnTrustMs() {
     return 0;

@@ -128,6 +128,7 @@ public final class ClusterClock implements TimeOfDay {
   private @Nullable Poll witnesses;
   private @Nullable TimeFloor floor;
   private int ticksToPoll;
+  private volatile boolean borneOut;
   // When most voters last answered, and when they had last failed to for a while.
   private long reachedVotersMs;
   private volatile long cutOffMs = Long.MIN_VALUE / 2;
@@ -245,6 +246,11 @@ public final class ClusterClock implements TimeOfDay {
   }
 
   @Override
+  public boolean wasBorneOut() {
+    return borneOut;
+  }
+
+  @Override
   public long takenOnTrustMs() {
     return time.timeline().trustedMs();
   }
@@ -352,6 +358,9 @@ public final class ClusterClock implements TimeOfDay {
               follow(poll);
             }
             if (!mayBeBehind()) {
+              if (poll.replies().size() == poll.voters() && shareOfClocksBehind() == 0) {
+                borneOut = true;
+              }
               slew(poll);
               heedFloor(poll, level);
               leaps.consider(poll, poll.includes(self.id()), pauseMs);

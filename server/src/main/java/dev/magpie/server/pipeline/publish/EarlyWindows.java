@@ -21,7 +21,8 @@ final class EarlyWindows {
     double behind = context.clock().shareOfClocksBehind();
     if (events == 0) {
       // No sender can break the tie, and the clocks that set the time do not outvote the others.
-      return behind >= 0.5 || (behind > 0 && followsATrustedStep(context, window));
+      boolean onTrust = followsATrustedStep(context, window) || !context.clock().wasBorneOut();
+      return behind >= 0.5 || (behind > 0 && onTrust);
     }
     return behind > 0
         ? 100 * redated >= events
