@@ -70,7 +70,9 @@ class DatabaseTest {
     assertThat(database.isTxnLogSyncEnabled()).isFalse();
   }
 
-  /** A leader's tree is in memory first. If that leader left now, this voter would lose it again. */
+  /**
+   * A leader's tree is in memory first. If that leader left now, this voter would lose it again.
+   */
   @Test
   void aHandoverFromTheLeaderIsNotRecordedBeforeTheVoterHasCaughtUp() throws Exception {
     List<Seat> seats = List.of(new Seat("heir", "host", List.of(1, 2, 3, 4, 5, 6), 1, 0));
@@ -80,7 +82,9 @@ class DatabaseTest {
     String path = "";
     for (String name : Splitter.on('/').omitEmptyStrings().split(Metadata.GUIDANCE_PATH)) {
       path += "/" + name;
-      database.getDataTree().createNode(path, guidance, ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, zxidOf(21), 0);
+      database
+          .getDataTree()
+          .createNode(path, guidance, ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, zxidOf(21), 0);
     }
     assertThat(database.recordedSeats()).isEmpty();
 
