@@ -78,6 +78,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A voter whose quorum port is blocked keeps winning elections](bug-unreachable-leader-wins-again.md)
 - [The end of a `with Pool()` block lost its workers' last events, in silence](bug-pool-kills-workers-with-events.md)
 - [On Python 3.12.1 a client sent nothing if its first event followed the main thread's end](bug-python-no-thread-at-shutdown.md)
+- [`load --csv` misdated events if it had more sources than open files](bug-load-runs-out-of-files.md)
 - [The Node client closed for good although its process went on](bug-node-closes-at-before-exit.md)
 - [The Python client closed before other exit handlers had recorded](bug-python-closes-before-exit-handlers.md)
 - [An earlier cluster's note could keep a voter out for good](bug-foreign-note-strands-voter.md)

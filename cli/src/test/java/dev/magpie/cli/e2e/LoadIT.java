@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +84,25 @@ class LoadIT {
           .containsExactlyInAnyOrder(
               new Row("a", new Event(5250 + shiftMs, "early", "good", 1)),
               new Row("b", new Event(6500 + shiftMs, "late", "good", 2)));
+    }
+  }
+
+  @Test
+  void aFileWithMoreSourcesThanOpenFilesIsRefusedAndGoesInParts(@TempDir Path dir)
+      throws Exception {
+    Path csv = dir.resolve("events.csv");
+    Files.write(csv, IntStream.range(0, 600).mapToObj("5000,s%d,m,eu,1"::formatted).toList());
+    try (Rig rig = new Rig(1, 16)) {
+      rig.cluster.start();
+      ProcessBuilder load =
+          Cli.command(List.of(), "load", "--csv", csv, "--url", rig.node(1).url());
+      load.command().addAll(0, List.of("sh", "-c", "ulimit -n 500 && exec \"$0\" \"$@\""));
+      Cli whole = Cli.finish(load);
+      assertThat(whole.exit()).as("%s%s", whole.out(), whole.err()).isEqualTo(2);
+      assertThat(whole.err()).contains("600 sources", "ulimit -n");
+
+      load.command().addAll(List.of("--part", "1/4"));
+      assertThat(summary(Cli.finish(load), 0, LoadReport.class).saved()).isEqualTo(150);
     }
   }
 

@@ -1,11 +1,13 @@
 package dev.magpie.lab.load;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.magpie.client.BatchListener;
 import dev.magpie.client.ClientStats;
 import dev.magpie.client.ClientThreads;
 import dev.magpie.client.MagpieClient;
 import dev.magpie.client.http.Keyring;
 import dev.magpie.lab.load.Punctuality.SenderClock;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ public final class SourceClients implements AutoCloseable {
   private static final long CONNECT_WITHIN_MS = 15_000;
   private static final int CONNECTS_AT_ONCE = 200;
   private static final int POLL_MS = 2;
+  private static final int SPARE_FILES = 64;
 
   private final List<String> urls;
   private final @Nullable String clusterId;
@@ -41,12 +44,26 @@ public final class SourceClients implements AutoCloseable {
       int sources,
       Duration batchInterval,
       BatchListener listener) {
+    checkOpenFiles(sources);
     urls = nodes.stream().map(URI::toString).toList();
     this.clusterId = clusterId;
     this.batchInterval = batchInterval;
     this.listener = listener;
     int most = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     threads = new ClientThreads(Math.min(most, 1 + sources / SOURCES_PER_THREAD));
+  }
+
+  /** A source without a connection would hold its events until others end, and so misdate them. */
+  private static void checkOpenFiles(int sources) {
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix) {
+      long limit = unix.getMaxFileDescriptorCount();
+      long needed = unix.getOpenFileDescriptorCount() + sources + SPARE_FILES;
+      if (limit > 0 && needed > limit) {
+        throw new IllegalArgumentException(
+            "%d sources need %d open files, and the limit is %d. Raise it with ulimit -n, or share them among several runs of load with --part"
+                .formatted(sources, needed, limit));
+      }
+    }
   }
 
   /**
