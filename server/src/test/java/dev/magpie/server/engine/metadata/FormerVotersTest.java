@@ -290,6 +290,30 @@ class FormerVotersTest {
     }
   }
 
+  /** So it is if its last run was of 0.4.0, or ended within a tick after it had joined. */
+  @Test
+  @ExpectedToFail(
+      value = "Only its note tells it the voters' former addresses",
+      withExceptions = AssertionError.class)
+  void itMayAlsoIfThatNodeHasNotNotedTheVoters() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.start("plain");
+      cluster.node("plain").join();
+      Stream.of("v0", "v1", "v2", "plain").forEach(id -> cluster.moveTo(id, Rig.endpoint(id)));
+      List<Endpoint> listed = Stream.of(FOUNDERS).map(cluster::endpoint).toList();
+      for (String voter : FOUNDERS) {
+        cluster.node(voter).seatKeeper.seating().rereadWith(() -> listed);
+      }
+
+      cluster.stop("plain");
+      Files.deleteIfExists(cluster.dataDir("plain").resolve("last-reached"));
+      cluster.start("plain");
+
+      RunningTime.sleep(2 * OUT_OF_TOUCH_MS);
+      assertThat(cluster.node("plain").seatKeeper.votersWaitFor()).isEmpty();
+    }
+  }
+
   /** It is what a drill from that node's disk looks like. */
   @Test
   void aNodeWithoutAVoteIsRefusedWhileNoVoterHasItsListOfAddresses() throws Exception {

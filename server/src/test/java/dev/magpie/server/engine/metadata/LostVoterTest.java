@@ -110,6 +110,24 @@ class LostVoterTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A voter that has restarted cannot know that its disk is current",
+      withExceptions = AssertionError.class)
+  void oneOfThreeRestartsBesideALostVoter() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.stop("v0");
+      cluster.write("v1", 5);
+      RunningTime.sleep(10_000);
+
+      cluster.stop("v1");
+      cluster.start("v1");
+
+      RunningTime.sleep(10_000);
+      assertThat(cluster.node("v1").serves()).as(cluster.node("v1").waitingFor()).isTrue();
+    }
+  }
+
   private static void startFourWithoutTheLastWrites(VoterCluster cluster) throws Exception {
     cluster.stop("v0", "v1");
     cluster.write("v4", 1);

@@ -501,14 +501,25 @@ class ResumedWriterTest extends OldMetadataFixture {
 
   @Test
   void norDoesItTakeALedgerThatItHasNeverHeardOf() throws Exception {
+    assertThat(sendFirstEntryToTheSmallerSide()).isEqualTo(Added.REFUSED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A resumed writer that has gone on without this member sends the same",
+      withExceptions = AssertionError.class)
+  void anIdleLogGoesOnWithoutTheVotersAndMostMachines() throws Exception {
+    assertThat(sendFirstEntryToTheSmallerSide()).isEqualTo(Added.SYNCED);
+  }
+
+  private Added sendFirstEntryToTheSmallerSide() throws Exception {
     String[] more = {"e", "f", "g", "h", "i", "j"};
     startFourAnd(Crowd.SMALL, more);
     Client client = cluster.client();
     long ledger = client.store.fleet().create(LOG, List.of(ALL), false).join();
     cutCOffFromABAnd(more);
     keepFromTheMetadataForLong("c");
-
-    assertThat(sendMarker(client.store, ledger, "c")).isEqualTo(Added.REFUSED);
+    return sendMarker(client.store, ledger, "c");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.magpie.server.pipeline.rollup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.ClusterSettings;
@@ -15,6 +16,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class RangeMergerTest {
@@ -31,15 +33,7 @@ class RangeMergerTest {
 
   @Test
   void aNodeWithOnlyTheRoleApiAnswersWhatOthersDo() {
-    ArchiveRig rig = new ArchiveRig(10_000, 1_800_000_000_000L, Hours.HOUR_MS, 512 << 20);
-    for (int window = 0; window < 79; window++) {
-      rig.publish(
-          shard -> {
-            for (int region = 0; region < 4096; region++) {
-              shard.add("m", "r" + region, 5);
-            }
-          });
-    }
+    ArchiveRig rig = smallNodeWithAHeavyRange();
     long from = rig.firstWindow + 1;
     long to = rig.latest();
     assertThatThrownBy(() -> rig.ask(node -> node.rollup(from, to, LatencyQuestion.USUAL)))
@@ -50,6 +44,31 @@ class RangeMergerTest {
     assertThat(rig.ask(node -> node.rollup(from, to, LatencyQuestion.USUAL)))
         .hasSizeGreaterThan(PeriodSummaries.SLICE_BYTES)
         .isEqualTo(rig.ask(node -> large.rollup(from, to, LatencyQuestion.USUAL)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Smaller steps would give other bytes than the other nodes do",
+      withExceptions = AssertionError.class)
+  void soItDoesWhileNoLargerNodeIsUp() {
+    ArchiveRig rig = smallNodeWithAHeavyRange();
+
+    assertThatNoException()
+        .isThrownBy(
+            () -> rig.ask(node -> node.rollup(rig.firstWindow + 1, rig.latest(), LatencyQuestion.USUAL)));
+  }
+
+  private static ArchiveRig smallNodeWithAHeavyRange() {
+    ArchiveRig rig = new ArchiveRig(10_000, 1_800_000_000_000L, Hours.HOUR_MS, 512 << 20);
+    for (int window = 0; window < 79; window++) {
+      rig.publish(
+          shard -> {
+            for (int region = 0; region < 4096; region++) {
+              shard.add("m", "r" + region, 5);
+            }
+          });
+    }
+    return rig;
   }
 
   @Test

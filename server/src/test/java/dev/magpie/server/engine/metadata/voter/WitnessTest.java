@@ -7,6 +7,7 @@ import dev.magpie.server.engine.metadata.voter.Witness.Sighting;
 import dev.magpie.server.engine.metadata.voter.Witness.Testimony;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WitnessTest {
   private static final long POLL_MS = 250;
@@ -33,6 +34,18 @@ class WitnessTest {
     inTouch(1000, a, b);
 
     assertThat(List.of(a.lapses(), b.lapses())).containsOnly(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The paused voter may have gone on with the third, and then been resumed",
+      withExceptions = AssertionError.class)
+  void twoVotersGoOnAfterAPauseJustAsTheThirdGoesDown() {
+    inTouch(1000, a, b, c);
+    nowMs += OUT_OF_TOUCH_MS + 1000;
+    inTouch(1000, a, b);
+
+    assertThat(List.of(a.lapses(), b.lapses())).containsOnly(0L);
   }
 
   @Test
