@@ -209,4 +209,5 @@ Read these first:
 | [review-of-replaced-tests-0-5](review-of-replaced-tests-0-5.md) | Are the tests that 0.5 replaced as strict as the old ones? | Most were. It names the others, and what was done about them. |
 | [review-of-tests-and-proofs-0-5](review-of-tests-and-proofs-0-5.md) | Are the later replaced tests as strict, and do the voters' proofs hold? | Eight checks had been eased, and were tightened again. Several proofs leave a fix to try. |
 | [review-of-later-tests-0-5](review-of-later-tests-0-5.md) | And those after that, with the proofs about resumes? | Two tests had been eased, and were restored. One proof holds only for four machines. |
+| [review-of-the-last-tests-0-5](review-of-the-last-tests-0-5.md) | And the last ones? Has each open bug a failing test? | A few had been eased, and have their strict forms as expected failures. It lists the bugs that lack one. |
 | [review-of-the-rare-faults](review-of-the-rare-faults.md) | Has each loss under rare faults a fix or a proof, in each deployment? | Most have. Five gaps were found, and one of them is closed. |

@@ -34,4 +34,4 @@ A caller's `tracestate` counts in `sampled_events`, takes `certain` from its win
 
 ## Test
 
-In `ExportTest`, `samplingIsSeenBesideARequestWithoutItsSign` failed with the third fix. `aTraceStateThatMayBeTheCallersIsNoSignOfSampling`, `norIsItWithoutFlags` and `aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest` are expected to fail.
+In `ExportTest`, `samplingIsSeenBesideARequestWithoutItsSign` failed with the third fix. `aTraceStateThatMayBeTheCallersIsNoSignOfSampling`, `norIsItWithoutFlags`, and the same two after a plain request are expected to fail.

@@ -50,4 +50,4 @@ None.
 
 ## Test
 
-`VoterDisksIT.twoVotersGoOnAfterAFailedWrite`, and `GuardTest.aProofOutlastsAFailedWriteOnlyIfTheFilesHaveNotGoneBack`. `LostVoterTest.twoOfThreeWaitAndANodeWithoutAVoteSaysForWhom` asserts the wait.
+`VoterDisksIT.twoVotersGoOnAfterAFailedWrite`, and `GuardTest.aProofOutlastsAFailedWriteOnlyIfTheFilesHaveNotGoneBack`. `LostVoterTest.twoOfThreeWaitAndANodeWithoutAVoteSaysForWhom` asserts the wait, and `oneOfThreeRestartsBesideALostVoter` is expected to fail.

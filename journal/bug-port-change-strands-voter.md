@@ -1,6 +1,6 @@
 # New ports for all voters could not be rolled out
 
-Status: partly fixed. A voter still waits if no other has its new file yet.
+Status: partly fixed. A voter still waits if no other has its new file yet. So does a node without a vote that has not noted the former addresses.
 
 ## How it showed
 
@@ -40,5 +40,5 @@ A drill's voters introduce themselves to the real ones once a second until they 
 ## Test
 
 `FormerVotersTest.newPortsForAllVotersAreRolledOutOnceTheyAreInEveryFile`. `aVoterRejoinsThoughItListsTheOthersAtTheirFutureAddresses` is its first step without the others' files, and is expected to fail.
-`aRolloutOfNewPortsMayBeginWithANodeWithoutAVote` was too, until the second fix. `aNodeWithoutAVoteIsRefusedWhileNoVoterHasItsListOfAddresses` has the drill.
+`aRolloutOfNewPortsMayBeginWithANodeWithoutAVote` was too, until the second fix. `itMayAlsoIfThatNodeHasNotNotedTheVoters` still is, since a node that last ran 0.4.0 has no note. `aNodeWithoutAVoteIsRefusedWhileNoVoterHasItsListOfAddresses` has the drill.
 On three real nodes, each was ready within 8 s of its restart.

@@ -55,7 +55,9 @@ class RangeMergerTest {
 
     assertThatNoException()
         .isThrownBy(
-            () -> rig.ask(node -> node.rollup(rig.firstWindow + 1, rig.latest(), LatencyQuestion.USUAL)));
+            () ->
+                rig.ask(
+                    node -> node.rollup(rig.firstWindow + 1, rig.latest(), LatencyQuestion.USUAL)));
   }
 
   private static ArchiveRig smallNodeWithAHeavyRange() {

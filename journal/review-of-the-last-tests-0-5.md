@@ -1,0 +1,60 @@
+# A fourth review of the changed tests
+
+A model that wrote none of these changes read them, from commit b843dc4b to bc3bd97c. Where a test had been eased, it ran the strict form.
+
+## Tests that were eased
+
+| Test | What changed | The strict form | Now |
+|---|---|---|---|
+| `UnevenSendersScenariosTest.aNodeThatNobodyUsesIsLostAndThenAnotherFails` | It excuses the marks of sparse and ticking senders for two more windows. The excuse was taken out, and put back when runs failed. | Seed 6 of its ten fails, with two false marks. | Its author had already added `sparseSendersMarkNoWholeWindowAfterAFault` as an expected failure, and listed [the bug](bug-sparse-senders-mark-takeover.md) in the README. |
+| `FormerVotersTest.aRolloutOfNewPortsMayBeginWithANodeWithoutAVote` | It lost its mark, but now waits until the node has noted the voters' addresses. The fix is real, but 0.4.0 leaves no such note. | It fails without the wait. | `itMayAlsoIfThatNodeHasNotNotedTheVoters` is expected to fail, and is among the known issues. It deletes the note, so that no race decides it. |
+
+## Tests that passed, and went with a fix that was undone
+
+Neither change hides its regression. Each cures a worse bug, has its reasons in the journal, and is among the known issues.
+
+| Test | What changed | What the review added |
+|---|---|---|
+| `ExportTest.aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest` | It is now expected to fail, and two assertions of its neighbours are reversed. They demanded `certain` for [an export that a sampling process also sends](bug-caller-sets-sampled.md#why-no-fix-exists). `samplingIsSeenBesideARequestWithoutItsSign` passes in return. | Its two cases had become one method, whose second half never ran. They are two tests again. |
+| `LostVoterTest.twoOfThreeRestartInTurnBesideALostVoterThoughOneDiskIsOld`, and two cases of `GuardTest` | They were deleted with [the rule that they tested](bug-failed-write-beside-lost-voter.md#a-failed-attempt-absences), which had split a cluster. | The wait that came back had no failing test. `LostVoterTest.oneOfThreeRestartsBesideALostVoter` is one. |
+
+## Tests that were rightly replaced
+
+| Test | Why |
+|---|---|
+| `LiveCopyTest.norDoesItIfTheRealVotersHaveNotRunSinceTheCopy` | It was expected to fail, and its fixture has no peer ports, on which the fix rests. `CopyOfTheClusterIT.itSendsNothingToRealStorageWhileTheRealVotersAreStopped` has the same fault on real nodes. It allows no connection, and none of the drill's events in the real replay. It looks for connections only once, but they are kept open. |
+| `HeapSharesTest.theLimitsAddUpAtEveryHeapThatANodeStartsWith` | Readers now borrow from the groups, so the sum of 89% without queries has no meaning. The 93% for all stay, and less on small heaps. The sum now has the true minimums and three sets of roles. It no longer shows that readers fit beside full groups, and they do not: [that is a stated cost](bug-small-limits-exceed-heap.md#cost). |
+| `HeapSharesTest.theLimitsOfASmallNodeWithAllItsRolesFitItsHeap` | It was expected to fail. That sum now covers it with a tighter limit, and a new expected failure shows what remains. |
+| Two cases of `SingleFaultTest`, whose blocked voter now refuses to call back | They test that the election gets around a blocked port, which a call back would hide. A leader of 0.4.0 behaves so. Their limits and assertions are the same, and two other cases have the call back. |
+
+## Tests that are as strict, or stricter
+
+- Commit 81c73185 only added tests. The helper of `StutterScenariosTest` got a parameter, and its old callers pass the old 6,700 ms.
+- The fake of `FellowsTest` refuses only when the new test tells it to.
+- `ArchiveRig` records its reads, and can have a silent node. Its loans are those of a real node. `MemoryBackend` lends 1 GB, and a new test takes it away.
+- `workers.py` no longer waits for receipts, since its cases have no node. They count the events that a client holds when it is closed, as before.
+- These lost their marks, with the same input and assertions: three cases of `HungThreadScenariosTest`, two of `RosterTest`, two of `ExportTest`, and one each of `NestingMarksTest` and `HeapSharesTest`. One of `SingleFaultTest` also gained assertions.
+- The exporters of `RosterTest` keep their name in the old cases. The case without a source is new.
+- `FailoverRulesTest` looks only among repeated scenarios. It could run no others.
+- `PlantedBugsTest` plants the same bug in code that has moved.
+- The record of format 10, which is not released, lost the field of the undone rule, and gained a message and a field.
+- All other changes add cases, or follow renamed methods.
+
+## The open bugs
+
+Each bug that is [open or partly fixed](bugs.md) has a line in the README's known issues or in [the other ones](../docs/guide/known-issues.md).
+
+Three more had only a test that asserts the wait or the refusal. Each now has an expected failure beside it:
+
+| Bug | Test |
+|---|---|
+| [A pause beside a lost voter](bug-pause-beside-lost-voter.md) | `WitnessTest.twoVotersGoOnAfterAPauseJustAsTheThirdGoesDown` |
+| [Idle logs stop](bug-half-away-stops-idle-logs.md) | `ResumedWriterTest.anIdleLogGoesOnWithoutTheVotersAndMostMachines` |
+| [A small node refuses a range](bug-small-node-refuses-heavy-range.md) | `RangeMergerTest.soItDoesWhileNoLargerNodeIsUp` |
+
+These still have no test that is expected to fail:
+
+- [The two wrong answers that are not traced](bug-untraced-wrong-answers.md). Nobody has made them repeat.
+- [The scenarios that fail with other seeds](bug-scenarios-depend-on-their-seed.md), except for the causes that have been traced.
+- [Three further waits of a log](bug-log-waits-for-absent-member.md#three-more-waits), whose tests assert the waits. The first wait of that entry has one.
+- What remains of [a resumed writer beside a cut link](bug-resumed-writer-beside-cut-link.md) shares its test with [the resumed writer](bug-resumed-writer.md).
