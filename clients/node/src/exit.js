@@ -50,8 +50,11 @@ async function leaveAll(hasListeners, before) {
     await Promise.all(waits);
     if (waits.length > 0) lastWait = { deadlineMs, hadListeners: hasListeners, listenersRecorded };
   }
-  goesOn = setTimeout(() => {
-    lastWait = undefined;
-    leavers.forEach((leaver) => leaver.stay());
-  }, GOES_ON_MS).unref();
+  // In two steps, since a stall lets one timer fire in the loop's last turn.
+  goesOn = setTimeout(() => (goesOn = setTimeout(stayAll, GOES_ON_MS / 2).unref()), GOES_ON_MS / 2).unref();
+}
+
+function stayAll() {
+  lastWait = undefined;
+  leavers.forEach((leaver) => leaver.stay());
 }

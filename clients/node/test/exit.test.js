@@ -20,7 +20,7 @@ function headOf(batch) {
   return { sequence, leaves: watermark > 2 ** 63, events: next() };
 }
 
-/** The program starts with one event recorded. Returns the batches that it sent. */
+/** The program starts with one event recorded. Its input ends once it takes a last watermark back. Returns the batches that it sent. */
 async function run(program) {
   const batches = [];
   const node = createServer((socket) => {
@@ -32,6 +32,7 @@ async function run(program) {
       for (; received.length >= at + 4 && received.length >= at + 4 + received.readUInt32BE(at); at += 4 + received.readUInt32BE(at)) {
         const head = headOf(received.subarray(at));
         batches[head.sequence] = head;
+        if (!head.leaves && batches[head.sequence - 1]?.leaves) ended.child.stdin.end();
         socket.write(frame(1, ...varint(2 * head.sequence), 0, ...varint(head.events), 0));
       }
     });
@@ -41,7 +42,9 @@ async function run(program) {
     const client = new MagpieClient({ source: "a", urls: "http://127.0.0.1:${node.address().port}" });
     const record = () => client.record("acct", "eu", 1);
     record();`;
-  await promisify(execFile)(process.execPath, ["-e", start + program], { timeout: 60_000 });
+  const ended = promisify(execFile)(process.execPath, ["-e", start + program], { timeout: 60_000 });
+  ended.child.stdin.on("error", () => {});
+  await ended;
   return batches;
 }
 
@@ -62,17 +65,8 @@ for (const [name, events, program] of [
 }
 
 test("windows wait again for a process that has gone on", async () => {
-  const batches = await run(`process.once("beforeExit", async () => {
-    await new Promise((resolve) => setImmediate(resolve));
-    const alive = setInterval(() => {}, 1000);
-    await client.flush();
-    await new Promise((resolve) => setTimeout(resolve, 500));
-    record();
-    await client.flush();
-    clearInterval(alive);
-  });`);
-  assert.equal(batches.findLast((batch) => batch.events > 0).leaves, false);
-  assert.ok(batches.at(-1).leaves);
+  const batches = await run(`process.once("beforeExit", () => process.stdin.resume());`);
+  assert.deepEqual(batches.slice(-3).map((batch) => batch.leaves), [true, false, true]);
 });
 
 test("a timer that records, and does not keep the process alive, does not do so through the client", async () => {
