@@ -37,6 +37,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which results say that they closed without their events, and which do not. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -306,7 +307,44 @@ class CutShortScenariosTest {
   }
 
   @Test
-  void aRequestThatWaitedAtANodeWhichHasDiedMarksNothing() {
+  void aRequestThatWaitedAtANodeWhichHasDiedMarksNothingOnceItIsSavedElsewhere() {
+    holdRequestsAtANode();
+    world.hosts.get(1).crash();
+    assertThatRetriesElsewhereMarkNothing();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node's report stands until a roll call has found it silent, which takes a second",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatWaitedAtANodeWhichHasJustFallenSilent() {
+    holdRequestsAtANode();
+    world.hosts.get(1).paused.lastFor(30_000);
+    assertThatRetriesElsewhereMarkNothing();
+  }
+
+  private void assertThatRetriesElsewhereMarkNothing() {
+    for (int i = 0; i < 6; i++) {
+      Source again = new Source(world, "fleet-" + i + "-http", "s", 0);
+      again.waitWhileHeldAt(world.hosts.get(0));
+      again.sendWatermarks(-Scenario.HOUR_MS);
+      again.send(List.of(new Event(again.clockMs() - 350, "m", "eu", 1)));
+    }
+
+    assertNoneIsCutShort(2 * WINDOW_MS);
+  }
+
+  @Test
+  void aNewSendersRequestThatWaitedAtANodeWhichHasDiedMarksItsWindowIfItIsNotSentAgain() {
+    holdRequestsAtANode();
+    world.hosts.get(1).crash();
+
+    assertThat(results(2 * WINDOW_MS))
+        .extracting(WindowResult::cutShort)
+        .containsExactly(true, false);
+  }
+
+  private void holdRequestsAtANode() {
     addSenders(6, true);
     world.scheduler.runFor(2 * WINDOW_MS);
     runUntilWindowEnd(-400);
@@ -317,9 +355,6 @@ class CutShortScenariosTest {
       }
     }
     world.scheduler.runFor(350);
-    world.hosts.get(1).crash();
-
-    assertNoneIsCutShort(2 * WINDOW_MS);
   }
 
   @Test

@@ -96,9 +96,6 @@ class HeldUpSendersScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A sender counts as held up only while its watermark is behind",
-      withExceptions = AssertionError.class)
   void aWindowWaitsForABatchAtAPausedNodeThatLaterOnesHaveOvertaken() {
     runUntilWindowEnd(-1500);
     Host paused = world.hosts.get(2);

@@ -254,16 +254,16 @@ class StutterScenariosTest {
     assertCompleteFor(brisk, 18_000, PROMISED_MS);
   }
 
-  /** Without the voters no log moves, and after so long an outage the senders need their time. */
+  /** Without the voters no log moves. The senders then have until the deadline for one try. */
   @RepeatedTest(1)
-  void afterTwoFaultsANewOwnerWaitsBeyondThePromisedTime() {
+  void afterTwoFaultsANewOwnerWaitsAtLeastUntilTheDeadline() {
     Source punctual = new Fleet(world).add(20, true).source;
     world.scheduler.runFor(20_000);
     Host owner = ownerJustBeforeAWindowEnds();
     punctual.strandAt(owner, 15_000);
     world.metadata.down.lastFor(8000);
     owner.crash();
-    assertThat(Scenario.resultsWithin(world, 11_500)).isEmpty();
+    assertThat(Scenario.resultsWithin(world, 11_500 - Host.MAX_SKEW_MS)).isEmpty();
     assertCompleteFor(world, 5000, 13_000);
   }
 

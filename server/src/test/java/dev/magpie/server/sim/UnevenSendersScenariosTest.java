@@ -138,7 +138,10 @@ class UnevenSendersScenariosTest {
     Scheduler scheduler = world.scheduler;
     UnevenSender exporter = new UnevenSender(world, 0, world.hosts.get(0), Pace.DENSE, true);
     runIntoWindow(world, 2000);
-    new Source(world, "job", "once", 0).send(eventsAt(scheduler.timeOfDayMs(), 100));
+    Source job = new Source(world, "job", "once", 0);
+    // A job that repeated its batch would put itself in doubt.
+    job.waitWhileHeldAt(world.hosts.get(0));
+    job.send(eventsAt(scheduler.timeOfDayMs(), 100));
     scheduler.runFor(WINDOW_MS - 2000 + 200);
     Batch late = Spans.batchOf(exporter.name, 1, eventsAt(scheduler.timeOfDayMs() - 15_000, 1));
     world.model.sendSpans(late);

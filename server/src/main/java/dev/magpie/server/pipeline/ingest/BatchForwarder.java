@@ -42,14 +42,19 @@ final class BatchForwarder {
   /** A pause of the whole process makes a tick late too, but for fewer looks than this. */
   private static final int HUNG_LOOKS = 3;
 
+  /** An owner that is well answers sooner. After that, the link to it may be bad. */
+  private static final long USUAL_TRIP_MS = 100;
+
   private record Parcel(Batch batch, long deadlineMs, CompletableFuture<OpenWindows> answer) {}
 
   /** One message. It is settled by its reply or by a change of owner, whichever is first. */
   private static final class Trip {
     final long epoch;
     final List<Parcel> parcels;
+    long announceMs;
 
-    Trip(long epoch, List<Parcel> parcels) {
+    Trip(long epoch, List<Parcel> parcels, long nowMs) {
+      this.announceMs = nowMs + USUAL_TRIP_MS;
       this.epoch = epoch;
       this.parcels = parcels;
     }
@@ -57,6 +62,7 @@ final class BatchForwarder {
 
   private final Context context;
   private final OwnerRoutes routes;
+  private final HeldBatches held;
   private final Loop loop;
   private final int group;
   private final String log;
@@ -75,7 +81,8 @@ final class BatchForwarder {
   private long pauseEndMs;
   private volatile long busyUntilMs = Long.MIN_VALUE;
 
-  BatchForwarder(Context context, OwnerRoutes routes, Loop loop, int group) {
+  BatchForwarder(Context context, OwnerRoutes routes, HeldBatches held, Loop loop, int group) {
+    this.held = held;
     this.context = context;
     this.routes = routes;
     this.loop = loop;
@@ -114,7 +121,7 @@ final class BatchForwarder {
   /** If that is its loop, it does its work on the spare one until that comes round. Thread-safe. */
   void avoid(Loop hung, Loop spare) {
     if (loop.equals(hung) && standIn == null) {
-      BatchForwarder other = new BatchForwarder(context, routes, spare, group);
+      BatchForwarder other = new BatchForwarder(context, routes, held, spare, group);
       standIn = other;
       loop.execute(() -> standIn = null);
       trips.forEach(trip -> other.waiting.addAll(trip.parcels));
@@ -159,11 +166,14 @@ final class BatchForwarder {
     for (Trip trip : List.copyOf(trips)) {
       if (trip.epoch != epoch) {
         fail(trip, log + " is changing hands");
+      } else if (loop.nowMs() >= trip.announceMs) {
+        trip.announceMs = Long.MAX_VALUE;
+        trip.parcels.forEach(parcel -> held.watchPiece(parcel.batch(), parcel.answer()));
       }
     }
     if (epoch != failedEpoch || loop.nowMs() >= pauseEndMs) {
       for (List<Parcel> parcels = takeMessage(); !parcels.isEmpty(); parcels = takeMessage()) {
-        send(new Trip(epoch, parcels));
+        send(new Trip(epoch, parcels, loop.nowMs()));
       }
     }
     if (!trips.isEmpty() || !waiting.isEmpty()) {

@@ -20,9 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Announces to the groups the batches that wait at this node, for credit, for their regions or for
- * another group's word. A window waits for those until its grace, and then counts them as lacking.
- * A batch that is passed on at once never comes here. Thread-safe.
+ * Announces to the groups the batches that wait at this node, for credit, for their regions, for
+ * another group's word or for an owner's answer. A window waits for those until its grace, and then
+ * counts them as lacking. A batch that is saved at once never comes here. Thread-safe.
  */
 public final class HeldBatches {
   /** A group hears of a batch from so long before the end of the batch's window. */
@@ -96,6 +96,19 @@ public final class HeldBatches {
   void watch(Batch batch, long usualMs, CompletableFuture<?> wait, CompletableFuture<?> answer) {
     if (!wait.isDone() && batch.size() > 0) {
       watch(Announcement.of(batch, layout, context.currentWindow()), usualMs, wait, answer);
+    }
+  }
+
+  /**
+   * For a piece that is sent but not answered. Only a number lets the group tell whether it has
+   * come, so spans are left out.
+   */
+  void watchPiece(Batch piece, CompletableFuture<?> answer) {
+    Announcement own = Announcement.of(piece, layout, context.currentWindow());
+    if (own.id() != null && piece.size() > 0) {
+      // Each group of the row counts its share of what is announced.
+      long events = own.events() * Announcement.groupsOf(own.source(), layout);
+      watch(own.standingFor(events), 0, answer, answer);
     }
   }
 
@@ -187,10 +200,7 @@ public final class HeldBatches {
     int step = 1 + all.size() / MAX_ANNOUNCED;
     List<Announcement> sample = new ArrayList<>();
     for (List<Announcement> run : Lists.partition(all, step)) {
-      Announcement one = run.get(0);
-      long events = run.stream().mapToLong(Announcement::events).sum();
-      sample.add(
-          new Announcement(one.source(), one.id(), one.firstWindow(), one.lastWindow(), events));
+      sample.add(run.get(0).standingFor(run.stream().mapToLong(Announcement::events).sum()));
     }
     return sample;
   }

@@ -74,7 +74,8 @@ public final class Ingest {
         IntStream.range(0, layout.groups())
             .mapToObj(
                 group ->
-                    new BatchForwarder(context, routes, loops.get(group % loops.size()), group))
+                    new BatchForwarder(
+                        context, routes, held, loops.get(group % loops.size()), group))
             .toList();
     context.peers().serve(Forward.class, forward -> forward.saveIn(groups));
   }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * Takes what a batch needs to its group's owner: directly, or through a third node while the link
@@ -28,12 +29,15 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>An owner that gives no answer is probed, directly and through a few relays. Requests take a
  * relay only while its probes pass and the direct ones do not, so an owner that is down causes no
  * traffic but the probes. A relay asks only directly, so no request goes in a circle. Each request
- * is sent once, and retries are left to the caller.
+ * but a report is sent once, and retries are left to the caller.
  */
 final class OwnerRoutes {
   private static final long PROBE_TIMEOUT_MS = 1000;
   private static final long PROBE_PAUSE_MS = 250;
   private static final int RELAYS_AT_ONCE = 3;
+
+  /** A report that has no answer after so long is sent through a relay too. */
+  private static final long REPORT_MS = 50;
 
   /** The longest that any caller waits. */
   private static final long RELAY_TIMEOUT_MS = BatchForwarder.PATIENCE_MS;
@@ -111,8 +115,24 @@ final class OwnerRoutes {
     return ask(request.group(), request, new RelayArbitrate(request), timeoutMs);
   }
 
+  /**
+   * A window may close long before a silent link has failed, so a report does not wait for that.
+   */
   CompletableFuture<Groups.Noted> ask(AnnouncedBatches.Report report, long timeoutMs) {
-    return ask(report.group(), report, new RelayReport(report), timeoutMs);
+    RelayReport relayed = new RelayReport(report);
+    CompletableFuture<Groups.Noted> answer = ask(report.group(), report, relayed, timeoutMs).copy();
+    loop.schedule(
+        REPORT_MS,
+        () -> {
+          Member owner = context.directory().view().ownerOf(Context.groupLog(report.group()));
+          if (!answer.isDone() && owner != null) {
+            relaysTo(owner.peerAddress()).stream()
+                .limit(1)
+                .forEach(
+                    relay -> peers.ask(relay, relayed, timeoutMs).thenAccept(answer::complete));
+          }
+        });
+    return answer;
   }
 
   private <R> CompletableFuture<R> ask(
@@ -181,6 +201,18 @@ final class OwnerRoutes {
   }
 
   private CompletableFuture<String> firstRelayTo(String owner) {
+    List<CompletableFuture<String>> probes = new ArrayList<>();
+    for (String relay : relaysTo(owner)) {
+      probes.add(
+          peers.ask(relay, new RelayProbe(owner), PROBE_TIMEOUT_MS).thenApply(reached -> relay));
+    }
+    return probes.isEmpty()
+        ? CompletableFuture.failedFuture(new NoAnswer(owner, "no third node is up"))
+        : Futures.firstValueOf(probes);
+  }
+
+  /** The few that are next to be tried. */
+  private List<String> relaysTo(String owner) {
     ClusterView view = context.directory().view();
     List<String> others =
         view.members().values().stream()
@@ -189,15 +221,8 @@ final class OwnerRoutes {
             .map(Member::peerAddress)
             .filter(address -> !address.equals(owner))
             .toList();
-    if (others.isEmpty()) {
-      return CompletableFuture.failedFuture(new NoAnswer(owner, "no third node is up"));
-    }
-    List<CompletableFuture<String>> probes = new ArrayList<>();
-    for (int i = 0; i < Math.min(RELAYS_AT_ONCE, others.size()); i++) {
-      String relay = others.get(Math.floorMod((long) firstRelay + i, others.size()));
-      probes.add(
-          peers.ask(relay, new RelayProbe(owner), PROBE_TIMEOUT_MS).thenApply(reached -> relay));
-    }
-    return Futures.firstValueOf(probes);
+    return IntStream.range(0, Math.min(RELAYS_AT_ONCE, others.size()))
+        .mapToObj(i -> others.get(Math.floorMod((long) firstRelay + i, others.size())))
+        .toList();
   }
 }

@@ -38,6 +38,16 @@ public final class AnnouncedBatches {
           Math.min(layout.windowOf(batch.latestMs()), currentWindow + 1),
           batch.size());
     }
+
+    public Announcement standingFor(long allEvents) {
+      return new Announcement(source, id, firstWindow, lastWindow, allEvents);
+    }
+
+    /** How many groups share a source's events. All of them hear of the whole batch. */
+    public static int groupsOf(String source, Layout layout) {
+      int rowStart = layout.rowStartOf(source);
+      return layout.groupOf(rowStart + layout.columns() - 1) - layout.groupOf(rowStart) + 1;
+    }
   }
 
   /** What one node holds for one group. It replaces that node's last report. */
@@ -66,12 +76,18 @@ public final class AnnouncedBatches {
     return byNode.values().stream().allMatch(List::isEmpty);
   }
 
-  /** A node that has failed cannot take back a batch without an id once it was saved elsewhere. */
-  void forgetUnnumbered(Predicate<String> hasFailed) {
+  /**
+   * A node that has failed cannot take back a batch without an id once it was saved elsewhere. If
+   * its source has been heard, that source's own times show what it owes. Otherwise nothing else
+   * does.
+   */
+  void forgetUnnumbered(Predicate<String> hasFailed, Predicate<String> wasHeard) {
     byNode.replaceAll(
         (node, batches) ->
             hasFailed.test(node)
-                ? batches.stream().filter(one -> one.id() != null).toList()
+                ? batches.stream()
+                    .filter(one -> one.id() != null || !wasHeard.test(one.source()))
+                    .toList()
                 : batches);
   }
 

@@ -69,6 +69,9 @@ final class ClosingRule {
   /** A batch that waited for its regions to be registered comes this soon after a later one. */
   private static final long OVERTAKEN_MS = 1500;
 
+  /** Within this time of an outage, nodes have sent or announced what they held during it. */
+  private static final long NEWS_MS = 150;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private record Outage(long beganMs, long endedMs) {
@@ -206,7 +209,8 @@ final class ClosingRule {
    * @param marksAreUsed whether the cluster's senders are known to send watermarks. Otherwise a
    *     group that knows no sender, or only new ones, cannot tell who else is to come
    */
-  Verdict judge(long window, Awaited awaited, boolean marksAreUsed, long nowMs) {
+  Verdict judge(long window, Awaited shown, boolean marksAreUsed, long nowMs) {
+    Awaited awaited = elsewhere.oneHangs() ? shown.besideAHungNode() : shown;
     behindMs = awaited.heldUp() && nowMs >= dueMs(window) ? nowMs : behindMs;
     unheardMs = awaited.quiet() ? nowMs : unheardMs;
     if (overtakenWindow == NEVER
@@ -241,11 +245,12 @@ final class ClosingRule {
       return latestMs;
     }
     // Senders that began during an outage have not been heard yet.
-    long earliestMs = awaited.established() ? endMs : Math.max(endMs, heldMs);
-    if (!awaited.late()) {
-      return earliestMs;
-    }
-    return latestMs;
+    long heardMs = awaited.established() ? Math.min(heldMs, lastOutageMs() + NEWS_MS) : heldMs;
+    return awaited.late() ? latestMs : Math.max(endMs, heardMs);
+  }
+
+  private long lastOutageMs() {
+    return outages.stream().mapToLong(Outage::endedMs).max().orElse(NEVER);
   }
 
   boolean beganAfterTrouble(long window) {
@@ -282,7 +287,7 @@ final class ClosingRule {
       untilMs = Math.max(untilMs, Math.min(triedMs, outage.caughtUpMs(dueMs(window))));
     }
     // Where watermarks show that the punctual senders are through, no pause need be guessed.
-    boolean mayPause = awaited.unmarked() || !awaited.established();
+    boolean mayPause = awaited.unmarked() || !awaited.established() || awaited.stuck();
     return Math.max(untilMs, arrivalMs + Math.max(BACKLOG_GAP_MS, mayPause ? gapMs : 0));
   }
 

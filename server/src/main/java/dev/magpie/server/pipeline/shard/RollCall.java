@@ -94,6 +94,7 @@ public final class RollCall {
    * @param unservedMs when all nodes last answered, and there was a group that none of them served
    * @param unservedForMs for how long that had been so
    * @param onlyDead whether the last call found a node dead, and none silent
+   * @param oneHangs whether it found one silent, and all others well
    */
   record Findings(
       long calledMs,
@@ -101,8 +102,9 @@ public final class RollCall {
       long outageMs,
       long unservedMs,
       long unservedForMs,
-      boolean onlyDead) {
-    static final Findings NONE = new Findings(0, 0, 0, 0, 0, false);
+      boolean onlyDead,
+      boolean oneHangs) {
+    static final Findings NONE = new Findings(0, 0, 0, 0, 0, false, false);
   }
 
   private final Context context;
@@ -315,8 +317,12 @@ public final class RollCall {
     faultMs = Math.max(faultMs, closed ? nowMs : nowMs - answer.openForMs());
     awayMs = someAreAway ? nowMs : awayMs;
     failed = Set.copyOf(answer.failed());
-    // A dead node is not asked once its session has expired, but its senders may still be missing.
-    boolean dead = !failed.isEmpty() || (someAreAway && followsLastCall && findings.onlyDead());
+    // A failed node is not asked once its session has expired, but its senders may still be
+    // missing.
+    boolean stillAway = someAreAway && followsLastCall;
+    boolean dead = !failed.isEmpty() || (stillAway && findings.onlyDead());
+    boolean oneHangs =
+        failed.isEmpty() ? stillAway && findings.oneHangs() : answer.silent() && failed.size() == 1;
     findings =
         new Findings(
             calledMs,
@@ -324,6 +330,7 @@ public final class RollCall {
             answer.silent() || unservedForMs > TAKEOVER_MS ? nowMs : findings.outageMs(),
             unserved ? nowMs : findings.unservedMs(),
             unserved ? unservedForMs : findings.unservedForMs(),
-            !answer.silent() && dead);
+            !answer.silent() && dead,
+            oneHangs);
   }
 }

@@ -223,7 +223,8 @@ final class Shortfalls {
     waitingSinceMs = NOT_WAITING;
     refused.forgetBefore(layout.startOf(oldestOpen));
     interruptions.forgetBelow(oldestOpen);
-    announced.forgetUnnumbered(rollCall::hasFailed);
+    announced.forgetUnnumbered(
+        rollCall::hasFailed, source -> state.sessions().hasHeard(source, oldestOpen));
 
     Map<String, Named> sources = new HashMap<>();
     for (Laggard laggard : laggards) {
@@ -279,7 +280,8 @@ final class Shortfalls {
         refused.lackedFrom(layout.startOf(window), state.sessions(), owed.keySet());
     seen.keySet().removeIf(source -> !state.speaksFor(source));
     for (Announcement batch : announced.missingFrom(state.sessions(), window, window)) {
-      seen.merge(batch.source(), (double) batch.events() / groupsOf(batch.source()), Double::sum);
+      double share = (double) batch.events() / Announcement.groupsOf(batch.source(), layout);
+      seen.merge(batch.source(), share, Double::sum);
     }
     seen.forEach((source, events) -> owed.merge(source, events, Math::max));
     for (Batch held : state.sessions().spans().heldBelow(window + 1, state.openWindows())) {
@@ -287,12 +289,6 @@ final class Shortfalls {
     }
     owed.values().removeIf(events -> events == 0);
     return owed;
-  }
-
-  /** All groups of a row hear of the whole batch. */
-  private int groupsOf(String source) {
-    int rowStart = layout.rowStartOf(source);
-    return layout.groupOf(rowStart + layout.columns() - 1) - layout.groupOf(rowStart) + 1;
   }
 
   /** Two sessions of one source. */

@@ -223,13 +223,16 @@ final class TroubleWatch {
   boolean lookElsewhere(long window, Awaited awaited) {
     long dueMs = rule.dueMs(window);
     long overdueMs = context.timeMs() - dueMs;
-    if (!(awaited.heldUp() || awaited.quiet()) || overdueMs < -ROLL_CALL_LEAD_MS) {
+    if (!(awaited.heldUp() || awaited.stuck() || awaited.quiet())
+        || overdueMs < -ROLL_CALL_LEAD_MS) {
       return false;
     }
     noteLastStall();
     RollCall.Findings findings = rollCall.call();
     rule.noteRollCall(findings);
-    return awaited.heldUp()
+    // For a missing batch it is enough to know how many nodes are silent.
+    boolean silenceIsKnown = findings.outageMs() >= dueMs - 2 * RollCall.TIMEOUT_MS;
+    return (awaited.heldUp() || (awaited.stuck() && !silenceIsKnown))
         && overdueMs >= 0
         && overdueMs < ROLL_CALL_WAIT_MS
         && findings.calledMs() < dueMs;

@@ -90,10 +90,10 @@ final class WindowJudge {
         && !announced.missingFrom(state.sessions(), window, window).isEmpty()) {
       return new Verdict(State.IN_GRACE, rule.dueMs(window));
     }
+    if (awaitsNodes) {
+      return new Verdict(State.HELD, nowMs + STEP_MS);
+    }
     if (awaited.heldUp()) {
-      if (awaitsNodes) {
-        return new Verdict(State.HELD, nowMs + STEP_MS);
-      }
       state.sessions().giveUpOnSilent(window);
     }
     rule.noteClosed(window, nowMs);

@@ -16,10 +16,12 @@ class ClosingRuleTest {
   private static final long WINDOW = 100;
   private static final Layout LAYOUT = new Layout(10_000, 4, 4, 4);
   private static final long END_MS = LAYOUT.endOf(WINDOW);
-  private static final Awaited DONE = new Awaited(true, false, false, false, false, false);
-  private static final Awaited HELD_UP = new Awaited(true, false, true, true, false, false);
-  private static final Awaited ALWAYS_LATE = new Awaited(true, false, true, false, false, false);
-  private static final Awaited UNMARKED = new Awaited(true, true, false, false, false, false);
+  private static final Awaited DONE = new Awaited(true, false, false, false, false, false, false);
+  private static final Awaited HELD_UP = new Awaited(true, false, true, true, false, false, false);
+  private static final Awaited ALWAYS_LATE =
+      new Awaited(true, false, true, false, false, false, false);
+  private static final Awaited UNMARKED =
+      new Awaited(true, true, false, false, false, false, false);
 
   private final ClosingRule rule =
       new ClosingRule(new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000));
@@ -33,9 +35,9 @@ class ClosingRuleTest {
   }
 
   @Test
-  void aNewOwnerClosesAWindowAtOnceIfItsSendersAreDone() {
-    outage(-100, 300);
-    assertThat(closeAt(DONE, 300, nowMs -> {})).isEqualTo(300);
+  void aNewOwnerWhoseSendersAreDoneWaitsOnlyUntilNodesCanHaveToldItOfNewOnes() {
+    outage(-100, 250);
+    assertThat(closeAt(DONE, 300, nowMs -> {})).isEqualTo(400);
   }
 
   @Test
@@ -129,7 +131,8 @@ class ClosingRuleTest {
   void troubleElsewhereHoldsAWindowUntilPartialAfterOnlyIfItIsAnOutage(boolean silent, long ms) {
     LongConsumer call =
         nowMs ->
-            rule.noteRollCall(new RollCall.Findings(nowMs, nowMs, silent ? nowMs : 0, 0, 0, false));
+            rule.noteRollCall(
+                new RollCall.Findings(nowMs, nowMs, silent ? nowMs : 0, 0, 0, false, false));
     assertThat(closeAt(HELD_UP, 500, call)).isEqualTo(ms);
   }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** All of this happens in window 1, which ends at 20 s. */
 class TroubleWatchTest {
   private static final long DUE_MS = 20_500;
-  private static final Awaited HELD_UP = new Awaited(true, false, true, true, false, false);
+  private static final Awaited HELD_UP = new Awaited(true, false, true, true, false, false, false);
 
   private final Layout layout = Layout.of(10_000, 16, 16);
   private final ClusterSettings settings =

@@ -10,6 +10,7 @@ package dev.magpie.server.pipeline.shard.session;
  * @param quiet whether one that had been punctual sends no watermarks, and has sent nothing since
  *     the end. It may be waiting for a receipt, or have nothing to send
  * @param overtaken whether a batch of a late one is missing, though a later one has come
+ * @param stuck whether that one had been punctual, and no window has given its batch up
  */
 public record Awaited(
     boolean established,
@@ -17,4 +18,10 @@ public record Awaited(
     boolean late,
     boolean heldUp,
     boolean quiet,
-    boolean overtaken) {}
+    boolean overtaken,
+    boolean stuck) {
+  /** The missing batch may lie at that node, so its sender is held up whatever its watermark. */
+  public Awaited besideAHungNode() {
+    return new Awaited(established, unmarked, late, heldUp || stuck, quiet, overtaken, stuck);
+  }
+}

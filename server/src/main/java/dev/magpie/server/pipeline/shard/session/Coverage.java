@@ -45,6 +45,9 @@ final class Coverage {
   /** An ordinary takeover holds a sender up for less. */
   private static final long HELD_MS = 3000;
 
+  /** A sender's clock and a node's may differ by so much though both are right. */
+  private static final long SKEW_MS = 100;
+
   private static final int FEW_EVENTS = 4;
   private static final long AT_ONCE_MS = 500;
   private static final int MAX_HOLES = 8;
@@ -132,7 +135,8 @@ final class Coverage {
   void add(BatchHead batch, Order order, long oldestOpen, long nowMs) {
     // An empty one says that there was nothing for this group until it was made.
     long madeMs = batch.label().isTimeless() ? nowMs : batch.label().madeMs();
-    long toMs = Math.max(0, Math.min(batch.size() == 0 ? madeMs : batch.latestMs(), nowMs));
+    long toMs =
+        Math.max(0, Math.min(batch.size() == 0 ? madeMs : batch.latestMs(), nowMs + SKEW_MS));
     long fromMs = batch.size() == 0 ? toMs : Math.max(0, Math.min(batch.earliestMs(), toMs));
     long middleMs = (fromMs + toMs) / 2;
     coveredMs = heardMs == 0 ? Math.max(fromMs, toMs - layout.windowMs()) : coveredMs;
@@ -157,7 +161,7 @@ final class Coverage {
         sharedForMs = RATE_MS + layout.windowMs();
       }
       latestEventMs = Math.max(latestEventMs, toMs);
-      leastDelayMs = Math.min(leastDelayMs, nowMs - fromMs);
+      leastDelayMs = Math.min(leastDelayMs, Math.max(0, nowMs - fromMs));
     }
     noteSkip(order, fromMs, toMs);
     late |= middleMs < layout.startOf(oldestOpen);

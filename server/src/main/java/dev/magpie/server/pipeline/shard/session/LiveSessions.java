@@ -68,6 +68,15 @@ final class LiveSessions {
     return tracked == 0 && untrackedWindow == NOT_LIVE;
   }
 
+  boolean hasHeard(String source, long window) {
+    return sessions.stream()
+        .anyMatch(
+            session ->
+                session.progress != null
+                    && session.progress.heardWindow() >= window
+                    && session.source.name.equals(source));
+  }
+
   Awaited awaited(long window) {
     boolean established = false;
     boolean unmarked = untrackedWindow != NOT_LIVE;
@@ -75,6 +84,7 @@ final class LiveSessions {
     boolean heldUp = false;
     boolean quiet = false;
     boolean overtaken = false;
+    boolean stuck = false;
     for (Session session : sessions) {
       Progress progress = session.progress;
       if (progress != null) {
@@ -87,11 +97,12 @@ final class LiveSessions {
         if (progress.sendsWatermarks() && !progress.isDoneWith(window)) {
           late = true;
           overtaken |= progress.lacksBatchOf(session);
+          stuck |= progress.wasPunctual() && progress.awaitsBatchOf(session);
           heldUp |= progress.wasPunctual() && !progress.hasMarked(layout.endOf(window));
         }
       }
     }
-    return new Awaited(established, unmarked, late, heldUp, quiet, overtaken);
+    return new Awaited(established, unmarked, late, heldUp, quiet, overtaken, stuck);
   }
 
   void giveUpOnSilent(long window) {

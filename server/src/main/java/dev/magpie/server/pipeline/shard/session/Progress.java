@@ -148,6 +148,11 @@ final class Progress {
     return expected <= session.highest();
   }
 
+  /** Likewise, and no window has closed for good without the first that is missing. */
+  boolean awaitsBatchOf(Session session) {
+    return lacksBatchOf(session) && needed == expected;
+  }
+
   /** Notes a batch that the session has just added, in this window of the cluster's time. */
   void add(
       BatchHead batch, int redated, long window, Session session, Datings datings, Layout layout) {
@@ -246,11 +251,11 @@ final class Progress {
 
   void writeTo(ByteSink out, Session session) {
     out.signed(heardWindow).unsigned(events).signed(eventsLastWindow);
-    boolean sentMoreBefore = eventsWindowBefore > usualEvents();
+    boolean sentBefore = eventsWindowBefore > 0;
     // The last release ignores these higher bits, and leaves them 0.
     long givenUp = (needed - expected) << 3;
-    out.unsigned((isLate() ? 1 : 0) | (punctual ? 2 : 0) | (sentMoreBefore ? 4 : 0) | givenUp);
-    if (sentMoreBefore) {
+    out.unsigned((isLate() ? 1 : 0) | (punctual ? 2 : 0) | (sentBefore ? 4 : 0) | givenUp);
+    if (sentBefore) {
       out.unsigned(eventsWindowBefore);
     }
     out.signed(session.highest() - expected).signed(session.highest() - markSequence);

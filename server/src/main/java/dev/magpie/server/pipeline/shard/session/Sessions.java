@@ -428,6 +428,11 @@ public final class Sessions {
     return !live.isEmpty();
   }
 
+  /** Whether a batch of the source has come in this window of the cluster's time, or since. */
+  public boolean hasHeard(String source, long window) {
+    return roster.hasHeard(source, layout.startOf(window)) || live.hasHeard(source, window);
+  }
+
   /** What the live senders still owe to an open window. */
   public Awaited awaited(long window) {
     return live.awaited(window);

@@ -308,6 +308,90 @@ class RosterTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only the last window that a missing batch may belong to is kept",
+      withExceptions = AssertionError.class)
+  void aWindowBetweenTwoMissingBatchesOwesNothing() {
+    for (int i = 0; i < 30; i++) {
+      long fromMs = i * 1000L - 10_000;
+      if (i != 5 && i != 25) {
+        Batch batch = Batch.of(new BatchId("api", "s", i), eventsAt(100, n -> fromMs + 10 * n));
+        OpenWindows open = new OpenWindows(window - 1, window + 3);
+        sessions.add(batch.withWatermark(LAYOUT.startOf(window) + fromMs + 1000), open);
+      }
+    }
+    assertThat(owed()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Events are counted from seal to seal, so a late seal takes some from the next window",
+      withExceptions = AssertionError.class)
+  void aSenderThatLacksOnlyItsLastMillisecondsOwesUnderOnePercentAfterALateSeal() {
+    for (int i = 0; i < 50; i++) {
+      sendMarked(i, i == 40 ? 10_000 : i % 10 * 1000L, i == 49 ? 990 : 1000);
+      if (i == 9 || i == 19 || i == 29 || i == 40) {
+        seal();
+      }
+    }
+    assertThat(owed()).isLessThan(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A pause that is rare by chance cannot be told from a missing export",
+      withExceptions = AssertionError.class)
+  void anExportersRarePauseOwesNothingWhileANodeStaysDown() {
+    warmUp("api");
+    doubt();
+    send("api", 0, 4000);
+    send("api", 4110, 10_000);
+    assertThat(owed()).isZero();
+  }
+
+  @Test
+  void aSendersLastMillisecondsOweAsLittleAfterACheckpointAsBefore() {
+    for (int i = 0; i < 40; i++) {
+      sendMarked(i, i % 10 * 1000L, i == 39 ? 990 : 1000);
+      if (i % 10 == 9 && i < 39) {
+        seal();
+      }
+    }
+    assertThat(owed()).isBetween(1.0, 2.0);
+    Sessions loaded = new Sessions(SETTINGS, 1 << 20);
+    sessions.checkpoint().forEach(loaded::load);
+    sessions = loaded;
+    assertThat(owed()).isBetween(1.0, 2.0);
+  }
+
+  private void sendMarked(long sequence, long fromMs, int lengthMs) {
+    Batch batch =
+        Batch.of(new BatchId("api", "s", sequence), eventsAt(lengthMs / 10, n -> fromMs + 10 * n));
+    saveInSession(
+        batch.withWatermark(LAYOUT.startOf(window) + fromMs + lengthMs), fromMs + lengthMs);
+  }
+
+  @Test
+  void aJobOwesNothingForANodesClockThatIsALittleBehindItsOwn() {
+    for (int i = 0; i <= 16; i++) {
+      for (int batch = 0; i % 4 == 0 && batch < 5; batch++) {
+        long fromMs = 200L * batch;
+        long behindMs = i == 12 ? 60 : 0;
+        Batch export =
+            Batch.of(Fingerprint.toId("job", new byte[32]), eventsAt(100, n -> fromMs + 2 * n));
+        long atMs = LAYOUT.startOf(window) + fromMs + 200 - behindMs;
+        sessions.roster().noteSaved(export, false, Coverage.Order.UNKNOWN, window, atMs);
+      }
+      if (i < 16) {
+        seal();
+      }
+    }
+    doubt();
+    assertThat(owed()).isZero();
+  }
+
+  @Test
   void aJobThatMissesNoTurnOwesNothingInDoubt() {
     for (int i = 0; i < 16; i++) {
       for (int batch = 0; i % 4 == 0 && batch < 5; batch++) {
