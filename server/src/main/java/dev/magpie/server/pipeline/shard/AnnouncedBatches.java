@@ -109,6 +109,7 @@ public final class AnnouncedBatches {
 
   /** A punctual sender's watermarks say better than a node's estimate that it is done. */
   private static boolean isMissing(Sessions sessions, BatchId id, long window) {
-    return !sessions.hasTaken(id) && !(sessions.wasPunctual(id) && sessions.isDoneWith(id, window));
+    return !sessions.hasTaken(id)
+        && !(sessions.senders().wasPunctual(id) && sessions.senders().isDoneWith(id, window));
   }
 }

@@ -168,8 +168,8 @@ final class GroupState {
       long below = entry.open().oldest();
       if (below > oldestOpen && !entry.behind().at(below - 1).isNothing()) {
         // Only a checkpoint tells whom the owner doubted.
-        sessions.roster().enter(sessions.laggardsAt(below - 1), oldestOpen);
-        sessions.roster().doubtUntil(entry.timeMs(), false);
+        sessions.senders().roster().enter(sessions.senders().laggardsAt(below - 1), oldestOpen);
+        sessions.senders().roster().doubtUntil(entry.timeMs(), false);
       }
       noteSeal(below, entry.behind(), entry.timeMs());
       lastEntryMs = entry.timeMs();
@@ -213,7 +213,7 @@ final class GroupState {
       for (BatchHead batch : columns.heads()) {
         if (checkpointLoaded) {
           sessions.add(batch, entry.open(), next);
-          sessions.noteSaved(batch, entry.open(), entry.timeMs());
+          sessions.senders().noteSaved(batch, entry.open(), entry.timeMs());
         }
       }
       summarise(entry.kind() == GroupEntry.Kind.BATCHES ? withNames(columns) : columns, entry);
@@ -236,7 +236,7 @@ final class GroupState {
         Sessions earlier = sessions;
         sessions = newSessions();
         if (context.format() < Roster.FORMAT) {
-          sessions.keepRosterOf(earlier);
+          sessions.senders().keepRosterOf(earlier.senders());
         }
         parts.tailMap(checkpoint).values().forEach(sessions::load);
         noteCheckpoint(parts.tailMap(checkpoint).values());
@@ -308,7 +308,7 @@ final class GroupState {
   void append(List<Batch> batches, OpenWindows open, SlowLimits planned, Consumer<GroupEntry> log) {
     long nowMs = context.timeMs();
     for (Batch batch : batches) {
-      sessions.noteSaved(batch, open, nowMs);
+      sessions.senders().noteSaved(batch, open, nowMs);
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
     if (reached != runReached) {
@@ -445,7 +445,7 @@ final class GroupState {
       seals.put(below, behind);
       lastSeal = behind;
       firstOfLastSeal = oldestOpen;
-      sessions.roster().noteSeal(oldestOpen, below, timeMs);
+      sessions.senders().roster().noteSeal(oldestOpen, below, timeMs);
     }
     oldestOpen = below;
   }
@@ -528,7 +528,7 @@ final class GroupState {
 
   /** An upper bound on what this takes, until its windows' parts are made. */
   long heapBytes() {
-    long bytes = sessions.heapBytes() + sessions.roster().heapBytes() + names.heapBytes();
+    long bytes = sessions.heapBytes() + sessions.senders().roster().heapBytes() + names.heapBytes();
     for (WindowRecorder recorder : recorders.values()) {
       bytes += recorder.heapBytes();
     }

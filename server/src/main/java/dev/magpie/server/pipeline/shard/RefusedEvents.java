@@ -51,12 +51,12 @@ final class RefusedEvents {
         (sender, refused) -> {
           for (Refusals told : refused.byNode.values()) {
             BatchId id = told.id();
-            boolean marked = id != null && sessions.sendsWatermarks(id);
-            boolean heard = sessions.roster().hasHeard(sender.source(), told.lastMs());
+            boolean marked = id != null && sessions.senders().sendsWatermarks(id);
+            boolean heard = sessions.senders().roster().hasHeard(sender.source(), told.lastMs());
             boolean traced =
                 id == null
-                    ? sessions.roster().showsHoles(sender.source())
-                    : sessions.lacksNoBatch(id);
+                    ? sessions.senders().roster().showsHoles(sender.source())
+                    : sessions.senders().lacksNoBatch(id);
             boolean settled =
                 (id != null && told.onlyThatBatch() && sessions.hasTaken(id))
                     || (!behind.contains(sender.source()) && (marked || (heard && traced)));

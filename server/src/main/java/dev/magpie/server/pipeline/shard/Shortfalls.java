@@ -76,7 +76,7 @@ final class Shortfalls {
     this.context = context;
     this.layout = context.layout();
     this.state = state;
-    this.roster = state.sessions().roster();
+    this.roster = state.sessions().senders().roster();
     this.rule = rule;
     this.interruptions = interruptions;
     this.rollCall = rollCall;
@@ -90,7 +90,7 @@ final class Shortfalls {
   private void completeRoster() {
     long oldestOpen = state.oldestOpen();
     long startMs = layout.startOf(oldestOpen);
-    for (Laggard one : state.sessions().laggardsAt(oldestOpen)) {
+    for (Laggard one : state.sessions().senders().laggardsAt(oldestOpen)) {
       if (!one.marked()) {
         roster.assume(
             one.source(), one.usualEvents() > 0 ? one.usualEvents() : EXPORT_EVENTS, startMs);
@@ -109,7 +109,9 @@ final class Shortfalls {
     interruptions.look(nowMs, hasRoom);
     if (nowMs >= callMs(window)
         && rollCall.findings().calledMs() < callMs(window)
-        && (!roster.isEmpty() || !announced.isEmpty() || state.sessions().awaited(window).late())) {
+        && (!roster.isEmpty()
+            || !announced.isEmpty()
+            || state.sessions().senders().awaited(window).late())) {
       rollCall.call();
     }
   }
@@ -213,7 +215,7 @@ final class Shortfalls {
   /** For the open windows below this one. Each group adds its own part of a source's events. */
   SourcesBehind below(long below) {
     long oldestOpen = state.oldestOpen();
-    List<Laggard> laggards = state.sessions().laggardsAt(below - 1);
+    List<Laggard> laggards = state.sessions().senders().laggardsAt(below - 1);
     doubtThoseThatOnlyRepeat();
     roster.enter(laggards, oldestOpen);
     long doubtMs = doubtMs();
@@ -224,7 +226,7 @@ final class Shortfalls {
     refused.forgetBefore(layout.startOf(oldestOpen));
     interruptions.forgetBelow(oldestOpen);
     announced.forgetUnnumbered(
-        rollCall::hasFailed, source -> state.sessions().hasHeard(source, oldestOpen));
+        rollCall::hasFailed, source -> state.sessions().senders().hasHeard(source, oldestOpen));
 
     Map<String, Named> sources = new HashMap<>();
     for (Laggard laggard : laggards) {
@@ -268,7 +270,7 @@ final class Shortfalls {
   /** Senders that began or ceased to be idle during an outage have had no chance to be heard. */
   private boolean mayLackUnheardSenders(long window, List<Laggard> laggards) {
     return interruptions.hadOutageIn(window)
-        && (!state.sessions().hasLiveSenders()
+        && (!state.sessions().senders().hasLiveSenders()
             || window < rule.oldestAllowed(context.timeMs())
             || laggards.stream().anyMatch(one -> one.marked() && one.from() <= window));
   }

@@ -100,7 +100,7 @@ final class TroubleWatch {
     long silentMs = Math.min(dueMs, state.lastEntryMs());
     rule.noteOutage(silentMs, dueMs, nowMs);
     boolean wasDown =
-        state.sessions().hasLiveSenders()
+        state.sessions().senders().hasLiveSenders()
             || nowMs - dueMs > Interruptions.ORDINARY_MS
             || nowMs - silentMs > loop.nowMs() - nodeStartedMs;
     if (!newLog) {
@@ -175,7 +175,7 @@ final class TroubleWatch {
     boolean held = false;
     for (int left = heldSample.size(); left > 0; left--) {
       BatchId id = heldSample.remove();
-      if (state.sessions().wasPunctual(id)) {
+      if (state.sessions().senders().wasPunctual(id)) {
         heldAtMs.put(id.source(), nowMs);
         held = true;
       }

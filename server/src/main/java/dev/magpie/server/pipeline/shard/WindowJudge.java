@@ -78,7 +78,7 @@ final class WindowJudge {
     if (nowMs < layout.endOf(window)) {
       return new Verdict(State.OPEN, layout.endOf(window));
     }
-    Awaited awaited = state.sessions().awaited(window);
+    Awaited awaited = state.sessions().senders().awaited(window);
     unmarked = awaited.unmarked();
     boolean awaitsNodes = trouble.lookElsewhere(window, awaited);
     Verdict verdict =
@@ -94,7 +94,7 @@ final class WindowJudge {
       return new Verdict(State.HELD, nowMs + STEP_MS);
     }
     if (awaited.heldUp()) {
-      state.sessions().giveUpOnSilent(window);
+      state.sessions().senders().giveUpOnSilent(window);
     }
     rule.noteClosed(window, nowMs);
     return verdict;

@@ -128,9 +128,9 @@ final class WindowSealer {
     shortfalls.noteNewBatch(batch.id().source());
     boolean punctual =
         Fingerprint.namesSpans(batch.id())
-            ? state.sessions().roster().wasPunctual(batch.id().source())
+            ? state.sessions().senders().roster().wasPunctual(batch.id().source())
                 && !isStraggler(batch, open)
-            : state.sessions().wasPunctual(batch.id());
+            : state.sessions().senders().wasPunctual(batch.id());
     if (batch.size() > 0 && punctual) {
       long window = Math.max(open.oldest(), layout.windowOf(batch.earliestMs()));
       rule.noteArrival(window, batch.earliestMs(), nowMs);
@@ -144,7 +144,7 @@ final class WindowSealer {
   private boolean isStraggler(Batch batch, OpenWindows open) {
     return batch.latestMs() < layout.startOf(open.oldest())
         && rule.beganAfterTrouble(open.oldest())
-        && state.sessions().roster().hasPassed(batch.id().source(), batch.latestMs());
+        && state.sessions().senders().roster().hasPassed(batch.id().source(), batch.latestMs());
   }
 
   void note(RefusalReports.Report report) {

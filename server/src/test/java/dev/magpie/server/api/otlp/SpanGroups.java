@@ -90,13 +90,14 @@ public final class SpanGroups {
 
   public List<String> awaitedSources() {
     return Arrays.stream(groups)
-        .flatMap(group -> group.laggardsAt(window).stream())
+        .flatMap(group -> group.senders().laggardsAt(window).stream())
         .map(Laggard::source)
         .toList();
   }
 
   boolean hasHeard(String source, long sinceMs) {
-    return Arrays.stream(groups).anyMatch(group -> group.roster().hasHeard(source, sinceMs));
+    return Arrays.stream(groups)
+        .anyMatch(group -> group.senders().roster().hasHeard(source, sinceMs));
   }
 
   int held() {
@@ -125,7 +126,7 @@ public final class SpanGroups {
 
   private List<String> append(Sessions group, Batch added, OpenWindows open) {
     log.add(group, logsDetails ? added : withoutDetails(added), open);
-    group.noteSaved(added, open, timeMs);
+    group.senders().noteSaved(added, open, timeMs);
     List<Event> events = added.events();
     for (int i = 0; i < events.size(); i++) {
       saved.add(new Saved(events.get(i), added.flagsOf(i)));

@@ -89,7 +89,7 @@ class GroupStateTest {
       slowMs = nowMs > 45_000 ? 0 : slowMs;
       if (window > state.oldestOpen()) {
         state.sealBelow(window, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
-        punctual.add(state.sessions().wasPunctual(id));
+        punctual.add(state.sessions().senders().wasPunctual(id));
       }
       Event event = new Event(nowMs - slowMs, "m", "r", 1);
       state.sessions().add(Batch.of(id, List.of(event)), state.openWindows());

@@ -14,13 +14,11 @@ import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +82,7 @@ public final class Sessions {
   private final RetiredNames retired = new RetiredNames();
   private final Tombstones tombstones;
   private final SpanMemory spanMemory;
-  private Roster roster;
+  private final Senders senders;
   private long budgetBytes;
 
   // Batches that were made before this time may have been saved in entries that are lost.
@@ -95,10 +93,10 @@ public final class Sessions {
 
   public Sessions(ClusterSettings settings, long budgetBytes) {
     this.layout = settings.layout();
-    roster = new Roster(layout);
-    setBudget(budgetBytes);
     live = new LiveSessions(layout, sessions.values(), datings);
     spanMemory = new SpanMemory(layout.windowMs(), budgetBytes);
+    senders = new Senders(layout, sessions, live, spanMemory);
+    setBudget(budgetBytes);
     tombstones = new Tombstones(budgetBytes);
     liveWindows = 1 + settings.graceMs() / layout.windowMs();
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
@@ -110,7 +108,7 @@ public final class Sessions {
   /** If it is less than the sessions and exports take, new ones are refused until enough expire. */
   public void setBudget(long bytes) {
     budgetBytes = Math.min(bytes, MAX_BUDGET_BYTES);
-    roster.setBudget(budgetBytes);
+    senders.roster().setBudget(budgetBytes);
   }
 
   private Quotas quotas() {
@@ -204,6 +202,13 @@ public final class Sessions {
   public boolean hasSaved(BatchId id, BatchLabel label) {
     OpenWindows dating = datingOf(id, label);
     return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
+  }
+
+  /** Whether the batch has come, or can come no more. Unlike a retry's check, it never refuses. */
+  public boolean hasTaken(BatchId id) {
+    Session session = sessions.get(new Key(id));
+    return session != null
+        && (id.sequence() < session.floor() || session.find(id.sequence()) != Session.ABSENT);
   }
 
   public SpanJudge spans() {
@@ -393,97 +398,8 @@ public final class Sessions {
     return spareBytes() + quotas().excessBytes() + live.excessBytes(budgetBytes);
   }
 
-  public Roster roster() {
-    return roster;
-  }
-
-  /** For a checkpoint of a format that has no roster. */
-  public void keepRosterOf(Sessions earlier) {
-    roster = earlier.roster;
-  }
-
-  /** Tells the roster of a batch that was added, in an entry of this time. */
-  public void noteSaved(BatchHead logged, OpenWindows open, long timeMs) {
-    BatchHead batch = HeldSpans.asSent(logged);
-    if (batch.label().leavesNumber()) {
-      return;
-    }
-    BatchId id = batch.id();
-    Session session = sessions.get(new Key(id));
-    Progress progress = session == null ? null : session.progress;
-    Coverage.Order order =
-        session == null || progress == null || id.isTimed()
-            ? Coverage.Order.UNKNOWN
-            : progress.orderOf(id.sequence(), session);
-    Laggard was =
-        progress == null ? null : progress.noteLogged(batch, open.oldest(), timeMs, layout);
-    if (was != null && roster.hasRoom()) {
-      roster.enter(List.of(was), open.oldest());
-    }
-    roster.noteSaved(
-        batch, progress != null && progress.sendsWatermarks(), order, open.oldest(), timeMs);
-  }
-
-  public boolean hasLiveSenders() {
-    return !live.isEmpty();
-  }
-
-  /** Whether a batch of the source has come in this window of the cluster's time, or since. */
-  public boolean hasHeard(String source, long window) {
-    return roster.hasHeard(source, layout.startOf(window)) || live.hasHeard(source, window);
-  }
-
-  /** What the live senders still owe to an open window. */
-  public Awaited awaited(long window) {
-    return live.awaited(window);
-  }
-
-  /** Whether the batch's session is live, and its watermarks show what it still owes. */
-  public boolean sendsWatermarks(BatchId id) {
-    return isLiveAnd(id, (progress, session) -> progress.sendsWatermarks());
-  }
-
-  /** Whether the batch's session is live, and done with this window. */
-  public boolean isDoneWith(BatchId id, long window) {
-    return isLiveAnd(id, (progress, session) -> progress.isDoneWith(window));
-  }
-
-  /** Whether the batch's session is live, and no number before its newest is missing. */
-  public boolean lacksNoBatch(BatchId id) {
-    return isLiveAnd(id, (progress, session) -> !progress.lacksBatchOf(session));
-  }
-
-  private boolean isLiveAnd(BatchId id, BiPredicate<Progress, Session> condition) {
-    Session session = sessions.get(new Key(id));
-    return session != null && session.progress != null && condition.test(session.progress, session);
-  }
-
-  /** Whether the batch has come, or can come no more. Unlike a retry's check, it never refuses. */
-  public boolean hasTaken(BatchId id) {
-    Session session = sessions.get(new Key(id));
-    return session != null
-        && (id.sequence() < session.floor() || session.find(id.sequence()) != Session.ABSENT);
-  }
-
-  /** Whether the batch's session was on time until the last seal that was. */
-  public boolean wasPunctual(BatchId id) {
-    return isLiveAnd(id, (progress, session) -> progress.wasPunctual());
-  }
-
-  /**
-   * The live sessions that are not done with the window, and the live exporters, which never are.
-   */
-  public List<Laggard> laggardsAt(long window) {
-    List<Laggard> laggards = new ArrayList<>();
-    sessions.forEach(
-        (key, session) -> {
-          Laggard laggard = session.laggardAt(window, key.session, layout);
-          if (laggard != null) {
-            laggards.add(laggard);
-          }
-        });
-    spanMemory.liveSources().forEach(source -> laggards.add(Laggard.untracked(source)));
-    return laggards;
+  public Senders senders() {
+    return senders;
   }
 
   /**
@@ -494,14 +410,6 @@ public final class Sessions {
     live.doubtAll();
     age(oldestOpen, true);
     live.doubtAll();
-  }
-
-  /**
-   * Those that have neither finished this window nor been heard since are no longer punctual. It
-   * gets no entry, so a new owner may wait for them once more.
-   */
-  public void giveUpOnSilent(long window) {
-    live.giveUpOnSilent(window);
   }
 
   /** To be called at each seal that is on time, before its checkpoint. */
@@ -563,7 +471,7 @@ public final class Sessions {
     }
     live.writeTo(checkpoint);
     if (format >= Roster.FORMAT) {
-      roster.writeTo(checkpoint);
+      senders.roster().writeTo(checkpoint);
     }
     for (Account account : accounts.all()) {
       checkpoint.begin(Checkpoint.Item.ACCOUNT).text(account.token).unsigned(account.depth);
@@ -586,7 +494,7 @@ public final class Sessions {
         case LOSS -> noteLoss(in.unsigned());
         case ATTRIBUTES -> spanAttributes = AttributeSchedule.readFrom(in);
         case UNTRACKED -> live.noteUntracked(in.signed());
-        case ROSTER -> roster.load(in);
+        case ROSTER -> senders.roster().load(in);
         case STRANDED -> {
           // The last seal says what these senders owed.
           in.text();

@@ -115,7 +115,7 @@ class RosterTest {
     checkpoint.forEach(sessions::load);
 
     assertThat(owed()).isPositive().isEqualTo(owed);
-    assertThat(old.roster().isEmpty()).isTrue();
+    assertThat(old.senders().roster().isEmpty()).isTrue();
   }
 
   @Test
@@ -273,12 +273,12 @@ class RosterTest {
     warmUp("api");
     doubt();
     seal();
-    assertThat(sessions.roster().wasPunctual("api")).isTrue();
+    assertThat(sessions.senders().roster().wasPunctual("api")).isTrue();
     send("api", -5000, 1000);
     seal();
-    assertThat(sessions.roster().wasPunctual("api")).isFalse();
+    assertThat(sessions.senders().roster().wasPunctual("api")).isFalse();
     warmUp("api");
-    assertThat(sessions.roster().wasPunctual("api")).isTrue();
+    assertThat(sessions.senders().roster().wasPunctual("api")).isTrue();
   }
 
   @Test
@@ -381,7 +381,7 @@ class RosterTest {
         Batch export =
             Batch.of(Fingerprint.toId("job", new byte[32]), eventsAt(100, n -> fromMs + 2 * n));
         long atMs = LAYOUT.startOf(window) + fromMs + 200 - behindMs;
-        sessions.roster().noteSaved(export, false, Coverage.Order.UNKNOWN, window, atMs);
+        sessions.senders().roster().noteSaved(export, false, Coverage.Order.UNKNOWN, window, atMs);
       }
       if (i < 16) {
         seal();
@@ -504,7 +504,7 @@ class RosterTest {
       saveInSession(batch.withWatermark(LAYOUT.startOf(window) + endMs), i < 30 ? endMs : 15_000);
       if (i == 39) {
         // An overdue window's seal ages no session.
-        sessions.roster().noteSeal(window, window + 1, LAYOUT.endOf(window) + 5000);
+        sessions.senders().roster().noteSeal(window, window + 1, LAYOUT.endOf(window) + 5000);
         window++;
       } else if (endMs == 10_000 && i < 59) {
         seal();
@@ -545,7 +545,7 @@ class RosterTest {
     }
     assertThat(owed()).isLessThan(2);
     doubt();
-    sessions.roster().enter(sessions.laggardsAt(window), window);
+    sessions.senders().roster().enter(sessions.senders().laggardsAt(window), window);
     seal();
     assertThat(owed()).isGreaterThan(1000);
   }
@@ -629,7 +629,10 @@ class RosterTest {
       }
       seal();
     }
-    sessions.roster().doubtAfter(source -> LAYOUT.startOf(window) + 5000, Roster.BACK_OFF_MS);
+    sessions
+        .senders()
+        .roster()
+        .doubtAfter(source -> LAYOUT.startOf(window) + 5000, Roster.BACK_OFF_MS);
     nowMs = LAYOUT.endOf(window);
     send("job", 100, 1000);
     assertThat(owed()).isCloseTo(10, withinPercentage(20));
@@ -646,7 +649,7 @@ class RosterTest {
       }
     }
     seal();
-    assertThat(sessions.roster().showsHoles("api")).isTrue();
+    assertThat(sessions.senders().roster().showsHoles("api")).isTrue();
   }
 
   /**
@@ -661,7 +664,7 @@ class RosterTest {
       for (int exporter = i < 40 ? 0 : 1; exporter < 5; exporter++) {
         List<Event> spans = eventsAt(i == 55 ? spike : 8, n -> fromMs + n % 8 * 125);
         Batch batch = Batch.of(Fingerprint.toId(source, new byte[32]), spans);
-        sessions.roster().noteSaved(batch, false, Coverage.Order.UNKNOWN, window, atMs);
+        sessions.senders().roster().noteSaved(batch, false, Coverage.Order.UNKNOWN, window, atMs);
       }
       if (i >= 40) {
         doubt();
@@ -698,7 +701,7 @@ class RosterTest {
   private void saveInSession(Batch batch, long atMs) {
     OpenWindows open = new OpenWindows(window, window + 1);
     sessions.add(batch, open);
-    sessions.noteSaved(batch, open, LAYOUT.startOf(window) + atMs);
+    sessions.senders().noteSaved(batch, open, LAYOUT.startOf(window) + atMs);
   }
 
   private void warmUp(String... sources) {
@@ -721,17 +724,18 @@ class RosterTest {
             .toList();
     Batch batch = Batch.of(new BatchId(source, "s", 0), events);
     nowMs = Math.max(nowMs, startMs + endMs);
-    sessions.roster().noteSaved(batch, false, Coverage.Order.UNKNOWN, window, nowMs);
+    sessions.senders().roster().noteSaved(batch, false, Coverage.Order.UNKNOWN, window, nowMs);
   }
 
   private void doubt() {
-    sessions.roster().doubtAfter(source -> LAYOUT.endOf(window), Roster.BACK_OFF_MS);
+    sessions.senders().roster().doubtAfter(source -> LAYOUT.endOf(window), Roster.BACK_OFF_MS);
   }
 
   private double owed() {
     return sessions
+        .senders()
         .roster()
-        .owedTo(window, sessions.laggardsAt(window), window, LAYOUT.endOf(window) + 500)
+        .owedTo(window, sessions.senders().laggardsAt(window), window, LAYOUT.endOf(window) + 500)
         .values()
         .stream()
         .mapToDouble(events -> events)
@@ -739,8 +743,8 @@ class RosterTest {
   }
 
   private void seal() {
-    sessions.roster().enter(sessions.laggardsAt(window), window);
-    sessions.roster().noteSeal(window, window + 1, LAYOUT.endOf(window) + 500);
+    sessions.senders().roster().enter(sessions.senders().laggardsAt(window), window);
+    sessions.senders().roster().noteSeal(window, window + 1, LAYOUT.endOf(window) + 500);
     sessions.age(++window);
   }
 }

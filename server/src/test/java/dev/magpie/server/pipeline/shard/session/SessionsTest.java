@@ -573,10 +573,10 @@ class SessionsTest {
     offer(marked(0, 0, endMs - 1));
     offer(withdrawnFirst ? withdrawal : overtaking);
     offer(withdrawnFirst ? overtaking : withdrawal);
-    assertThat(sessions.laggardsAt(10)).extracting(Laggard::source).containsOnly("api-1");
+    assertThat(sessions.senders().laggardsAt(10)).extracting(Laggard::source).containsOnly("api-1");
 
     offer(marked(3, 2, endMs));
-    assertThat(sessions.laggardsAt(10)).isEmpty();
+    assertThat(sessions.senders().laggardsAt(10)).isEmpty();
   }
 
   private static Batch marked(long sequence, long settledBelow, long watermarkMs) {
@@ -662,24 +662,24 @@ class SessionsTest {
     offer(marked(0, 10));
     offer(marked(2, 11));
     reload();
-    assertThat(sessions.awaited(10).late()).isTrue();
-    assertThat(sessions.laggardsAt(10)).hasSize(1);
+    assertThat(sessions.senders().awaited(10).late()).isTrue();
+    assertThat(sessions.senders().laggardsAt(10)).hasSize(1);
 
     offer(marked(1, 10));
     reload();
-    assertThat(sessions.awaited(10).late()).isFalse();
-    assertThat(sessions.awaited(11).late()).isTrue();
+    assertThat(sessions.senders().awaited(10).late()).isFalse();
+    assertThat(sessions.senders().awaited(11).late()).isTrue();
   }
 
   @Test
   void aMissingBatchIsAwaitedUntilItComes() {
     offer(marked(1, 11));
-    assertThat(sessions.awaited(10).late()).isTrue();
+    assertThat(sessions.senders().awaited(10).late()).isTrue();
     age(1);
     offer(marked(2, 12));
-    assertThat(sessions.awaited(11).late()).isTrue();
+    assertThat(sessions.senders().awaited(11).late()).isTrue();
     offer(marked(0, 10));
-    assertThat(sessions.awaited(11).late()).isFalse();
+    assertThat(sessions.senders().awaited(11).late()).isFalse();
   }
 
   @Test
@@ -692,16 +692,16 @@ class SessionsTest {
   void aSessionIsLiveInTheWindowOfItsLastBatchAndTheNext() {
     offer(batch("s", 0, 0, 10));
     age(1);
-    assertThat(sessions.awaited(11).unmarked()).isTrue();
+    assertThat(sessions.senders().awaited(11).unmarked()).isTrue();
     age(1);
-    assertThat(sessions.awaited(12).unmarked()).isFalse();
+    assertThat(sessions.senders().awaited(12).unmarked()).isFalse();
   }
 
   @Test
   void sessionsForWhoseProgressThereIsNoRoomAreAwaitedForTheGrace() {
     fill(i -> firstBatchOf("source-" + i, "s").withWatermark(Long.MAX_VALUE), Reason.SESSIONS_FULL);
     reload();
-    assertThat(sessions.awaited(10).unmarked()).isTrue();
+    assertThat(sessions.senders().awaited(10).unmarked()).isTrue();
     assertThat(sessions.heapBytes()).isLessThanOrEqualTo(budgetBytes);
   }
 
@@ -709,11 +709,11 @@ class SessionsTest {
   void sessionsForWhoseProgressThereIsNoRoomAreBehindForAsLongAsTheyAreLive() {
     int sources = fill(i -> firstBatchOf("source-" + i, "s"), Reason.SESSIONS_FULL);
     reload();
-    assertThat(sessions.laggardsAt(10)).hasSize(sources);
+    assertThat(sessions.senders().laggardsAt(10)).hasSize(sources);
     age(1);
-    assertThat(sessions.laggardsAt(11)).hasSize(sources);
+    assertThat(sessions.senders().laggardsAt(11)).hasSize(sources);
     age(1);
-    assertThat(sessions.laggardsAt(12)).isEmpty();
+    assertThat(sessions.senders().laggardsAt(12)).isEmpty();
   }
 
   private static Batch marked(long sequence, long markWindow) {
