@@ -22,6 +22,17 @@ A sender that had been taken to have ended did not owe even when it then repeate
 
 This is part of [the one rule](cut-short-by-one-rule.md), where the costs and the failed attempts are.
 
+## Why no rule marks the rest
+
+Take a sender with watermarks that posts one batch at a time, and gives a request 10 s. A node saves a batch and writes the answer.
+
+- In the first run the answer is lost beyond the node's own link, as in a proxy. The sender goes on recording, and tries again after 10 s.
+- In the second the answer arrives, and the sender's machine then loses power.
+
+In both, the connection stays open and silent, so all nodes see the same for 10 s. The second run is promised to mark two windows, and the first needs a mark on each. With windows of 5 s or more the two cover that time, and with shorter ones the promises conflict.
+We looked at two ways out, and built neither. To mark for a fixed time gives up the second promise, and only moves the limit to senders with a longer timeout.
+To report a greeted connection before it ends would help only the client libraries, which give a connection up within 4 s, and would put all senders in doubt for each client that connects before it has events.
+
 ## Test
 
 `CutShortScenariosTest.sendersThatGetNoAnswersMarkWindowsForAsLongAsTheyTry`. The simulation has no sockets, so the port's part was checked by repeating the first case on real nodes.

@@ -1,6 +1,6 @@
 # A window closed unmarked while a node held the first batches of new senders
 
-Status: fixed, but for the cases that no rule can mark.
+Status: partly fixed.
 
 ## How it showed
 
@@ -59,7 +59,22 @@ It was not traced. The senders may have been in their handshakes, when no node h
 Doubt used to end a minute after its cause. A back-off that doubles can pause for as long as it has already waited, so doubt now lasts that long, up to five minutes.
 `RosterTest.oneThatWasKeptAwayForThreeMinutesMayBackOffForAsLong` failed before. The cost is that a sender which really ended in a long outage marks windows for longer.
 
+## Three more places
+
+The fix above had been tested without faults. `NewSenderFaultScenariosTest` lets a healthy node take the batch, and strikes the group's owner. Each row has 30 runs of our first probe, with the batch up to 500 ms before the window's end.
+
+| Fault | Short and unmarked | Cause | Fix |
+|---|--:|---|---|
+| The link to the owner falls silent | 19 | A piece that was sent but not answered was never announced. A report took a relay only after its 500 ms had run out | [Announce it, and through a relay](bug-silent-link-hides-new-senders.md) |
+| The owner crashes | 1 | The heir closed as soon as the known senders were done | [It waits 150 ms](bug-heir-closes-before-new-senders.md) |
+| The owner is paused, or stops | 0 | | |
+
+By reading, [the report of a node that died](bug-dead-nodes-report-forgotten.md) was also dropped, though nothing else spoke for a new sender.
+
 ## What stays open
+
+- A batch that enters a silent link in the last 150 ms before its window closes. `NewSenderFaultScenariosTest.soDoesOneThatEndsJustAfterTheBatchWentIntoASilentLink` is expected to fail.
+- A new exporter's spans in a silent link, for up to a second. They have no number, so a group could not tell an announced export from one that it has taken, and slow disks would mark whole windows.
 
 A new sender that knows only a dead node, or is still in its handshake, has told no running node of any event. Only marking every window while a node is down would cover it, and a takeover is promised to mark nothing.
 `NewSenderScenariosTest.aWindowIsMarkedForASenderThatBeginsAtADeadNode` is expected to fail.

@@ -118,3 +118,20 @@ At 6d380794, all 1,569 cases ran with 21 more salts: 301 to 313, and 321 to 328.
 | `Stutter.aLateFailureOfItsWriter...`, `Watermark.afterACrashOfAll...` | 312 | Not traced |
 | `PartialResult.aMemberThatIsDown...` | 313 | Not traced |
 | `HeldUpSenders.aWindowWaits...WhileAllDisksHung` | 328 | Not traced |
+
+## The second sweep's marks, traced
+
+We ran those salts again at 13f8a2fc. Three of the five of `UnevenSenders.aNodeThatNobodyUses...` no longer failed there. A salt repeats only until the random numbers shift, so each kind that stays is pinned by a test that does not depend on them.
+
+| Scenario and salt | Cause | Now |
+|---|---|---|
+| `ShortWindow` 322 | An heir knew too little of a sender's rate | [Fixed](bug-heir-overcharges-senders.md) |
+| `ShortWindow` 304, 311, 327 | One small batch was missing, and owed a whole window | [Open](bug-whole-windows-still-marked.md). `RosterTest.aMissingBatchOfAFewMilliseconds...` |
+| `ShortWindow` 301, 327 | With a back-off of 20 s, batches were missing across many windows. All windows up to the last of them owe | Open. `RosterTest.aWindowBetweenTwoMissingBatchesOwesNothing` |
+| `ShortWindow` 311 | A watermark stood 24 ms before the end, and the sender owed the 12 events by which its count was low. Counts run from seal to seal, so they vary with a seal's delay | Open, since a burst at the end looks the same. `RosterTest.aSenderThatLacksOnlyItsLastMilliseconds...` |
+| `UnevenSenders.aNodeThatNobodyUses...` 309 | Clocks differed by 35 ms | [Fixed](bug-skew-makes-pause-a-hole.md) |
+| The same, 326 | Random exporters paused for ten mean gaps while a node stayed down. One missing export leaves a hole of that length | Open. `RosterTest.anExportersRarePause...` |
+| `CutShort.aRequestThatWaited...` 202, 307 | The window closed before the roll call had found the node dead | Open: the new test fails with 1 of 12 salts. `CutShortScenariosTest.norDoesOneThatWaitedAtANodeWhichHasJustFallenSilent`. [The old test was wrong](bug-dead-nodes-report-forgotten.md) besides |
+| `UnevenSenders.oneLateSpan...` 302, 305 | The test's job repeated its batch by chance, which rightly put it in doubt | The job no longer repeats it |
+| `Stutter.afterTwoFaults...` 301 to 303, 308 | The window closes at the deadline of 10.5 s, as the rule says. The test forbade a result before 10,500 ms by the true time, and got one after 10,481 to 10,498 | It allows for the clocks' 50 ms, and is named for the deadline |
+| `Watermark.throughOneFault...` 303, `afterACrashOfAll...` 312 | An overtaken batch | [Fixed](bug-overtaken-batches-not-awaited.md) |

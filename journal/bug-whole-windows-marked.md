@@ -25,4 +25,4 @@ This is part of [the one rule](cut-short-by-one-rule.md), where the costs and th
 ## Test
 
 `CutShortScenariosTest.jobsThatEndedJustBeforeATakeoverOfTheirQuietLogsMarkNothing`, `ShortWindowScenariosTest.aRestartOfAllMarksNothingForTheGroupsThatHaveNoSender`,
-`CutShortScenariosTest.theWindowsThatTwoMinutesDownLeftEmptyAreMarked` and `CutShortScenariosTest.aRequestThatWaitedAtANodeWhichHasDiedMarksNothing`, in that order.
+`CutShortScenariosTest.theWindowsThatTwoMinutesDownLeftEmptyAreMarked` and `CutShortScenariosTest.aRequestThatWaitedAtANodeWhichHasDiedMarksNothingOnceItIsSavedElsewhere`, in that order.

@@ -11,7 +11,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [Sparse senders without watermarks mark whole windows after a fault](bug-sparse-senders-mark-takeover.md)
 - [One caller's `tracestate` took `certain` from the whole cluster](bug-caller-sets-sampled.md)
 - [A window closed unmarked while a node held the first batches of new senders](bug-new-senders-held-unseen.md)
-- [A window does not wait for a batch at a paused node, if later ones have overtaken it](bug-overtaken-batches-not-awaited.md)
 - [Two of three wrong answers on crowded processors are not traced](bug-untraced-wrong-answers.md)
 - [New spans and batches are refused if they look like forgotten retries](bug-late-new-data-refused.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bug-long-split-redates.md)
@@ -30,6 +29,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [Nested spans in separate exports can count for the resource's merchant](bug-split-spans-wrong-merchant.md)
 - [A node whose group thread hangs goes on taking batches, and answers none](bug-hung-thread-holds-batches.md)
 - [Some whole windows are still marked around a fault](bug-whole-windows-still-marked.md)
+- [A window closed unmarked while a new sender's batch was in a silent link](bug-silent-link-hides-new-senders.md)
 - [Python and Node date events too early after some suspends](bug-stopped-clock-dates-events-early.md)
 - [A node with a small heap refuses ranges that others answer](bug-small-node-refuses-heavy-range.md)
 - [A stranded worker with a shared name was excused after a spike, or during an upgrade](bug-shared-name-excused.md)
@@ -277,6 +277,11 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A local cluster of two nodes gave receipts for one copy](bug-two-nodes-one-copy.md)
 - [A second of silence ended the wait for the voters of 0.3.0](bug-upgrade-wait-ends-early.md)
 - [Whole windows were marked after a takeover or a restart](bug-whole-windows-marked.md)
+- [A window does not wait for a batch at a paused node, if later ones have overtaken it](bug-overtaken-batches-not-awaited.md)
+- [An heir closed a window before the nodes had sent it new senders' batches](bug-heir-closes-before-new-senders.md)
+- [A new sender's request was forgotten when the node that held it died](bug-dead-nodes-report-forgotten.md)
+- [After a takeover, a sender that lacked a few milliseconds owed a whole window](bug-heir-overcharges-senders.md)
+- [A node's clock that was a little behind made a job's pause a hole](bug-skew-makes-pause-a-hole.md)
 - [A rollup of 4,096 regions is refused, although 20,000 are allowed](bug-wide-rollup-refused.md)
 - [A node that was cut off denied restored windows](bug-cut-off-node-denies-restore.md)
 - [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)

@@ -128,7 +128,8 @@ final class Coverage {
   /** Whether the batch missed its window, or leaves too much of the time since then unexplained. */
   static boolean wasHeldUp(BatchHead batch, long sinceMs, long openMs, long nowMs) {
     long spanMs = batch.size() == 0 ? 0 : batch.latestMs() - batch.earliestMs();
-    return nowMs - sinceMs - spanMs > HELD_MS
+    boolean onlyLeaves = batch.size() == 0 && batch.label().watermarkMs() > nowMs + HELD_MS;
+    return (nowMs - sinceMs - spanMs > HELD_MS && !onlyLeaves)
         || (batch.size() > 0 && batch.latestMs() - spanMs / 2 < openMs);
   }
 
@@ -171,9 +172,9 @@ final class Coverage {
     events += batch.size();
     spanMs += Math.max(0, Math.min(toMs - coveredMs, toMs - fromMs + Habits.ROUND_MS));
     surge = Surge.add(surge, batch, toMs - coveredMs);
-    long markMs = Math.min(batch.label().watermarkMs(), nowMs + layout.windowMs());
+    long markMs = Math.min(batch.label().watermarkMs(), nowMs + 2 * Roster.CHRONIC_MS);
     coveredMs = Math.max(coveredMs, marked ? markMs : toMs);
-    if (markMs < batch.label().watermarkMs()) {
+    if (markMs > nowMs + layout.windowMs()) {
       // It has said that it ends.
       count(habits.leastCount(), toMs, toMs + layout.windowMs(), oldestOpen);
     }
@@ -278,7 +279,8 @@ final class Coverage {
             : gapsMs(mayBeChance(coveredMs, faultMs) ? CHANCE_GAPS : 1);
     // A batch's last event comes about one gap before it is sent.
     long idleMs = sendsBursts() ? pauseMs : Math.min(Math.max(0, heardMs - coveredMs), gapsMs(1));
-    boolean overdue = nowMs - coveredMs > delayMs() + pauseMs || events == 0;
+    // A watermark should come within the grace, however late a backlog has been.
+    boolean overdue = nowMs - coveredMs > (marked ? 0 : delayMs()) + pauseMs || events == 0;
     return overdue ? overlapOf(coveredMs + idleMs, Long.MAX_VALUE, window) : 0;
   }
 

@@ -365,6 +365,56 @@ class RosterTest {
     assertThat(owed()).isBetween(1.0, 2.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSessionThatIdlesAndThenLeavesWithAFarWatermarkOwesNothingInDoubt(int lastEvents) {
+    for (int i = 0; i < 32; i++) {
+      sendMarked(i, i % 10 * 1000L, 1000);
+      if (i % 10 == 9) {
+        seal();
+      }
+    }
+    Batch last = Batch.of(new BatchId("api", "s", 32), eventsAt(lastEvents, n -> 7000));
+    saveInSession(last.withWatermark(Long.MAX_VALUE), 7000);
+    for (int i = 0; i < 6; i++) {
+      doubt();
+      // Events after a silence may be all that a full buffer has kept.
+      assertThat(owed() > 0).isEqualTo(i < lastEvents);
+      seal();
+    }
+  }
+
+  @Test
+  void aSessionThatIsCutOffAgainJustAfterItsBacklogOwesEveryShortWindow() {
+    Layout brief = new Layout(2000, 1, 1, 1);
+    sessions = new Sessions(new ClusterSettings(brief, "auto", "auto", 500, 8000, 60_000), 1 << 20);
+    Roster roster = sessions.senders().roster();
+    long sequence = 0;
+    long sentMs = brief.startOf(window);
+    for (int i = 0; i < 20; i++, window++) {
+      long endMs = brief.endOf(window);
+      if (i < 4 || i == 11) {
+        List<Event> events =
+            LongStream.range(sentMs / 10, endMs / 10)
+                .mapToObj(n -> new Event(10 * n, "m", "eu", 1))
+                .toList();
+        Batch batch = Batch.of(new BatchId("api", "s", sequence++), events).withWatermark(endMs);
+        OpenWindows open = new OpenWindows(window, window + 2);
+        sessions.add(batch, open);
+        sessions.senders().noteSaved(batch, open, endMs);
+        sentMs = endMs;
+      }
+      List<Laggard> laggards = sessions.senders().laggardsAt(window);
+      roster.enter(laggards, window);
+      roster.doubtAfter(source -> endMs, Roster.BACK_OFF_MS);
+      assertThat(roster.owedTo(window, laggards, window, endMs + 500).containsKey("api"))
+          .as("window %s", i)
+          .isEqualTo(sentMs < endMs);
+      roster.noteSeal(window, window + 1, endMs + 500);
+      sessions.age(window + 1);
+    }
+  }
+
   private void sendMarked(long sequence, long fromMs, int lengthMs) {
     Batch batch =
         Batch.of(new BatchId("api", "s", sequence), eventsAt(lengthMs / 10, n -> fromMs + 10 * n));
