@@ -277,6 +277,9 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A local cluster of two nodes gave receipts for one copy](bug-two-nodes-one-copy.md)
 - [A second of silence ended the wait for the voters of 0.3.0](bug-upgrade-wait-ends-early.md)
 - [Whole windows were marked after a takeover or a restart](bug-whole-windows-marked.md)
+- [Windows lacked a third of their events unmarked, if a sender was cut off again just after its backlog](bug-flapping-sender-unmarked.md)
+- [A client that was closed properly marked every window while a node was down](bug-departed-sender-marks-windows.md)
+- [The start of an outage of the results log put a partial result off twice](bug-unnoticed-second-counted-twice.md)
 - [A window does not wait for a batch at a paused node, if later ones have overtaken it](bug-overtaken-batches-not-awaited.md)
 - [An heir closed a window before the nodes had sent it new senders' batches](bug-heir-closes-before-new-senders.md)
 - [A new sender's request was forgotten when the node that held it died](bug-dead-nodes-report-forgotten.md)

@@ -90,6 +90,8 @@ public final class Publisher {
   private long hedgeFromMs;
   // When the results log was last within reach.
   private long inReachMs;
+  // When the wait for the groups last ran.
+  private long ranMs;
   // The last result whose wait has met an outage of the log.
   private long outageIndex = -1;
   private boolean folding;
@@ -172,6 +174,7 @@ public final class Publisher {
     boolean late = context.timeMs() - layout.endOf(nextToGather) > REBUILD_MS;
     hedgeFromMs = lastTickMs + (late ? REBUILD_MS : WindowCollector.TAKEOVER_MS);
     inReachMs = lastTickMs;
+    ranMs = lastTickMs;
     Arrays.fill(awaitedSinceMs, lastTickMs);
     Arrays.fill(progressMs, lastTickMs);
     term.atEnd(() -> feed.setWaitingFor(List.of()));
@@ -217,11 +220,14 @@ public final class Publisher {
       for (long[] sinceMs : List.of(awaitedSinceMs, progressMs)) {
         Arrays.setAll(sinceMs, group -> Math.min(nowMs, sinceMs[group] + stoppedMs));
       }
+    } else {
+      ranMs = nowMs;
     }
     // The outage began before it was noticed. This is done once, so that every wait ends.
     if (!inReach && outageIndex < term.nextIndex()) {
       outageIndex = term.nextIndex();
-      Arrays.setAll(awaitedSinceMs, group -> Math.min(nowMs, awaitedSinceMs[group] + NOTICED_MS));
+      long unnoticedMs = Math.max(0, ranMs - (nowMs - NOTICED_MS));
+      Arrays.setAll(awaitedSinceMs, group -> Math.min(nowMs, awaitedSinceMs[group] + unnoticedMs));
     }
     if (inReach) {
       inReachMs = nowMs;
