@@ -12,7 +12,7 @@ After an outage of 2 s, a partial result that is due after 8 s came after 11,004
 
 The publisher excuses the second before it notices an outage. But its wait may have stood still for a part of that second already, for an unanswered trial write.
 
-That is the smaller part. In about a third of the runs the result takes 0.4 to 1.0 s more than the wait and the outage together. We take that for the time until a trial write passes again, but did not trace it.
+That is the smaller part. In about a third of the runs the result takes 0.4 to 1.0 s more than the wait and the outage together. By reading, that is the pause of up to a second before a failed trial write is repeated.
 
 ## Fix
 
