@@ -29,6 +29,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [Nested spans in separate exports can count for the resource's merchant](bug-split-spans-wrong-merchant.md)
 - [A node whose group thread hangs goes on taking batches, and answers none](bug-hung-thread-holds-batches.md)
 - [Some whole windows are still marked around a fault](bug-whole-windows-still-marked.md)
+- [Before an upgrade was finalized, one restart marked a minute of whole windows](bug-unfinalized-marks-minute.md)
 - [A window closed unmarked while a new sender's batch was in a silent link](bug-silent-link-hides-new-senders.md)
 - [Python and Node date events too early after some suspends](bug-stopped-clock-dates-events-early.md)
 - [A node with a small heap refuses ranges that others answer](bug-small-node-refuses-heavy-range.md)

@@ -7,6 +7,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.pipeline.shard.AnnouncedBatches.Announcement;
 import dev.magpie.server.pipeline.shard.RefusalReports.Refusals;
+import dev.magpie.server.pipeline.shard.entry.Shortfall;
 import dev.magpie.server.pipeline.shard.entry.Shortfall.Source;
 import dev.magpie.server.pipeline.shard.entry.Shortfall.Totals;
 import dev.magpie.server.pipeline.shard.entry.SourcesBehind;
@@ -96,7 +97,18 @@ final class Shortfalls {
             one.source(), one.usualEvents() > 0 ? one.usualEvents() : EXPORT_EVENTS, startMs);
       }
     }
-    long owed = state.lastSeal().at(oldestOpen - 1).totals().owedEvents();
+    // Nothing shows when a debt without a name is paid, so it stays for as long as the doubt.
+    Shortfall last = state.lastSeal().at(oldestOpen - 1);
+    long owed = last.totals().owedEvents();
+    if (owed > 0 && last.totals().sources() == last.largest().size()) {
+      for (Source source : last.largest()) {
+        if (source.overdue()) {
+          state.sessions().senders().assumeMissing(source.name(), source.usualEvents(), oldestOpen);
+          // A named source's events are rounded to the nearest, and the sum upwards.
+          owed -= source.usualEvents() + 1;
+        }
+      }
+    }
     if (owed > 0) {
       roster.assume(Roster.OTHERS, owed, startMs);
     }

@@ -38,6 +38,32 @@ public final class Senders {
     roster = earlier.roster;
   }
 
+  /**
+   * For such a format too: a seal has named the source as owing. Those of its sessions that are no
+   * longer live enter the roster, each with all these events.
+   */
+  public void assumeMissing(String source, long events, long oldestOpen) {
+    long startMs = layout.startOf(oldestOpen);
+    boolean hasSessions = false;
+    for (Map.Entry<Key, Session> named : sessions.entrySet()) {
+      Session session = named.getValue();
+      if (named.getKey().source().equals(source)
+          && !session.hasLeft()
+          && session.idleSeals() * layout.windowMs() < 2 * Roster.CHRONIC_MS) {
+        hasSessions = true;
+        if (session.progress == null) {
+          Laggard.Watermark last =
+              new Laggard.Watermark(
+                  named.getKey().session(), startMs, Long.MIN_VALUE, 0, events, 0, 0, oldestOpen);
+          roster.enter(List.of(new Laggard(source, oldestOpen, events, last)), oldestOpen);
+        }
+      }
+    }
+    if (!hasSessions) {
+      roster.assume(source, events, startMs);
+    }
+  }
+
   /** Tells the roster of a batch that was added, in an entry of this time. */
   public void noteSaved(BatchHead logged, OpenWindows open, long timeMs) {
     BatchHead batch = HeldSpans.asSent(logged);
