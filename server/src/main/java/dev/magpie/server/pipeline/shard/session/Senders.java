@@ -4,7 +4,6 @@ import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
-import dev.magpie.server.pipeline.shard.session.Sessions.Key;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +15,16 @@ import java.util.function.BiPredicate;
  */
 public final class Senders {
   private final Layout layout;
-  private final Map<Key, Session> sessions;
+  private final Map<Sessions.Key, Session> sessions;
   private final LiveSessions live;
   private final SpanMemory spanMemory;
   private Roster roster;
 
-  Senders(Layout layout, Map<Key, Session> sessions, LiveSessions live, SpanMemory spanMemory) {
+  Senders(
+      Layout layout,
+      Map<Sessions.Key, Session> sessions,
+      LiveSessions live,
+      SpanMemory spanMemory) {
     this.layout = layout;
     this.sessions = sessions;
     this.live = live;
@@ -45,7 +48,7 @@ public final class Senders {
   public void assumeMissing(String source, long events, long oldestOpen) {
     long startMs = layout.startOf(oldestOpen);
     boolean hasSessions = false;
-    for (Map.Entry<Key, Session> named : sessions.entrySet()) {
+    for (Map.Entry<Sessions.Key, Session> named : sessions.entrySet()) {
       Session session = named.getValue();
       if (named.getKey().source().equals(source)
           && !session.hasLeft()
@@ -71,7 +74,7 @@ public final class Senders {
       return;
     }
     BatchId id = batch.id();
-    Session session = sessions.get(new Key(id));
+    Session session = sessions.get(new Sessions.Key(id));
     Progress progress = session == null ? null : session.progress;
     Coverage.Order order =
         session == null || progress == null || id.isTimed()
@@ -116,7 +119,7 @@ public final class Senders {
   }
 
   private boolean isLiveAnd(BatchId id, BiPredicate<Progress, Session> condition) {
-    Session session = sessions.get(new Key(id));
+    Session session = sessions.get(new Sessions.Key(id));
     return session != null && session.progress != null && condition.test(session.progress, session);
   }
 
