@@ -133,13 +133,13 @@ We ran those salts again at 13f8a2fc. Three of the five of `UnevenSenders.aNodeT
 | The same, 326 | Random exporters paused for ten mean gaps while a node stayed down. One missing export leaves a hole of that length | Open. `RosterTest.anExportersRarePause...` |
 | `CutShort.aRequestThatWaited...` 202, 307 | The window closed before the roll call had found the node dead | Open: the new test fails with 1 of 12 salts. `CutShortScenariosTest.norDoesOneThatWaitedAtANodeWhichHasJustFallenSilent`. [The old test was wrong](bug-dead-nodes-report-forgotten.md) besides |
 | `UnevenSenders.oneLateSpan...` 302, 305 | The test's job repeated its batch by chance, which rightly put it in doubt | The job no longer repeats it |
-| `Stutter.afterTwoFaults...` 301 to 303, 308 | The window closes at the deadline of 10.5 s, as the rule says. The test forbade a result before 10,500 ms by the true time, and got one after 10,481 to 10,498 | It allows for the clocks' 50 ms, and is named for the deadline |
+| `Stutter.afterTwoFaults...` 301 to 303, 308 | The window closes at the deadline of 10.5 s, as the rule says. The test forbade a result before 10,500 ms by the true time, and got one after 10,481 to 10,498 | It is named for the deadline. An allowance for the clocks' 50 ms [was taken out again](review-of-the-last-tests-0-5.md), so those salts still fail |
 | `Watermark.throughOneFault...` 303, `afterACrashOfAll...` 312 | An overtaken batch | [Fixed](bug-overtaken-batches-not-awaited.md) |
 
 Those fixes shifted the numbers, and three tests failed:
 
 | Test | Cause | Now |
 |---|---|---|
-| `Failure.aCleanRestartOfEveryNode...`, case 8 | As in the first sweep. A retry came 1,051 ms after the window's end, and the result after 1,601 ms, where 1,500 were allowed. The rule must wait for such retries | **The test is changed.** A result may take over 1,500 ms only if it comes within 600 ms after its window's last event was saved |
+| `Failure.aCleanRestartOfEveryNode...`, case 8 | As in the first sweep. A retry came 1,051 ms after the window's end, and the result after 1,601 ms, where 1,500 were allowed. The rule must wait for such retries | **The test is changed.** A result may take over 1,500 ms only if it comes within 600 ms after its window's last event was saved. `CleanRestartScenariosTest` has the old limit, and is expected to fail |
 | `ResultsLogOutage.aShortOutage...` | 4 ms too late | [One cause is fixed](bug-unnoticed-second-counted-twice.md) |
 | `FailoverRulesTest`, case 20 | Two scenarios begin with the name that it looks for, and reflection gives them in any order | It takes only a repeated test |

@@ -1,6 +1,6 @@
 # A fourth review of the changed tests
 
-A model that wrote none of these changes read them, from commit b843dc4b to bc3bd97c. Where a test had been eased, it ran the strict form.
+A model that wrote none of these changes read them, from commit b843dc4b to c4017063. Where a test had been eased, it ran the strict form.
 
 ## Tests that were eased
 
@@ -8,6 +8,8 @@ A model that wrote none of these changes read them, from commit b843dc4b to bc3b
 |---|---|---|---|
 | `UnevenSendersScenariosTest.aNodeThatNobodyUsesIsLostAndThenAnotherFails` | It excuses the marks of sparse and ticking senders for two more windows. The excuse was taken out, and put back when runs failed. | Seed 6 of its ten fails, with two false marks. | Its author had already added `sparseSendersMarkNoWholeWindowAfterAFault` as an expected failure, and listed [the bug](bug-sparse-senders-mark-takeover.md) in the README. |
 | `FormerVotersTest.aRolloutOfNewPortsMayBeginWithANodeWithoutAVote` | It lost its mark, but now waits until the node has noted the voters' addresses. The fix is real, but 0.4.0 leaves no such note. | It fails without the wait. | `itMayAlsoIfThatNodeHasNotNotedTheVoters` is expected to fail, and is among the known issues. It deletes the note, so that no race decides it. |
+| `FailureScenariosTest.aCleanRestartOfEveryNodeInTurnHardlyDelaysAResult` | After seed 8 had failed, a result may take over 1,500 ms if it comes within 600 ms after its window's last event was saved. The promises allow that wait, but the test did not. | It fails with 3 of 600 seeds, after 1,601 to 1,694 ms. Just before the change none of 240 failed, but an earlier sweep also had 3 of 600. So we see no regression. | `CleanRestartScenariosTest` has the old limit, is expected to fail, and is among the known issues. |
+| `StutterScenariosTest.afterTwoFaultsANewOwnerWaitsAtLeastUntilTheDeadline` | A result could come 50 ms sooner, since the nodes' clocks differ by that much. | It passes with the test's own seed. | The old limit is back. With four of 21 other salts a result comes up to 19 ms before it, which is no fault of the node. |
 
 ## Tests that passed, and went with a fix that was undone
 
@@ -26,6 +28,9 @@ Neither change hides its regression. Each cures a worse bug, has its reasons in 
 | `HeapSharesTest.theLimitsAddUpAtEveryHeapThatANodeStartsWith` | Readers now borrow from the groups, so the sum of 89% without queries has no meaning. The 93% for all stay, and less on small heaps. The sum now has the true minimums and three sets of roles. It no longer shows that readers fit beside full groups, and they do not: [that is a stated cost](bug-small-limits-exceed-heap.md#cost). |
 | `HeapSharesTest.theLimitsOfASmallNodeWithAllItsRolesFitItsHeap` | It was expected to fail. That sum now covers it with a tighter limit, and a new expected failure shows what remains. |
 | Two cases of `SingleFaultTest`, whose blocked voter now refuses to call back | They test that the election gets around a blocked port, which a call back would hide. A leader of 0.4.0 behaves so. Their limits and assertions are the same, and two other cases have the call back. |
+| `ClosingRuleTest.aNewOwnerClosesAWindowAtOnceIfItsSendersAreDone` | It demanded [the cause of a missing mark](bug-heir-closes-before-new-senders.md). Its successor demands exactly the new wait of 150 ms. |
+| `CutShortScenariosTest.aRequestThatWaitedAtANodeWhichHasDiedMarksNothing` | Nobody sent its requests again, so it demanded that a short window be unmarked. Its input now demands the mark, and a second test retries and keeps the old assertion. |
+| `UnevenSendersScenariosTest.oneLateSpanPutsNoOtherSenderInDoubt` | Its job could repeat its batch by chance, which rightly puts it in doubt. That is not what it tests. Its seed, times and assertion are the same, and the old form passes too. |
 
 ## Tests that are as strict, or stricter
 
@@ -33,9 +38,10 @@ Neither change hides its regression. Each cures a worse bug, has its reasons in 
 - The fake of `FellowsTest` refuses only when the new test tells it to.
 - `ArchiveRig` records its reads, and can have a silent node. Its loans are those of a real node. `MemoryBackend` lends 1 GB, and a new test takes it away.
 - `workers.py` no longer waits for receipts, since its cases have no node. They count the events that a client holds when it is closed, as before.
-- These lost their marks, with the same input and assertions: three cases of `HungThreadScenariosTest`, two of `RosterTest`, two of `ExportTest`, and one each of `NestingMarksTest` and `HeapSharesTest`. One of `SingleFaultTest` also gained assertions.
+- These lost their marks, with the same input and assertions: three cases of `HungThreadScenariosTest`, two of `RosterTest`, two of `ExportTest`, and one each of `NestingMarksTest`, `HeldUpSendersScenariosTest` and `HeapSharesTest`. One of `SingleFaultTest` also gained assertions.
 - The exporters of `RosterTest` keep their name in the old cases. The case without a source is new.
 - `FailoverRulesTest` looks only among repeated scenarios. It could run no others.
+- The simulation's `Model` only notes when a window got its last event. Its checks are the same.
 - `PlantedBugsTest` plants the same bug in code that has moved.
 - The record of format 10, which is not released, lost the field of the undone rule, and gained a message and a field.
 - All other changes add cases, or follow renamed methods.

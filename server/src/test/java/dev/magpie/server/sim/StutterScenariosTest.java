@@ -263,7 +263,7 @@ class StutterScenariosTest {
     punctual.strandAt(owner, 15_000);
     world.metadata.down.lastFor(8000);
     owner.crash();
-    assertThat(Scenario.resultsWithin(world, 11_500 - Host.MAX_SKEW_MS)).isEmpty();
+    assertThat(Scenario.resultsWithin(world, 11_500)).isEmpty();
     assertCompleteFor(world, 5000, 13_000);
   }
 
