@@ -29,18 +29,33 @@ An idle cluster's folder keeps 25 hours of busy windows for good.
 
 In `RestoreCommandTest`, the tests of the shared hour. With the commands of 0.4.0 the idle hour lost its 300 events, and the busy one was not refused. `theSharedHourIsRestoredHoweverLongAgoTheSendersMoved` failed without the second step. `theSharedHourIsRestoredIfBothClustersHadEventsForOverADay` failed without the third. The tester's script no longer shows the bug.
 
+## A first backup that comes late
+
+All of that needed a backup within 25 hours of the change, since the old cluster itself then dropped the windows' summaries. That was listed as beyond repair, because a cluster cannot know that it has a successor.
+It need not know. One whose senders have moved gets no events, and gains nothing by deleting summaries: those of empty windows lie in the results' own entries.
+
+So `ResultExpiry` now lets summaries go after 25 hours only if a window with events was published since its last search, or if the disks are short of room. Otherwise they stay until an hour before their results go, which leaves the history time to read its hour back.
+Nothing new is stored or sent. A publisher of 0.4 expires them as before. `backup` passes over the single windows of old idle hours, or an idle month would cost it 260,000 requests.
+
+The cost is that an idle cluster keeps the 25 hours of summaries that it had, about 650 MB for each copy, for 30 days. Its rollups answer parts of hours for that long, and its series may have blocks for steps where they had hours.
+If events come again, the history reads up to 700 hours back, two a second, before their windows go.
+
+A rule by count was weighed: keep the last 9,000 summaries with events. It would outlast a stray event, but not a forgotten sender, and it would change the steps and first backups of every cluster with sparse traffic.
+
+`ResultExpiryTest.theLastBusyHoursStayWhileNoEventsComeEvenAcrossATakeover` fails without the rule. `RestoreCommandTest.theSharedHourIsRestoredIfTheFirstBackupCameDaysAfterTheSendersMoved` and a second chain in `BackupSequencesTest` take it through backup and restore, with a scripted publisher.
+Only served time counts, so real processes would need 25 hours. REAL
+
 ## What no backup can do
 
-If no backup ran in the 25 hours after that hour, the old cluster itself has only the hour's summary. It cannot be split: swap two latencies between a window before the change and one after it, both well below the median.
+If the old cluster still gets events a day after that hour, or runs 0.4, and no backup ran in that day, it has only the hour's summary. That cannot be split: swap two latencies between a window before the change and one after it, both well below the median.
 The results and the hour's histogram can stay the same, but the first part's histogram differs. `restore` then refuses, as in the fourth step, and the folder still has the hour.
 The same holds if both clusters get events for over 30 days, and the new one has a longer `results_retention`.
-
-Three ways around that were weighed, and none was built:
 
 | Option | Why not |
 |---|---|
 | Restore the hour's summary for the shorter range. | It would count events that the range never had. |
+| Restore it, and widen the bounds by the later events, whose number the results give. | The bounds would be true, but not within the promised 0.1% of the events and 0.79% of a percentile. If half the hour is later, its p99 is only known to lie between the whole hour's p49.5 and p99.5. Every range over that hour would inherit it. |
 | Make a summary from the results. | They list only the top merchants and a few percentiles, and a summary needs an exact histogram. |
-| The old cluster keeps every window's summary for 30 days. | It cannot know that it has a successor, so every busy cluster would need some 20 GB more for each copy. It would not help what 0.4.0 has already deleted. |
+| A busy cluster keeps every window's summary for 30 days. | This would work, and nothing smaller can: a cluster that can give the histogram up to any window has each window's. But it takes 29 times the room, about 20 GB for each copy with 16 regions and a terabyte at 4 MiB a window. An upgrade would fill disks that were sized for 0.4, and stop the intake of events. |
 
 `RestoreCommandTest.aBusySharedHourIsRestoredThoughTheFirstBackupCameADayLater` is expected to fail.

@@ -209,6 +209,8 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A missing batch of a timed session was not noticed](bug-timed-session-hides-hole.md)
 - [A restore that was aborted at once left a log without a writer](bug-aborted-restore-never-whole.md)
 - [A backup could not mend files whose windows the cluster still had](bug-backup-cannot-mend.md)
+- [A backup dropped single windows that a restore could still need](bug-backup-drops-needed-windows.md)
+- [A restore did not compare the events of the hours that it read back](bug-restore-compares-no-events.md)
 - [A backup deleted summaries that its history never got](bug-backup-drops-kept-summaries.md)
 - [A backup sought its oldest summary by folding the last 400 days](bug-backup-folds-whole-past.md)
 - [A backup never got windows that were restored after its first run](bug-backup-omits-restored.md)

@@ -92,6 +92,20 @@ final class PieceReader {
     return SummaryWriter.fit(RangeSummary.interleave(parts, settings));
   }
 
+  /** How many events the pieces of this whole hour have. */
+  long eventsOf(Range<Long> hour) throws IOException {
+    long events = 0;
+    RangeSet<Long> single = TreeRangeSet.create(held.covered(Kind.SUMMARIES).subRangeSet(hour));
+    for (HourLine line : held.bestHourLinesAt(hour.lowerEndpoint())) {
+      events += backup.summaryAt(line.file(), line.span().lowerEndpoint()).events();
+      single.removeAll(line.covered());
+    }
+    for (Range<Long> windows : single.asRanges()) {
+      events += ofWindows(windows).events();
+    }
+    return events;
+  }
+
   private RangeSummary ofHours(Range<Long> span) throws IOException {
     return fold(
         WindowSets.hoursOf(ImmutableRangeSet.of(span), held.windowMs()),

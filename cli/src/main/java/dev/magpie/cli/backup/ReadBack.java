@@ -1,5 +1,6 @@
 package dev.magpie.cli.backup;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import dev.magpie.cli.backup.ResultCopier.Page;
@@ -8,7 +9,9 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.StoredSummary;
+import dev.magpie.summary.RangeSummary;
 import java.io.IOException;
+import java.util.Objects;
 
 /** Checks that a cluster serves what was restored into it, and throws if it does not. */
 final class ReadBack {
@@ -28,15 +31,17 @@ final class ReadBack {
     }
   }
 
-  static void hours(ClusterApi cluster, Holdings held) throws IOException, InterruptedException {
+  static void hours(ClusterApi cluster, Holdings held, PieceReader pieces, long firstWindow)
+      throws IOException, InterruptedException {
     RangeSet<Long> unseen = held.summarized();
     String advice = "";
     for (Range<Long> hour : WindowSets.hoursOf(unseen, held.windowMs())) {
       try {
         StoredSummary answer = cluster.read(SummaryCopier.summaryOf(hour));
         unseen.removeAll(WindowSets.coveredBy(answer));
-        if (unseen.intersects(hour)
-            && answer.missing().stream().anyMatch(run -> run.reason().equals(Missing.EXPIRED))) {
+        if (!unseen.intersects(hour)) {
+          compareEvents(answer, hour, hour.upperEndpoint() > firstWindow, held, pieces);
+        } else if (answer.missing().stream().anyMatch(run -> run.reason().equals(Missing.EXPIRED))) {
           advice = ": they are older than its results_retention allows";
         }
       } catch (Refusal refusal) {
@@ -48,6 +53,20 @@ final class ReadBack {
           "all else is restored, but the cluster does not give back the summaries of "
               + WindowSets.describe(unseen, held.windowMs())
               + advice);
+    }
+  }
+
+  /** The hour in which the cluster began has its own events too, and so may have more. */
+  private static void compareEvents(
+      StoredSummary answer, Range<Long> hour, boolean shared, Holdings held, PieceReader pieces)
+      throws IOException {
+    long sent = pieces.eventsOf(hour);
+    long served = RangeSummary.fromBytes(Objects.requireNonNull(answer.summary())).events();
+    if (shared ? served < sent : served != sent) {
+      throw new IOException(
+          "the cluster gives %,d events, and not %,d, for %s"
+              .formatted(
+                  served, sent, WindowSets.describe(ImmutableRangeSet.of(hour), held.windowMs())));
     }
   }
 }

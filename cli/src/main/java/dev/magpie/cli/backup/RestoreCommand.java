@@ -102,7 +102,7 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       activity.update("Reading it back");
       ReadBack.results(cluster, held, pieces);
-      ReadBack.hours(cluster, held);
+      ReadBack.hours(cluster, held, pieces, firstWindow);
       outcome = new Outcome(Coverage.of(held, firstWindow), cutover.eventsLeftOut());
     }
     json.print(outcome, outcome.describe(backup.contents().windowMs()));

@@ -23,6 +23,7 @@ import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.Context;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
 import dev.magpie.server.pipeline.rollup.Hours;
+import dev.magpie.summary.RangeSummary;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Base64;
@@ -120,6 +121,9 @@ final class SummaryCopier {
     RangeSet<Long> lacking = minus(Range.closedOpen(oldest, end), held.covered(Kind.SUMMARIES));
     try (PartWriter files = new PartWriter(backup, Kind.SUMMARIES)) {
       for (Range<Long> hour : WindowSets.hoursOf(lacking, windowMs)) {
+        if (isOldAndIdle(hour)) {
+          continue;
+        }
         for (Range<Long> row : worthFetching(lacking.subRangeSet(hour), hour, held).asRanges()) {
           for (long window = Math.max(oldest, row.lowerEndpoint());
               window < row.upperEndpoint();
@@ -140,6 +144,22 @@ final class SummaryCopier {
       }
     }
     return oldest;
+  }
+
+  /** From this window on, a restore sends the summaries singly. */
+  private long recentFrom() {
+    long window = Math.max(0, end - 1 - SummaryWriter.RETENTION_MS / windowMs);
+    return WindowSets.hourOf(window, windowMs).lowerEndpoint();
+  }
+
+  /** An idle cluster keeps a month of these. The hour's own summary says all that theirs do. */
+  private boolean isOldAndIdle(Range<Long> hour) {
+    return hour.upperEndpoint() <= recentFrom()
+        && fetcher
+            .peek(summaryOf(hour))
+            .map(StoredSummary::summary)
+            .filter(bytes -> RangeSummary.fromBytes(bytes).events() == 0)
+            .isPresent();
   }
 
   /**
@@ -210,34 +230,44 @@ final class SummaryCopier {
     }
   }
 
-  /** The end of the last hour with events, or 0. */
-  private long endOfTraffic() throws IOException {
+  /**
+   * The last 25 hours with events, and the idle ones between them. It is empty, and at 0, if the
+   * history has no event.
+   */
+  private Range<Long> lastTraffic() throws IOException {
+    long from = 0;
+    long to = 0;
     for (HourLine line : Lists.reverse(backup.holdings().history())) {
-      if (backup.summaryAt(line.file(), line.span().lowerEndpoint()).events() > 0) {
-        return line.span().upperEndpoint();
+      Range<Long> span = line.span();
+      if (span.upperEndpoint() <= from) {
+        break;
+      }
+      boolean idle = backup.summaryAt(line.file(), span.lowerEndpoint()).events() == 0;
+      if (to == 0 && !idle) {
+        to = span.upperEndpoint();
+        from = to - SummaryWriter.RETENTION_MS / windowMs;
+      } else if (to > 0 && idle) {
+        from -= span.upperEndpoint() - span.lowerEndpoint();
       }
     }
-    return 0;
+    return Range.closedOpen(from, to);
   }
 
   /**
    * An heir may have begun in any hour, and needs the single windows of that one, since an hour's
    * summary cannot be split. So they stay for as long as it can take a restore, and the last 25
-   * hours with events for good. Idle hours after those, and damaged files, are of no such use.
+   * hours with events for good. Idle hours after those are of no such use.
    */
   private void dropWindowsBefore(long oldestInCluster) throws IOException {
-    long day = SummaryWriter.RETENTION_MS / windowMs;
-    long recent = Math.min(oldestInCluster, end - 1 - day);
-    long idleFrom = endOfTraffic();
-    long neededFrom = Math.min(idleFrom - day, end - HEIR_MS / windowMs);
+    Range<Long> traffic = lastTraffic();
+    long neededFrom =
+        Math.min(oldestInCluster, Math.min(traffic.lowerEndpoint(), end - HEIR_MS / windowMs));
     RangeSet<Long> history = backup.holdings().covered(Kind.HISTORY);
     backup.removeIf(
         (file, covered) ->
             file.run().kind() == Kind.SUMMARIES
-                && file.run().end() <= recent
-                && (file.run().end()
-                        <= (backup.damage().containsKey(file) ? idleFrom - day : neededFrom)
-                    || file.run().from() >= idleFrom)
+                && file.run().end()
+                    <= (file.run().from() >= traffic.upperEndpoint() ? recentFrom() : neededFrom)
                 && history.enclosesAll(covered));
   }
 }

@@ -52,6 +52,9 @@ class BackupSequencesTest {
     Site(long firstWindow, long retentionMs) throws IOException {
       cluster = new MemoryCluster(windowMs, firstWindow, retentionMs);
       clusters.add(cluster);
+      if (keepsWhileIdle) {
+        cluster.publisher.keepSummariesWhileIdle();
+      }
       note("begins, and keeps results for " + retentionMs / HOUR_MS + " hours");
       publish(1, true);
     }
@@ -185,6 +188,7 @@ class BackupSequencesTest {
   private SplittableRandom dice = new SplittableRandom(0);
   private long windowMs;
   private int folderCount;
+  private boolean keepsWhileIdle;
 
   static LongStream seeds() {
     long first = Long.getLong("seed", 0);
@@ -204,6 +208,14 @@ class BackupSequencesTest {
     }
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @Execution(ExecutionMode.CONCURRENT)
+  @MethodSource("seeds")
+  void alsoIfIdleClustersKeepTheirSummariesAndAreBackedUpLate(long seed) {
+    keepsWhileIdle = true;
+    theLastClusterServesAllThatWasBackedUp(seed);
+  }
+
   private void runChain() throws Exception {
     long retentionMs = List.of(HOUR_MS, 24 * HOUR_MS, 40 * HOUR_MS, MONTH_MS).get(dice.nextInt(4));
     Site old = new Site(windowsIn(500_000) + dice.nextInt(100), retentionMs);
@@ -213,7 +225,9 @@ class BackupSequencesTest {
       Site heir = new Site(old.cluster.next() + (long) dice.nextInt(3) * dice.nextInt(5), MONTH_MS);
       // The old cluster runs on, and for an hour or two some of its senders do.
       old.publish(dice.nextLong(windowsIn(2)), true);
-      old.backUp();
+      if (!keepsWhileIdle) {
+        old.backUp();
+      }
       old.publish(dice.nextBoolean() ? 1 : windowsIn(27), false);
       old.backUp();
       old.publish(2, false);

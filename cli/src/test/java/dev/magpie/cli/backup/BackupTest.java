@@ -120,12 +120,68 @@ class BackupTest extends MemoryClusters {
     for (Path file : Folders.filesIn(folder.resolve("history"))) {
       Files.writeString(file, "damaged");
     }
-    // It is outdated, and so is not missed.
-    Files.delete(Folders.filesIn(folder.resolve("summaries")).get(0));
 
     cluster.backUpTo(folder);
 
     assertRestores(folder, 22 + 28 * HOUR, 1012 + 27 * HOUR);
+  }
+
+  @Test
+  void windowsThatCannotBeReadAreNamedForAsLongAsAnHeirMayNeedThem() throws Exception {
+    MemoryCluster cluster = found(START, MONTH_MS);
+    publish(cluster, HOUR, 100);
+    cluster.backUpTo(folder);
+    publish(cluster, 27 * HOUR, 1);
+    Path file = Folders.filesIn(folder.resolve("summaries")).get(0);
+    Path aside = Files.move(file, elsewhere.resolve("aside"));
+
+    assertThatThrownBy(() -> cluster.backUpTo(folder)).hasMessageContaining(file + " is missing");
+
+    Files.move(aside, file);
+    MemoryCluster heir = heirAt(START + 2);
+    heir.restoreFrom(folder);
+    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(200);
+
+    // Once it is outdated, it is not missed.
+    Files.delete(file);
+    publish(cluster, 31 * 24 * HOUR, 1);
+    cluster.backUpTo(folder);
+    assertThat(heirAt(cluster.next()).restoreFrom(folder).path("without_summaries")).isEmpty();
+  }
+
+  @Test
+  void theLast25HoursWithEventsStayThoughIdleHoursLieBetweenThem() throws Exception {
+    MemoryCluster cluster = found(START, MONTH_MS);
+    for (int day = 0; day < 3; day++) {
+      publish(cluster, HOUR, 100);
+      cluster.backUpTo(folder);
+      publish(cluster, 23 * HOUR, 0);
+    }
+    cluster.backUpTo(folder);
+    publish(cluster, 31 * 24 * HOUR, 0);
+    cluster.backUpTo(folder);
+
+    MemoryCluster heir = heirAt(START + 2);
+    heir.restoreFrom(folder);
+    assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(200);
+  }
+
+  @Test
+  void anHourThatWasMendedAfterABackupIsRestoredAsMended() throws Exception {
+    MemoryCluster cluster = found(START, MONTH_MS);
+    publish(cluster, 2, 100);
+    cluster.lose(START, START + 1);
+    publish(cluster, 2 * HOUR - 2, 100);
+    cluster.backUpTo(folder);
+    cluster.stores.bringBack();
+    publish(cluster, 20 * HOUR, 0);
+    cluster.mendHistoryBelow(START + HOUR);
+    publish(cluster, 7 * HOUR, 0);
+    assertThat(eventsOfFirstHours(cluster, 1)).isEqualTo(100 * HOUR);
+
+    cluster.backUpTo(folder);
+
+    assertRestores(folder, 29 * HOUR, 200 * HOUR);
   }
 
   @Test

@@ -69,6 +69,7 @@ final class MemoryCluster implements AutoCloseable {
   final long firstWindow;
   final MemoryStores stores;
   final NodeApi api;
+  final ScriptedPublisher publisher;
 
   volatile int format = Version.RELEASE.newestFormat();
 
@@ -88,7 +89,6 @@ final class MemoryCluster implements AutoCloseable {
   private final EventLoops sockets = EventLoops.unpaced("memory-cluster", 1);
   private final Map<Object, Function<Object, Object>> handlers = new ConcurrentHashMap<>();
   private final Context context;
-  private final ScriptedPublisher publisher;
   private final ApiServer server;
   private volatile ResultFeed feed;
   private volatile RestoredPast past;
@@ -221,6 +221,14 @@ final class MemoryCluster implements AutoCloseable {
   void lose(long from, long end) {
     stores.lose(Context.RESULTS_LOG, from - firstWindow, end - firstWindow);
     restart();
+  }
+
+  /** Has the history check its hours, as it does before their windows expire. */
+  void mendHistoryBelow(long window) {
+    synchronized (loop) {
+      publisher.announceExpiry(feed, window);
+      loop.runFor(10_000);
+    }
   }
 
   JsonNode backUpTo(Path folder) throws Exception {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** A cluster's logs and documents in memory. Thread-safe. */
 final class MemoryStores {
@@ -58,6 +59,10 @@ final class MemoryStores {
   /** Of any size. */
   synchronized void add(String log, byte[] entry) {
     logOf(log).entries.add(entry);
+  }
+
+  synchronized void replace(String log, Predicate<byte[]> which, byte[] other) {
+    logOf(log).entries.replaceAll(entry -> which.test(entry) ? other : entry);
   }
 
   synchronized void lose(String log, long from, long end) {

@@ -14,8 +14,11 @@ import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.summary.Doubts;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.wire.DamagedBytesException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -82,6 +85,83 @@ class RestoreCommandTest extends MemoryClusters {
     assertSharedHourIsRestored();
   }
 
+  @Test
+  void theSharedHourIsRestoredIfTheFirstBackupCameDaysAfterTheSendersMoved() throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    old.publisher.keepSummariesWhileIdle();
+    publish(old, 3, 100);
+    old.publish(7);
+    publish(old, 96 * HOUR, 0);
+
+    JsonNode held = old.backUpTo(folder);
+
+    assertSharedHourIsRestored();
+    // Each hour, but the single windows only of the busy hour and the last 25.
+    assertThat(held.path("summaries").asLong()).isLessThanOrEqualTo(97 + 27 * HOUR);
+  }
+
+  @Test
+  @Tag("slow")
+  void aSharedHourThatIsKeptOnlyWholeIsRestoredExactlyOrRefused() throws Exception {
+    // Each of its four windows is empty, busy or lost.
+    for (int states = 0; states < 81; states++) {
+      MemoryCluster old = found(START, MONTH_MS);
+      long[] served = new long[HOUR];
+      for (int i = 0, rest = states; i < HOUR; i++, rest /= 3) {
+        old.publish(rest % 3 == 0 ? 0 : 5);
+        // The hour is stored with its last window before that can be lost.
+        served[i] = rest % 3 == 1 || (rest % 3 == 2 && i == HOUR - 1) ? 5 : 0;
+        if (rest % 3 == 2) {
+          old.lose(START + i, START + i + 1);
+        }
+      }
+      publish(old, 27 * HOUR, 0);
+      Path backup = folder.resolve("states-" + states);
+      old.backUpTo(backup);
+      int cut = 1 + states / 9 % 3;
+      MemoryCluster heir = heirAt(START + cut);
+      publish(heir, HOUR, 0);
+      long leftOut = Arrays.stream(served, cut, HOUR).sum();
+      try {
+        heir.restoreFrom(backup);
+        assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(Arrays.stream(served, 0, cut).sum());
+      } catch (IllegalArgumentException refused) {
+        assertThat(leftOut > 0 || refused.getMessage().contains("has no window"))
+            .as("states %d: %s", states, refused)
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void itFailsIfTheClusterServesAnHourWithOtherEvents() throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    publish(old, HOUR, 2);
+    old.backUpTo(folder);
+    MemoryCluster other = found(START, MONTH_MS);
+    publish(other, HOUR, 1);
+    byte[] answer = other.api.get("/v1/summary?from=%d&to=%d".formatted(START, START + HOUR - 1));
+    MemoryCluster heir = heirAt(START + 2 * HOUR);
+    heir.restoreFrom(folder);
+
+    heir.stores.replace(
+        Context.RESTORED_LOG,
+        RestoreCommandTest::isSummaryOfAnHour,
+        requireNonNull(Json.read(answer, StoredSummary.class).summary()));
+    heir.restart();
+
+    assertThatThrownBy(() -> heir.restoreFrom(folder)).hasMessageContaining("4 events, and not 8");
+  }
+
+  private static boolean isSummaryOfAnHour(byte[] entry) {
+    try {
+      RangeSummary summary = RangeSummary.fromBytes(entry);
+      return summary.to() - summary.from() + 1 == HOUR;
+    } catch (DamagedBytesException results) {
+      return false;
+    }
+  }
+
   private void assertSharedHourIsRestored() throws Exception {
     MemoryCluster heir = found(START + 3, MONTH_MS);
     publish(heir, 28 * HOUR, 1);
@@ -131,7 +211,7 @@ class RestoreCommandTest extends MemoryClusters {
 
   @Test
   @ExpectedToFail(
-      value = "The old cluster has kept only the hour's summary, which cannot be split",
+      value = "The old cluster had events for another day, and kept only the hour's summary",
       withExceptions = IllegalArgumentException.class)
   void aBusySharedHourIsRestoredThoughTheFirstBackupCameADayLater() throws Exception {
     backUpOnlyADayAfter(7);

@@ -14,6 +14,7 @@ public final class ScriptedPublisher {
   private final long retentionMs;
   private Expired expired;
   private long latest;
+  private boolean keepsWhileIdle;
 
   public ScriptedPublisher(long windowMs, long firstWindow, long retentionMs) {
     this.windowMs = windowMs;
@@ -22,17 +23,24 @@ public final class ScriptedPublisher {
     this.latest = firstWindow - 1;
   }
 
+  /** As {@link ResultExpiry} does. Otherwise summaries expire by time alone, as in 0.4. */
+  public void keepSummariesWhileIdle() {
+    keepsWhileIdle = true;
+  }
+
   public long next() {
     return latest + 1;
   }
 
   public byte[] nextEntry(String result, RangeSummary summary) {
     latest++;
+    long summariesMs =
+        keepsWhileIdle && summary.events() == 0 ? retentionMs : SummaryWriter.RETENTION_MS;
     expired =
         expired.max(
             new Expired(
                 latest - retentionMs / windowMs,
-                latest - Math.min(retentionMs, SummaryWriter.RETENTION_MS) / windowMs));
+                latest - Math.min(retentionMs, summariesMs) / windowMs));
     return ResultEntry.of(
         latest,
         new ResultEntry.Head(Stamp.NONE, expired),
@@ -47,6 +55,11 @@ public final class ScriptedPublisher {
     peers.serve(
         ResultFeed.Confirm.class,
         confirm -> completedFuture(new ResultFeed.Latest(latest, null, expired, Map.of(), null)));
+  }
+
+  /** Says that the summaries below this window are due to expire. */
+  public void announceExpiry(ResultFeed feed, long window) {
+    feed.summaryHold().limit(new Expired(expired.resultsBelow(), window));
   }
 
   /** Call it once the entries are in the log. */

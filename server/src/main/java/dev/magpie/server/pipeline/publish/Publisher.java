@@ -63,7 +63,7 @@ public final class Publisher {
    */
   private static final long REBUILD_MS = 3000;
 
-  private record Prepared(byte[] json, SummaryRef summary, byte[] baseline) {}
+  private record Prepared(byte[] json, long events, SummaryRef summary, byte[] baseline) {}
 
   private final Context context;
   private final Layout layout;
@@ -401,7 +401,7 @@ public final class Publisher {
     term.append(
         ResultEntry.of(window, head, json, prepared.summary(), chunks, baseline),
         () -> feed.learnFromLog(window, json, head.expired()));
-    term.afterAppends(() -> expiry.published(window, head.stamp()));
+    term.afterAppends(() -> expiry.published(window, prepared.events(), head.stamp()));
     if (term.isSpent()) {
       term.afterAppends(this::trim);
     }
@@ -463,6 +463,6 @@ public final class Publisher {
     CompletableFuture<SummaryRef> stored =
         summaries.put(marked.withLimits(SummaryWriter.limitsIn(result)), baseline.length);
     byte[] json = Json.toBytes(result);
-    return stored.thenApply(place -> new Prepared(json, place, baseline));
+    return stored.thenApply(place -> new Prepared(json, result.events(), place, baseline));
   }
 }

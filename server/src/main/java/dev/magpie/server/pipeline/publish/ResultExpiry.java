@@ -1,5 +1,6 @@
 package dev.magpie.server.pipeline.publish;
 
+import dev.magpie.protocol.Durations;
 import dev.magpie.server.contracts.runtime.TimeOfDay;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.retention.Ration;
@@ -10,8 +11,15 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Applies the rule of {@link Stamp} to results and summaries, for one term of the results log.
  * Belongs to its loop.
+ *
+ * <p>Summaries make way only for new events, or when the disks are short of room. A cluster whose
+ * senders have moved to a successor thus keeps the windows of the hour of that change, which a
+ * restore needs singly, for almost as long as their results.
  */
 final class ResultExpiry {
+  /** For the history to read an hour back, before its results take its summaries with them. */
+  private static final long READ_BACK_MS = Durations.parseMs("1h");
+
   private final OwnerTerm term;
   private final ResultFeed feed;
   private final ServedTime served;
@@ -19,6 +27,8 @@ final class ResultExpiry {
   private Stamp durable;
   private Expired expired;
   private boolean searching;
+  // Since the last search that succeeded.
+  private long eventsSince;
 
   /** {@code last} is of the log's last entry. */
   ResultExpiry(OwnerTerm term, TimeOfDay clock, ResultFeed feed, ResultEntry.Head last) {
@@ -41,7 +51,8 @@ final class ResultExpiry {
   }
 
   /** Notes that the entry of this window is durable. */
-  void published(long window, Stamp stamp) {
+  void published(long window, long events, Stamp stamp) {
+    eventsSince += events;
     boolean due = stamp.servedMs() / pauseMs > durable.servedMs() / pauseMs;
     durable = stamp;
     if (!due || searching) {
@@ -50,16 +61,22 @@ final class ResultExpiry {
     searching = true;
     long retentionMs = feed.retentionMs();
     CompletableFuture<Long> results = search(retentionMs, expired.resultsBelow(), window);
+    long eventsSeen = eventsSince;
+    long summariesMs =
+        eventsSeen > 0 || !term.hasRoom()
+            ? SummaryWriter.RETENTION_MS
+            : Math.max(SummaryWriter.RETENTION_MS, retentionMs - READ_BACK_MS);
     // A summary is found through its result, and so cannot outlive it.
     CompletableFuture<Long> summaries =
         retentionMs <= SummaryWriter.RETENTION_MS
             ? results
-            : search(SummaryWriter.RETENTION_MS, expired.summariesBelow(), window);
+            : search(summariesMs, expired.summariesBelow(), window);
     term.loop()
         .after(
             results.thenCombine(summaries, Expired::new),
             found -> {
               expired = expired.max(feed.summaryHold().limit(found));
+              eventsSince -= eventsSeen;
               searching = false;
             },
             laterOneMakesUp -> searching = false);

@@ -20,11 +20,10 @@ public final class SummaryHold {
     releasedBelow.accumulateAndGet(window, Math::max);
   }
 
-  /** What may expire of that which is due. A summary is found through its result, and goes too. */
+  /** What may expire of all that has been due. A summary is found through its result, and goes too. */
   Expired limit(Expired due) {
-    dueBelow.accumulateAndGet(due.summariesBelow(), Math::max);
+    long summariesDue = dueBelow.accumulateAndGet(due.summariesBelow(), Math::max);
     return new Expired(
-        due.resultsBelow(),
-        Math.max(due.resultsBelow(), Math.min(due.summariesBelow(), releasedBelow())));
+        due.resultsBelow(), Math.max(due.resultsBelow(), Math.min(summariesDue, releasedBelow())));
   }
 }
