@@ -166,7 +166,7 @@ public final class LogMigration {
             open.replaced(),
             open.digestBefore(),
             open.unheardBefore(),
-            open.leftOut()));
+            open.leftOut(), false));
     return with(manifest, segments);
   }
 

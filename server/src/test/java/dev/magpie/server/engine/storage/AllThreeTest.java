@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.engine.storage.StorageCluster.Client;
+import dev.magpie.server.engine.storage.manifest.Histories;
+import dev.magpie.server.engine.storage.manifest.Progress;
+import dev.magpie.server.engine.storage.manifest.Segment;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +71,60 @@ class AllThreeTest extends TenEntriesFixture {
     Client next = cluster.client();
     assertThat(next.takeOver(LOG, 2).start()).isEqualTo(20);
     written.check(next.store, 0);
+  }
+
+  @Test
+  void twoOldDisksThatKnowOfTheirLossNeedNoOperatorBesideASoundThird() throws Exception {
+    restartWithTwoOldDisks();
+
+    Client next = cluster.client();
+    assertThat(next.takeOver(LOG, 2).start()).isEqualTo(20);
+    written.check(next.store, 0);
+  }
+
+  @Test
+  void theyDoIfReceiptsTookOnlyTwo() throws Exception {
+    long first = ledger();
+    own.documents.out = false;
+    allThree = false;
+    await(() -> ledger() != first && own.manifest(LOG).untold().isEmpty());
+
+    restartWithTwoOldDisks();
+
+    Client next = cluster.client();
+    assertThatThrownBy(() -> next.store.takeOver(LOG, 2).join())
+        .hasMessageContaining("have lost what they held");
+  }
+
+  /** The metadata has recorded that the disks held more. */
+  private void restartWithTwoOldDisks() throws Exception {
+    own.documents.out = false;
+    Stream.of("a", "b", "c").forEach(node -> cluster.node(node).documents().out = false);
+    List<String> old = members().subList(0, 2);
+    for (String node : old) {
+      cluster.node(node).snapshot();
+    }
+    written.append(writer, 10);
+    Segment open = requireNonNull(own.manifest(LOG).open());
+    for (String node : old) {
+      await(() -> progressOf(node, open).entries() == open.entryOf(20));
+    }
+    own.close();
+    // As in a crash, they cannot record that they took nothing more.
+    old.forEach(node -> cluster.node(node).documents().out = true);
+    cluster.stop(old.toArray(String[]::new));
+    for (String node : old) {
+      cluster.node(node).rollBack();
+    }
+    cluster.start(old.toArray(String[]::new));
+    for (String node : old) {
+      await(() -> progressOf(node, open).lost());
+    }
+  }
+
+  private Progress progressOf(String node, Segment open) {
+    Histories histories = requireNonNull(cluster.node(node).store().own().witnesses()).histories();
+    return histories.read(node, true).join().history().progress().getOrDefault(open.ledger(), Progress.NONE);
   }
 
   /** The forgotten entry had no receipt, but a reader of three members believes any of them. */

@@ -109,7 +109,10 @@ final class Recovery {
       boolean mayHaveGoneOn =
           wasClosed || givenUp.containsKey(entries) || undecided.contains(entries);
       if (!segment.hasSpare()) {
-        return completedFuture(new End(segment.indexOf(entries), mayHaveGoneOn));
+        EntryPoll next = requireNonNull(polls.get(entries));
+        boolean deniedByAll = next.silent().isEmpty() && next.count(Knows.DAMAGED) == 0;
+        return completedFuture(
+            new End(segment.indexOf(entries), mayHaveGoneOn, null, List.of(), deniedByAll));
       }
       LedgerEntry last = lastKept;
       Integer digest =
