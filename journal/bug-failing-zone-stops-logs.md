@@ -28,7 +28,7 @@ If both machines of another zone really are slow, or one is slow and one is down
 
 ## Test
 
-`FailingZoneTest`. Its first test, and an earlier form of the others, failed without the fix. ZONE
+`FailingZoneTest`. Its first test, and an earlier form of the others, failed without the fix. In the tester's case, the cluster now went on after 6 of 6 losses of a zone, in 4 to 7 s.
 
 ## What remains
 

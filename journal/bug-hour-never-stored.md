@@ -28,3 +28,6 @@ The history's fold may now take 20 MiB on any heap, which is enough for two summ
 An hour that is still too large for the publisher also keeps later hours from being stored, until a node with a larger heap publishes.
 
 That tester's case was run again once, and no longer shows.
+
+In a later check, the first case's script failed once, on cores that it shared with a build and a second cluster. It passed with the cores to itself, and on shared cores with 90 s more before its last step.
+That step sets a retention of 3 s, under which there is no history, about 15 s after the hour's end. The likely cause is that the hour was not yet stored by then. The failed run's logs were not kept, so this is not proved.

@@ -43,7 +43,7 @@ If events come again, the history reads up to 700 hours back, two a second, befo
 A rule by count was weighed: keep the last 9,000 summaries with events. It would outlast a stray event, but not a forgotten sender, and it would change the steps and first backups of every cluster with sparse traffic.
 
 `ResultExpiryTest.theLastBusyHoursStayWhileNoEventsComeEvenAcrossATakeover` fails without the rule. `RestoreCommandTest.theSharedHourIsRestoredIfTheFirstBackupCameDaysAfterTheSendersMoved` and a second chain in `BackupSequencesTest` take it through backup and restore, with a scripted publisher.
-Only served time counts, so real processes would need 25 hours. REAL
+Only served time counts, so real processes would need 25 hours. So they were run with the constant set to 150 s: the build before refused the restore, and this one gave the hour all its 500 events, in one run each.
 
 ## What no backup can do
 

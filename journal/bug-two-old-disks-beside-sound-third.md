@@ -23,4 +23,4 @@ If the third disk has silently lost its last writes as well, the takeover no lon
 
 ## Test
 
-`AllThreeTest.twoOldDisksThatKnowOfTheirLossNeedNoOperatorBesideASoundThird` failed without the fix. `theyDoIfReceiptsTookOnlyTwo` shows that other segments still wait. OLD
+`AllThreeTest.twoOldDisksThatKnowOfTheirLossNeedNoOperatorBesideASoundThird` failed without the fix. `theyDoIfReceiptsTookOnlyTwo` shows that other segments still wait. In the tester's case, the cluster went on by itself and lost nothing, in one run.

@@ -211,6 +211,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A restore that was aborted at once left a log without a writer](bug-aborted-restore-never-whole.md)
 - [A backup could not mend files whose windows the cluster still had](bug-backup-cannot-mend.md)
 - [In three zones, two old disks cost events although the third copy had them all](bug-two-old-disks-beside-sound-third.md)
+- [A restore did not lock its folder, and gave a wrong reason for long windows](bug-restore-ignores-lock.md)
 - [A backup dropped single windows that a restore could still need](bug-backup-drops-needed-windows.md)
 - [A restore did not compare the events of the hours that it read back](bug-restore-compares-no-events.md)
 - [A backup deleted summaries that its history never got](bug-backup-drops-kept-summaries.md)

@@ -1,8 +1,5 @@
 package dev.magpie.cli.backup;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.options.UrlOption;
@@ -11,8 +8,8 @@ import dev.magpie.client.http.ClusterApi;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Restore.Kind;
 import dev.magpie.server.security.PrivateFolders;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,14 +48,12 @@ public final class BackupCommand implements Callable<Integer> {
     long last = latest.path("window").asLong();
     long windowMs = latest.path("end_ms").asLong() - latest.path("start_ms").asLong();
 
-    Path lockFile = Files.createDirectories(folder).resolve("backup.lock");
+    Files.createDirectories(folder);
     if (cluster.<Boolean>read(node -> "https".equals(node.url().getScheme()))) {
       PrivateFolders.closeToOthers(folder);
     }
-    try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
-      if (lock.tryLock() == null) {
-        throw new IOException("another backup is writing to " + folder);
-      }
+    Closeable lock = FolderLock.toWrite(folder);
+    try (lock) {
       BackupFolder backup =
           BackupFolder.existsIn(folder)
               ? BackupFolder.open(folder)

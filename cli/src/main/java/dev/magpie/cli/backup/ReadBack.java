@@ -11,6 +11,7 @@ import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.StoredSummary;
 import dev.magpie.summary.RangeSummary;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 
 /** Checks that a cluster serves what was restored into it, and throws if it does not. */
@@ -42,7 +43,10 @@ final class ReadBack {
         if (!unseen.intersects(hour)) {
           compareEvents(answer, hour, hour.upperEndpoint() > firstWindow, held, pieces);
         } else if (answer.missing().stream().anyMatch(run -> run.reason().equals(Missing.EXPIRED))) {
-          advice = ": they are older than its results_retention allows";
+          advice =
+              held.windowMs() > Duration.ofHours(1).toMillis()
+                  ? ": with windows of over an hour, it keeps no history of older summaries"
+                  : ": they are older than its results_retention allows";
         }
       } catch (Refusal refusal) {
         advice = ": " + refusal.getMessage();

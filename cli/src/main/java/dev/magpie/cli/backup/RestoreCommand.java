@@ -22,6 +22,7 @@ import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.server.pipeline.restore.PackedResults;
 import dev.magpie.server.pipeline.restore.Restores;
 import dev.magpie.summary.RangeSummary;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,7 +76,14 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BackupFolder backup = BackupFolder.open(folder);
+    Closeable lock = FolderLock.toRead(folder);
+    try (lock) {
+      restore(BackupFolder.open(folder));
+    }
+    return 0;
+  }
+
+  private void restore(BackupFolder backup) throws IOException, InterruptedException {
     Outcome outcome;
     try (Activity activity = new Activity("Checking the backup")) {
       Map<Part, RangeSet<Long>> files = usableFilesOf(backup);
@@ -106,7 +114,6 @@ public final class RestoreCommand implements Callable<Integer> {
       outcome = new Outcome(Coverage.of(held, firstWindow), cutover.eventsLeftOut());
     }
     json.print(outcome, outcome.describe(backup.contents().windowMs()));
-    return 0;
   }
 
   private Map<Part, RangeSet<Long>> usableFilesOf(BackupFolder backup) throws IOException {

@@ -2,6 +2,7 @@ package dev.magpie.cli.backup;
 
 import static dev.magpie.cli.backup.MemoryCluster.HOUR_MS;
 import static dev.magpie.cli.backup.MemoryCluster.MONTH_MS;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,12 +17,17 @@ import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.summary.Doubts;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.wire.DamagedBytesException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
@@ -231,6 +237,46 @@ class RestoreCommandTest extends MemoryClusters {
     JsonNode rest = heir.restoreFrom(folder, "--skip-damaged");
     assertThat(rest.at("/without_summaries/0/to").asLong()).isEqualTo(START + 2);
     assertThat(eventsOfFirstHours(heir, 1)).isZero();
+  }
+
+  @Test
+  void itNamesWindowsOfOverAnHourAsTheReasonForNoHistory() throws Exception {
+    long first = START / 8;
+    MemoryCluster old = closedLater(new MemoryCluster(2 * HOUR_MS, first, MONTH_MS));
+    publish(old, 5, 1);
+    old.backUpTo(folder);
+    publish(old, 12, 1);
+    old.backUpTo(folder);
+    MemoryCluster heir = closedLater(new MemoryCluster(2 * HOUR_MS, old.next(), MONTH_MS));
+    heir.publish(0);
+
+    assertThatThrownBy(() -> heir.restoreFrom(folder)).hasMessageContaining("of over an hour");
+  }
+
+  @Test
+  void itHoldsTheFoldersLockWhileItReads() throws Exception {
+    backUpADayAfter(0);
+    MemoryCluster heir = heirAt(START + 30 * HOUR);
+    List<Boolean> held = new CopyOnWriteArrayList<>();
+    try (FileChannel lock = FileChannel.open(folder.resolve("backup.lock"), WRITE)) {
+      heir.beforeRequest = () -> held.add(isHeldInThisProcess(lock));
+
+      heir.restoreFrom(folder);
+
+      assertThat(held).containsOnly(true);
+      assertThat(isHeldInThisProcess(lock)).isFalse();
+    }
+  }
+
+  private static boolean isHeldInThisProcess(FileChannel file) {
+    try {
+      file.lock().release();
+      return false;
+    } catch (OverlappingFileLockException held) {
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test
