@@ -42,7 +42,8 @@ final class ReadBack {
         unseen.removeAll(WindowSets.coveredBy(answer));
         if (!unseen.intersects(hour)) {
           compareEvents(answer, hour, hour.upperEndpoint() > firstWindow, held, pieces);
-        } else if (answer.missing().stream().anyMatch(run -> run.reason().equals(Missing.EXPIRED))) {
+        } else if (answer.missing().stream()
+            .anyMatch(run -> run.reason().equals(Missing.EXPIRED))) {
           advice =
               held.windowMs() > Duration.ofHours(1).toMillis()
                   ? ": with windows of over an hour, it keeps no history of older summaries"

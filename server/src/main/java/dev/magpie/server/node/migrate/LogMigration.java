@@ -166,7 +166,8 @@ public final class LogMigration {
             open.replaced(),
             open.digestBefore(),
             open.unheardBefore(),
-            open.leftOut(), false));
+            open.leftOut(),
+            false));
     return with(manifest, segments);
   }
 

@@ -20,7 +20,9 @@ public final class SummaryHold {
     releasedBelow.accumulateAndGet(window, Math::max);
   }
 
-  /** What may expire of all that has been due. A summary is found through its result, and goes too. */
+  /**
+   * What may expire of all that has been due. A summary is found through its result, and goes too.
+   */
   Expired limit(Expired due) {
     long summariesDue = dueBelow.accumulateAndGet(due.summariesBelow(), Math::max);
     return new Expired(

@@ -124,7 +124,12 @@ class AllThreeTest extends TenEntriesFixture {
 
   private Progress progressOf(String node, Segment open) {
     Histories histories = requireNonNull(cluster.node(node).store().own().witnesses()).histories();
-    return histories.read(node, true).join().history().progress().getOrDefault(open.ledger(), Progress.NONE);
+    return histories
+        .read(node, true)
+        .join()
+        .history()
+        .progress()
+        .getOrDefault(open.ledger(), Progress.NONE);
   }
 
   /** The forgotten entry had no receipt, but a reader of three members believes any of them. */

@@ -87,7 +87,12 @@ public interface Fleet extends AutoCloseable {
    * @param deniedByAll each of three members has answered without the next entry, and none calls it
    *     damaged
    */
-  record End(long index, boolean mayHaveGoneOn, @Nullable Integer digest, List<String> unheard, boolean deniedByAll) {
+  record End(
+      long index,
+      boolean mayHaveGoneOn,
+      @Nullable Integer digest,
+      List<String> unheard,
+      boolean deniedByAll) {
     End(long index, boolean mayHaveGoneOn, @Nullable Integer digest, List<String> unheard) {
       this(index, mayHaveGoneOn, digest, unheard, false);
     }

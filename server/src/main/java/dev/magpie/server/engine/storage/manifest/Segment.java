@@ -82,7 +82,15 @@ public record Segment(
   /** The same, with what its writer demands of a receipt. */
   public Segment writtenWith(int quorum, List<String> without) {
     return new Segment(
-        ledger, first, members, lostBefore, replaced, digestBefore, unheardBefore, without, members.size() == 3 && quorum == 3);
+        ledger,
+        first,
+        members,
+        lostBefore,
+        replaced,
+        digestBefore,
+        unheardBefore,
+        without,
+        members.size() == 3 && quorum == 3);
   }
 
   /** This one in the place of a segment that has stayed empty. */
@@ -101,7 +109,8 @@ public record Segment(
         all,
         empty.digestBefore,
         empty.unheardBefore,
-        leftOut, allThree);
+        leftOut,
+        allThree);
   }
 
   /** The same with only the last few of the ledgers that it has replaced. */
@@ -147,7 +156,15 @@ public record Segment(
 
   private Segment withReplaced(List<Long> ledgers) {
     return new Segment(
-        ledger, first, members, lostBefore, ledgers, digestBefore, unheardBefore, leftOut, allThree);
+        ledger,
+        first,
+        members,
+        lostBefore,
+        ledgers,
+        digestBefore,
+        unheardBefore,
+        leftOut,
+        allThree);
   }
 
   /**
