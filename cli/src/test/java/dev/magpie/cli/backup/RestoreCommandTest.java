@@ -132,7 +132,7 @@ class RestoreCommandTest extends MemoryClusters {
         heir.restoreFrom(backup);
         assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(Arrays.stream(served, 0, cut).sum());
       } catch (IllegalArgumentException refused) {
-        assertThat(leftOut > 0 || refused.getMessage().contains("has no window"))
+        assertThat(leftOut > 0 || refused.toString().contains("has no window"))
             .as("states %d: %s", states, refused)
             .isTrue();
       }
