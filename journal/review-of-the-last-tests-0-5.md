@@ -10,6 +10,7 @@ A model that wrote none of these changes read them, from commit b843dc4b to c401
 | `FormerVotersTest.aRolloutOfNewPortsMayBeginWithANodeWithoutAVote` | It lost its mark, but now waits until the node has noted the voters' addresses. The fix is real, but 0.4.0 leaves no such note. | It fails without the wait. | `itMayAlsoIfThatNodeHasNotNotedTheVoters` is expected to fail, and is among the known issues. It deletes the note, so that no race decides it. |
 | `FailureScenariosTest.aCleanRestartOfEveryNodeInTurnHardlyDelaysAResult` | After seed 8 had failed, a result may take over 1,500 ms if it comes within 600 ms after its window's last event was saved. The promises allow that wait, but the test did not. | It fails with 3 of 600 seeds, after 1,601 to 1,694 ms. Just before the change none of 240 failed, but an earlier sweep also had 3 of 600. So we see no regression. | `CleanRestartScenariosTest` has the old limit, is expected to fail, and is among the known issues. |
 | `StutterScenariosTest.afterTwoFaultsANewOwnerWaitsAtLeastUntilTheDeadline` | A result could come 50 ms sooner, since the nodes' clocks differ by that much. | It passes with the test's own seed. | The old limit is back. With four of 21 other salts a result comes up to 19 ms before it, which is no fault of the node. |
+| "windows wait again for a process that has gone on", in Node's `exit.test.js` | It gave the client 500 ms to take its last watermark back, and then recorded an event. It now waits for up to a minute, and records nothing. | It passes, in 12 of 12 runs. | It is back beside the new form, with the same 500 ms. They are two timers of 250 ms, as the client has two, so that a stall cannot change their order. |
 
 ## Tests that passed, and went with a fix that was undone
 

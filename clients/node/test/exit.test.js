@@ -69,6 +69,21 @@ test("windows wait again for a process that has gone on", async () => {
   assert.deepEqual(batches.slice(-3).map((batch) => batch.leaves), [true, false, true]);
 });
 
+test("within half a second, its events are sent without the last watermark", async () => {
+  const batches = await run(`process.once("beforeExit", async () => {
+    await new Promise((resolve) => setImmediate(resolve));
+    const alive = setInterval(() => {}, 1000);
+    await client.flush();
+    // Two timers, like the client's, so that a stall cannot let ours overtake them.
+    for (const ms of [250, 250]) await new Promise((resolve) => setTimeout(resolve, ms));
+    record();
+    await client.flush();
+    clearInterval(alive);
+  });`);
+  assert.equal(batches.findLast((batch) => batch.events > 0).leaves, false);
+  assert.ok(batches.at(-1).leaves);
+});
+
 test("a timer that records, and does not keep the process alive, does not do so through the client", async () => {
   assert.ok((await run(`setInterval(record, 1).unref();`)).length > 0);
 });
