@@ -1,6 +1,6 @@
 # New ports for all voters could not be rolled out
 
-Status: partly fixed. A voter still waits if no other has its new file yet. So does a node without a vote that has not noted the former addresses.
+Status: partly fixed. A voter still waits if no other has its new file yet, and so does a node without a vote that is restarted first.
 
 ## How it showed
 
@@ -21,24 +21,29 @@ So before a running voter refuses it, it reads its own file again, which a drill
 Stop one voter, and start its disk with a list of new addresses. That is the first step of the change, or else of a drill from that disk, which may run on the same machines. While the other voters' files are unchanged, every node has the same in both.
 Going on would hand a real seat to the drill, whose other voters would then form a second quorum with it. This holds for any number of voters.
 
-## A node without a vote
+## What remains
 
 A tester of the fix changed all ports of four nodes with three voters, installed every file, and restarted the node without a vote first. In both runs it was not ready after 100 s, and said that each voter "does not answer".
-The voters then answered `/-/safe-to-stop` with 503, so a scripted rollout stopped. Nothing was lost.
+The voters then answered `/-/safe-to-stop` with 503, so a scripted rollout stops. Nothing is lost, and the rollout passes if the voters go first.
 
-Only a voter had the former addresses, in its database. And a running voter admitted only an asker that its new file listed as a voter.
+Only a voter has the former addresses in a database, and a running voter admits only an asker that its new file lists as a voter.
+A fix must tell other nodes where to look, and admit any asker that lists a voter of that file. That widens the check which keeps drills out.
 
-Such a node now notes in `last-reached` where it has used the voters, and introduces itself there while it cannot join. A voter admits it if its own file by now has all of today's voters, each at an address that the asker lists.
-One shared address would not do: an old file may list retired founders, on whose machines a drill runs.
+## A failed attempt
 
-We repeated the tester's case once on each build. Before, the node was not ready after 60 s. Now it was after 7 s, and the three voters followed in 6 to 9 s each, with `/-/safe-to-stop` asked before each.
+Such a node noted in a file where it had last used the voters, and introduced itself there while it could not join. A voter admitted it if its own file had all of today's voters where the asker listed them. The rollout then passed on four real nodes.
+
+We had thought only of a drill's node that reaches real voters. A tester of the change showed the reverse. The voters move while the node is down, and a drill then runs on their old machines.
+The node, with a right configuration, asked there too, and the drill's voters knew it as a member. It joined the drill, and all 21 events that it confirmed were lost to the real cluster. That is worse than the wait, so we took the change out.
+
+A further attempt would believe a voter at a former address only if that one's file lists the voters where the node's does. That needs a new field in the answer, and was not tried.
 
 ## Cost
 
-A drill's voters introduce themselves to the real ones once a second until they have a quorum. Each refusal reads one file. Its other nodes do the same until they have joined, and each node without a vote keeps one more small file.
+A drill's voters introduce themselves to the real ones once a second until they have a quorum. Each refusal reads one file.
 
 ## Test
 
 `FormerVotersTest.newPortsForAllVotersAreRolledOutOnceTheyAreInEveryFile`. `aVoterRejoinsThoughItListsTheOthersAtTheirFutureAddresses` is its first step without the others' files, and is expected to fail.
-`aRolloutOfNewPortsMayBeginWithANodeWithoutAVote` was too, until the second fix. `itMayAlsoIfThatNodeHasNotNotedTheVoters` still is, since a node that last ran 0.4.0 has no note. `aNodeWithoutAVoteIsRefusedWhileNoVoterHasItsListOfAddresses` has the drill.
+So is `aRolloutOfNewPortsMayBeginWithANodeWithoutAVote`.
 On three real nodes, each was ready within 8 s of its restart.

@@ -261,11 +261,13 @@ class FormerVotersTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only a voter looks for the voters at their former addresses",
+      withExceptions = AssertionError.class)
   void aRolloutOfNewPortsMayBeginWithANodeWithoutAVote() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.start("plain");
       cluster.node("plain").join();
-      await("it has noted the voters", () -> !cluster.files("plain", "last-reached").isEmpty());
       Stream.of("v0", "v1", "v2", "plain").forEach(id -> cluster.moveTo(id, Rig.endpoint(id)));
       List<Endpoint> listed = Stream.of(FOUNDERS).map(cluster::endpoint).toList();
       for (String voter : FOUNDERS) {
@@ -277,66 +279,6 @@ class FormerVotersTest {
 
       RunningTime.sleep(2 * OUT_OF_TOUCH_MS);
       assertThat(cluster.node("plain").seatKeeper.votersWaitFor()).isEmpty();
-      cluster.node("plain").join();
-      for (String voter : FOUNDERS) {
-        cluster.stop(voter);
-        cluster.start(voter);
-        cluster.write(voter, 5);
-        cluster.node(voter).join();
-      }
-      await(
-          "it follows the voters", () -> cluster.node("plain").seatKeeper.servers().equals(listed));
-      cluster.assertNothingLost(FOUNDERS);
-    }
-  }
-
-  /** So it is if its last run was of 0.4.0, or ended within a tick after it had joined. */
-  @Test
-  @ExpectedToFail(
-      value = "Only its note tells it the voters' former addresses",
-      withExceptions = AssertionError.class)
-  void itMayAlsoIfThatNodeHasNotNotedTheVoters() throws Exception {
-    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
-      cluster.start("plain");
-      cluster.node("plain").join();
-      Stream.of("v0", "v1", "v2", "plain").forEach(id -> cluster.moveTo(id, Rig.endpoint(id)));
-      List<Endpoint> listed = Stream.of(FOUNDERS).map(cluster::endpoint).toList();
-      for (String voter : FOUNDERS) {
-        cluster.node(voter).seatKeeper.seating().rereadWith(() -> listed);
-      }
-
-      cluster.stop("plain");
-      Files.deleteIfExists(cluster.dataDir("plain").resolve("last-reached"));
-      cluster.start("plain");
-
-      RunningTime.sleep(2 * OUT_OF_TOUCH_MS);
-      assertThat(cluster.node("plain").seatKeeper.votersWaitFor()).isEmpty();
-    }
-  }
-
-  /** It is what a drill from that node's disk looks like. */
-  @Test
-  void aNodeWithoutAVoteIsRefusedWhileNoVoterHasItsListOfAddresses() throws Exception {
-    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
-      cluster.start("plain");
-      cluster.node("plain").join();
-      await("it has noted the voters", () -> !cluster.files("plain", "last-reached").isEmpty());
-      List<Endpoint> real = Stream.of(FOUNDERS).map(cluster::endpoint).toList();
-      Stream.of("v0", "v1", "v2", "plain").forEach(id -> cluster.moveTo(id, Rig.endpoint(id)));
-      List<Endpoint> former =
-          Stream.of(FOUNDERS)
-              .map(cluster::endpoint)
-              .map(at -> new Endpoint("former-" + at.id(), at.host(), at.ports()))
-              .toList();
-      cluster.node("v0").seatKeeper.seating().rereadWith(() -> real);
-      cluster.node("v1").seatKeeper.seating().rereadWith(() -> former);
-
-      cluster.stop("plain");
-      cluster.start("plain");
-
-      RunningTime.sleep(OUT_OF_TOUCH_MS);
-      assertThat(cluster.node("plain").seatKeeper.servers()).doesNotContainAnyElementsOf(real);
-      assertThat(cluster.node("plain").seatKeeper.votersWaitFor()).hasSize(3);
     }
   }
 

@@ -146,19 +146,12 @@ public final class Seating {
     this.listedNow = listedNow;
   }
 
-  /**
-   * Whether our file by now lists that node as a voter, or has all of today's voters where that
-   * node's has them. May wait for the disk.
-   */
+  /** May wait for the disk. */
   boolean isListedNow(Standing.Introduction other) {
-    List<Endpoint> voters = listedNow.get();
-    // An old file may list former voters, on whose machines a drill runs.
-    boolean todays = voters.stream().map(Endpoint::id).sorted().toList().equals(nodesOf(seats));
-    return (todays && voters.stream().map(Endpoint::peerAddress).allMatch(other.listed()::contains))
-        || voters.stream()
-            .anyMatch(
-                voter ->
-                    voter.id().equals(other.node()) && voter.peerAddress().equals(other.address()));
+    return listedNow.get().stream()
+        .anyMatch(
+            voter ->
+                voter.id().equals(other.node()) && voter.peerAddress().equals(other.address()));
   }
 
   /** The configuration may have another name for the host of the voter that answered there. */

@@ -35,7 +35,6 @@ final class VoterSearch {
   private final Supplier<@Nullable Voter> voter;
   private final BooleanSupplier serves;
   private final Supplier<@Nullable String> clusterId;
-  private final LastReached lastReached;
   private final Map<String, CompletableFuture<?>> introductions = new HashMap<>();
   // The addresses of the voters that have answered this node.
   private final Set<String> welcomeAt = ConcurrentHashMap.newKeySet();
@@ -57,7 +56,6 @@ final class VoterSearch {
     this.voter = voter;
     this.serves = serves;
     this.clusterId = clusterId;
-    lastReached = new LastReached(config.dataDir());
   }
 
   /** Why a voter has last turned this node away. */
@@ -71,9 +69,6 @@ final class VoterSearch {
 
   void connected() {
     votersWaitFor = List.of();
-    if (voter.get() == null) {
-      lastReached.note(seating.seats());
-    }
   }
 
   /** The answers to the last search, once. */
@@ -116,10 +111,8 @@ final class VoterSearch {
     if (now != null) {
       locate(now.takeCallers());
       if (!joined && !serves.getAsBoolean()) {
-        now.members().forEach(member -> askAtFormerAddress(member.id(), member.peerAddress()));
+        now.members().forEach(this::askAtFormerAddress);
       }
-    } else if (!joined) {
-      lastReached.voters().forEach(former -> askAtFormerAddress(former.id(), former.peerAddress()));
     }
     locate(Stream.concat(seating.holders().stream(), config.voters().stream()).toList())
         .thenAccept(
@@ -133,9 +126,10 @@ final class VoterSearch {
    * The configuration may be ahead of a voter, which then tells where it still is. It hears nothing
    * of ours unless it accepts this node, which might be of a copy of the cluster.
    */
-  private void askAtFormerAddress(String id, String address) {
+  private void askAtFormerAddress(Member member) {
+    String address = member.peerAddress();
     Standing.Introduction own = seating.introductionTo(address);
-    if (own != null && seating.isVoter(id)) {
+    if (own != null && seating.isVoter(member.id())) {
       peers.ask(address, Standing.Ask.onlyIntroducing(own, 0), ASK_MS).thenRun(() -> ask(address));
     }
   }
