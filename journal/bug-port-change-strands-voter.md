@@ -14,7 +14,7 @@ Until a seat has moved, a node's configuration outranks the addresses on its dis
 ## Fix
 
 A voter that cannot join also introduces itself at the addresses in its database. A voter at a new address that lists only new addresses is [what a copy of the cluster looks like](../docs/design/metadata.md#a-copy-of-the-cluster).
-So before a running voter refuses it, it reads its own file again, which a drill does not touch. If that lists the asker at that address, it answers, and both record where they are.
+So before a running voter refuses it, it reads its own file again, which a drill does not touch. If that lists the asker at that address, [and agrees with the asker's list](bug-drill-takes-seat-by-old-file.md), it answers, and both record where they are.
 
 ## Why it waits for a file
 

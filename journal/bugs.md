@@ -83,6 +83,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [`load --csv` misdated events if it had more sources than open files](bug-load-runs-out-of-files.md)
 - [The Node client closed for good although its process went on](bug-node-closes-at-before-exit.md)
 - [The Python client closed before other exit handlers had recorded](bug-python-closes-before-exit-handlers.md)
+- [A drill's voter took a real seat from an address that old files still listed](bug-drill-takes-seat-by-old-file.md)
 - [An earlier cluster's note could keep a voter out for good](bug-foreign-note-strands-voter.md)
 - [A leaver could go while the only other voter had its writes only in memory](bug-leaver-goes-before-handover-is-saved.md)
 - [Python and Node went on dating batches by an offset that a receipt had disproved](bug-batches-cut-by-disproved-offset.md)

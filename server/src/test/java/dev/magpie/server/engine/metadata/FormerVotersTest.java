@@ -242,7 +242,29 @@ class FormerVotersTest {
     }
   }
 
-  /** The same, but the others' files are still the old ones. */
+  /** The others' files still have v2 at an earlier address, where a drill from its disk starts. */
+  @Test
+  void aDrillDoesNotTakeASeatFromAnAddressThatOldFilesStillList() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.awaitNoted("v2", "v1");
+      cluster.stop("v2");
+      cluster.moveTo("v2", Rig.endpoint("v2"));
+      List<Endpoint> stale = Stream.of(FOUNDERS).map(cluster::endpoint).toList();
+      for (String voter : List.of("v0", "v1")) {
+        cluster.node(voter).seatKeeper.seating().rereadWith(() -> stale);
+        cluster.moveTo(voter, Rig.endpoint(voter));
+      }
+
+      cluster.start("v2");
+
+      // The others would ignore its move for five seconds.
+      RunningTime.sleep(3 * OUT_OF_TOUCH_MS);
+      assertThat(cluster.node("v0").seatKeeper.seating().holders()).doesNotContain(stale.get(2));
+      assertThat(cluster.node("v2").serves()).isFalse();
+    }
+  }
+
+  /** The same rollout, but the others' files are still the old ones. */
   @Test
   @ExpectedToFail(
       value = "A voter that has moved, and lists the others only elsewhere, looks like a copy",

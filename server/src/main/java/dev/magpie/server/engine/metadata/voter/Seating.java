@@ -146,12 +146,20 @@ public final class Seating {
     this.listedNow = listedNow;
   }
 
-  /** May wait for the disk. */
+  /**
+   * Whether our file has got new addresses for today's voters since we started, and that voter goes
+   * by the same. An old file lists former addresses, where a drill may run. May wait for the disk.
+   */
   boolean isListedNow(Standing.Introduction other) {
-    return listedNow.get().stream()
-        .anyMatch(
-            voter ->
-                voter.id().equals(other.node()) && voter.peerAddress().equals(other.address()));
+    List<Endpoint> voters = listedNow.get();
+    List<String> addresses = voters.stream().map(Endpoint::peerAddress).toList();
+    return !listed.containsAll(addresses)
+        && other.listed().containsAll(addresses)
+        && voters.stream().map(Endpoint::id).sorted().toList().equals(nodesOf(seats))
+        && voters.stream()
+            .anyMatch(
+                voter ->
+                    voter.id().equals(other.node()) && voter.peerAddress().equals(other.address()));
   }
 
   /** The configuration may have another name for the host of the voter that answered there. */
