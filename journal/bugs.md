@@ -51,7 +51,6 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 - [One token's holder could stop or displace another's](bug-token-displaces-others.md)
 - [Two bad disks can lose metadata, even among five voters](bug-two-bad-voter-disks.md)
 - [A first voter with an old disk served alone beside the grown cluster](bug-first-voter-serves-past.md)
-- [A zone that lost packets before it died stopped logs until it returned](bug-failing-zone-stops-logs.md)
 - [A restore silently had no summaries for the hour in which the new cluster began](bug-restore-drops-shared-hour.md)
 - [With two copies of three, a resumed writer lost entries beside a link that had been cut](bug-resumed-writer-beside-cut-link.md)
 - [After a crash of all, a log waits for a member that stays away](bug-log-waits-for-absent-member.md)
@@ -211,7 +210,6 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A missing batch of a timed session was not noticed](bug-timed-session-hides-hole.md)
 - [A restore that was aborted at once left a log without a writer](bug-aborted-restore-never-whole.md)
 - [A backup could not mend files whose windows the cluster still had](bug-backup-cannot-mend.md)
-- [In three zones, two old disks cost events although the third copy had them all](bug-two-old-disks-beside-sound-third.md)
 - [A restore did not lock its folder, and gave a wrong reason for long windows](bug-restore-ignores-lock.md)
 - [A backup dropped single windows that a restore could still need](bug-backup-drops-needed-windows.md)
 - [A restore did not compare the events of the hours that it read back](bug-restore-compares-no-events.md)

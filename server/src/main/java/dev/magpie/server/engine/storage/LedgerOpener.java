@@ -60,9 +60,6 @@ final class LedgerOpener {
   /** Whether a new ledger would be better off than this one. */
   boolean canImprove(LedgerWriter ledger) {
     int copies = settings.copies();
-    if (ledger.members().size() == copies && health.canLeaveOwnZone(ledger.members())) {
-      return true;
-    }
     int quorum = quorumOf(copies);
     boolean resize = ledger.members().size() != copies || ledger.quorum() != quorum;
     if (!resize && ledger.ensemble().fitMembers() == copies) {

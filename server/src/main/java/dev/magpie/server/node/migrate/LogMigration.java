@@ -166,8 +166,7 @@ public final class LogMigration {
             open.replaced(),
             open.digestBefore(),
             open.unheardBefore(),
-            open.leftOut(),
-            false));
+            open.leftOut()));
     return with(manifest, segments);
   }
 

@@ -13,12 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four machines in three zones, with the default copies. Machines a and d share a zone. */
 @Tag("slow")
@@ -80,22 +78,6 @@ class UnevenZonesTest extends TenEntriesFixture {
     written.append(writer, 10);
     written.check(own.store, 0);
     assertThat(own.store.alwaysOutvotesAResume()).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "One machine that seems slow is replaced from the writer's own zone",
-      withExceptions = CompletionException.class)
-  void theLogOutlivesAZoneWhoseLinkMadeOneOtherMachineSeemSlow() throws Exception {
-    await(() -> own.store.health().of("d").isFit());
-    own.documents.out = false;
-    long first = ledger();
-    own.store.health().of("b").markSlow();
-    await(() -> ledger() != first && own.manifest(LOG).untold().isEmpty());
-    own.close();
-    cluster.stop("a", "d");
-
-    cluster.client("b").store.takeOver(LOG, 2).join();
   }
 
   private static Member withAVote(Member node) {

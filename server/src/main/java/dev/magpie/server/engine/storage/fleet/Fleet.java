@@ -84,19 +84,8 @@ public interface Fleet extends AutoCloseable {
    *     members that an operator has given up
    * @param digest the checksum of the last entry, if the segment has four members and that is known
    * @param unheard the members of such a segment without whom the end was found
-   * @param deniedByAll each of three members has answered without the next entry, and none calls it
-   *     damaged
    */
-  record End(
-      long index,
-      boolean mayHaveGoneOn,
-      @Nullable Integer digest,
-      List<String> unheard,
-      boolean deniedByAll) {
-    End(long index, boolean mayHaveGoneOn, @Nullable Integer digest, List<String> unheard) {
-      this(index, mayHaveGoneOn, digest, unheard, false);
-    }
-
+  record End(long index, boolean mayHaveGoneOn, @Nullable Integer digest, List<String> unheard) {
     End(long index, boolean mayHaveGoneOn) {
       this(index, mayHaveGoneOn, null, List.of());
     }

@@ -104,10 +104,6 @@ public final class Health {
       return isUp() && !isFull() && !leaving && !draining && loop.nowMs() >= slowUntil;
     }
 
-    private boolean isMerelySlow() {
-      return loop.nowMs() < slowUntil && takesEntries() && !leaving && !draining;
-    }
-
     public boolean isDraining() {
       return draining;
     }
@@ -283,10 +279,6 @@ public final class Health {
    * Zones count for more than a late answer, and for less than a real fault. Among equals, this
    * node's own comes first, then the preferred one, then any of its {@link CopySet}, and then the
    * nearest to that.
-   *
-   * <p>A log waits if a zone dies with two of its three members, and others may seem slow only
-   * because this node's own zone is failing. So that zone is the last to get a second of three
-   * copies. If several machines seem slow or down at once, even a slow one is preferred.
    */
   public List<String> choose(int copies, Optional<String> preferred) {
     ToIntFunction<Site> taste =
@@ -296,50 +288,17 @@ public final class Health {
     int tastes = 3 + all.size();
     List<Site> left = sorted(all, site -> tastes * of(site.node()).rank() + taste.applyAsInt(site));
     left.removeIf(Site::draining);
-    List<Site> home = homeFor(copies);
-    boolean slowToo = !home.isEmpty() && troubledMachines() > 1;
     List<Site> chosen = new ArrayList<>();
     while (chosen.size() < copies && !left.isEmpty()) {
       Site next =
           left.stream()
-              .filter(
-                  site -> of(site.node()).isFit() || (slowToo && of(site.node()).isMerelySlow()))
-              .min(
-                  Comparator.comparingLong(
-                          (Site site) -> sharingZone(site, home) * sharingZone(site, chosen))
-                      .thenComparing(site -> !of(site.node()).isFit())
-                      .thenComparingLong(site -> sharingZone(site, chosen)))
+              .filter(site -> of(site.node()).isFit())
+              .min(Comparator.comparing(site -> sharingZone(site, chosen)))
               .orElse(left.get(0));
       chosen.add(next);
       left.removeIf(site -> site.machine().equals(next.machine()));
     }
     return chosen.stream().map(Site::node).toList();
-  }
-
-  /** This node's own bookie, if its zone should have only one of so many copies. */
-  private List<Site> homeFor(int copies) {
-    return zoned && copies == 3 ? sites.stream().filter(Site::local).toList() : List.of();
-  }
-
-  private long troubledMachines() {
-    return sites.stream()
-        .filter(site -> loop.nowMs() < of(site.node()).slowUntil || !of(site.node()).isUp())
-        .map(Site::machine)
-        .distinct()
-        .count();
-  }
-
-  /** Whether two of these members lie in this node's zone, and those of a new ledger would not. */
-  public boolean canLeaveOwnZone(List<String> members) {
-    return crowdOwnZone(members) && !crowdOwnZone(choose(members.size()));
-  }
-
-  private boolean crowdOwnZone(List<String> members) {
-    List<Site> home = homeFor(members.size());
-    return sites.stream()
-            .filter(site -> members.contains(site.node()) && sharingZone(site, home) > 0)
-            .count()
-        > 1;
   }
 
   /**

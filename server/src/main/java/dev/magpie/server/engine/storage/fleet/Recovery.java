@@ -109,10 +109,7 @@ final class Recovery {
       boolean mayHaveGoneOn =
           wasClosed || givenUp.containsKey(entries) || undecided.contains(entries);
       if (!segment.hasSpare()) {
-        EntryPoll next = requireNonNull(polls.get(entries));
-        boolean deniedByAll = next.silent().isEmpty() && next.count(Knows.DAMAGED) == 0;
-        return completedFuture(
-            new End(segment.indexOf(entries), mayHaveGoneOn, null, List.of(), deniedByAll));
+        return completedFuture(new End(segment.indexOf(entries), mayHaveGoneOn));
       }
       LedgerEntry last = lastKept;
       Integer digest =

@@ -154,10 +154,6 @@ public final class Witnesses {
                           !m.getValue().lost()
                               && !given.isGone(m.getKey())
                               && !unheard.contains(m.getKey()));
-              // Each receipt took the member whose disk is sound too, and it has nothing further.
-              if (open.allThree() && known.deniedByAll() && bad.size() < progress.size()) {
-                return completedFuture(known);
-              }
               int quorum = Segment.quorumOf(progress.size());
               // Machines that were put back with their memory have not checked their disks.
               Map<String, Progress> suspects =

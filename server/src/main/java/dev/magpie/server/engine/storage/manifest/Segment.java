@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * @param unheardBefore the member of such a segment without whom a takeover found its end, if any
  * @param leftOut the member of three that was down when it began, if any. Its writer sends that one
  *     no entry, so each receipt takes both others.
- * @param allThree each receipt has taken all three members
  */
 public record Segment(
     long ledger,
@@ -35,8 +34,7 @@ public record Segment(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> replaced,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer digestBefore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardBefore,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> leftOut,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allThree) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> leftOut) {
   // So many of the replaced ledgers go wherever a segment must be small.
   private static final int LATELY_REPLACED = 32;
   // The first index of a stub, which no segment of a log has.
@@ -51,7 +49,7 @@ public record Segment(
 
   public Segment(
       long ledger, long first, List<String> members, long lostBefore, List<Long> replaced) {
-    this(ledger, first, members, lostBefore, replaced, null, List.of(), List.of(), false);
+    this(ledger, first, members, lostBefore, replaced, null, List.of(), List.of());
   }
 
   public Segment(long ledger, long first, List<String> members, long lostBefore) {
@@ -64,33 +62,24 @@ public record Segment(
 
   Segment withMembers(List<String> nodes) {
     return new Segment(
-        ledger, first, nodes, lostBefore, replaced, digestBefore, unheardBefore, leftOut, allThree);
+        ledger, first, nodes, lostBefore, replaced, digestBefore, unheardBefore, leftOut);
   }
 
   /** The same, behind a segment that was closed with this digest. */
   public Segment after(@Nullable Integer digest) {
     return new Segment(
-        ledger, first, members, lostBefore, replaced, digest, unheardBefore, leftOut, allThree);
+        ledger, first, members, lostBefore, replaced, digest, unheardBefore, leftOut);
   }
 
   /** The same, behind a segment that a takeover has closed without these members. */
   public Segment withoutHearing(List<String> unheard) {
     return new Segment(
-        ledger, first, members, lostBefore, replaced, digestBefore, unheard, leftOut, allThree);
+        ledger, first, members, lostBefore, replaced, digestBefore, unheard, leftOut);
   }
 
-  /** The same, with what its writer demands of a receipt. */
-  public Segment writtenWith(int quorum, List<String> without) {
+  public Segment leavingOut(List<String> nodes) {
     return new Segment(
-        ledger,
-        first,
-        members,
-        lostBefore,
-        replaced,
-        digestBefore,
-        unheardBefore,
-        without,
-        members.size() == 3 && quorum == 3);
+        ledger, first, members, lostBefore, replaced, digestBefore, unheardBefore, nodes);
   }
 
   /** This one in the place of a segment that has stayed empty. */
@@ -109,8 +98,7 @@ public record Segment(
         all,
         empty.digestBefore,
         empty.unheardBefore,
-        leftOut,
-        allThree);
+        leftOut);
   }
 
   /** The same with only the last few of the ledgers that it has replaced. */
@@ -156,15 +144,7 @@ public record Segment(
 
   private Segment withReplaced(List<Long> ledgers) {
     return new Segment(
-        ledger,
-        first,
-        members,
-        lostBefore,
-        ledgers,
-        digestBefore,
-        unheardBefore,
-        leftOut,
-        allThree);
+        ledger, first, members, lostBefore, ledgers, digestBefore, unheardBefore, leftOut);
   }
 
   /**
