@@ -12,7 +12,7 @@ The block ends with `Pool.terminate`, which sends SIGTERM. The workers die witho
 
 ## Fix
 
-Importing the client wraps `Pool.terminate`. If the pool has no job left, it is closed first, and its workers get eleven seconds to end by themselves, which closes their clients. Then it is terminated as before.
+The client wraps `Pool.terminate`. If the pool has no job left, it is closed first, and its workers get eleven seconds to end by themselves, which closes their clients. Then it is terminated as before.
 
 | Other option | Why not |
 |---|---|
@@ -23,7 +23,7 @@ Neither was built.
 
 ## Cost
 
-It applies to every pool of a process that has imported the client. A worker that cannot end, as with a thread that is no daemon, delays the block's end by eleven seconds. A pool with jobs is killed 0.1 s later. The import loads `multiprocessing.pool`.
+It applies to every pool of a process that has imported the client. A worker that cannot end, as with a thread that is no daemon, delays the block's end by eleven seconds. A pool with jobs is killed 0.1 s later. At first the import loaded `multiprocessing.pool`, [which was a bug](bug-python-import-reorders-exit.md).
 
 A worker that is killed still loses what is pending, as any killed process does. That is so in a pool that has jobs, is never ended, or whose own process has not imported the client.
 

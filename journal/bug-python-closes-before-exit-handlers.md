@@ -21,7 +21,7 @@ A spawned worker is left to `atexit`, and a forked one closes in the finalizer w
 
 ## Cost
 
-One more round trip at the exit. The flush and the closing share the ten seconds. The last warning comes after `logging.shutdown`, so a handler that cannot reopen its file misses it.
+One more round trip at the exit. The flush and the closing share the ten seconds. The last warning comes after `logging.shutdown`, so a handler that cannot reopen its file misses it. [An earlier one](bug-python-exit-loss-unlogged.md) now comes in time.
 
 ## Test
 

@@ -645,3 +645,5 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [`give-up` could make another cluster's voter trust its disk](bug-vouch-reaches-other-cluster.md)
 - [A flood that waited for its turn kept out the other sources at its address](bug-waiting-flood-fills-the-port.md)
 - [Old segments filled a small node in a new zone](bug-zone-move-fills-new-node.md)
+- [Importing the Python client let a program clean up before its children had ended](bug-python-import-reorders-exit.md)
+- [The Python client logged its loss at the exit only after logging had shut down](bug-python-exit-loss-unlogged.md)

@@ -36,6 +36,27 @@ client = Client("api-17", sys.argv[1])
 client.record("acct", "eu", 1)
 """
 
+LOG_THAT_ENDS = """
+import logging, sys
+from magpie_client import Client, _client
+_client._TIMEOUT = 0.1
+class Shipper(logging.StreamHandler):
+    def close(self):
+        self.addFilter(lambda record: False)
+logging.basicConfig(handlers=[Shipper(sys.stdout)], format="%(message)s")
+Client("api-17", sys.argv[1]).record("acct", "eu", 1)
+"""
+
+CLEANUP_AFTER_CHILD = """
+import magpie_client
+import atexit, multiprocessing, time
+atexit.register(print, "cleanup", flush=True)
+def work():
+    time.sleep(1)
+    print("child", flush=True)
+multiprocessing.get_context("fork").Process(target=work).start()
+"""
+
 
 class ProcessesTest(unittest.TestCase):
     def output_of(self, program, *arguments):
@@ -65,10 +86,18 @@ class ProcessesTest(unittest.TestCase):
         self.assertEqual(self.output_of([WORKERS], "spawn", "ends_by_signal"), ["3"])
 
     def test_an_exit_handler_that_is_older_than_the_import_can_still_record(self):
-        self.assertRegex(" ".join(self.output_of(["-c", EARLIER_EXIT_HANDLER])), "^True .* closed with 2 events")
+        self.assertRegex(
+            " ".join(self.output_of(["-c", EARLIER_EXIT_HANDLER])),
+            "^Magpie source api-17 has run out of time at the exit, with 1 events that have no receipt True .* closed with 2 events")
 
     def test_so_can_those_of_a_spawned_worker(self):
         self.assertEqual(self.output_of([WORKERS], "spawn", "exit_handlers_record"), ["3"])
+
+    def test_what_lacks_a_receipt_at_the_exit_is_logged_before_logging_ends(self):
+        self.assertIn("1 events that have no receipt", " ".join(self.output_of(["-c", LOG_THAT_ENDS])))
+
+    def test_the_import_does_not_put_a_programs_cleanup_before_the_end_of_its_children(self):
+        self.assertEqual(self.output_of(["-c", CLEANUP_AFTER_CHILD]), ["child", "cleanup"])
 
     def test_a_worker_closes_only_after_its_finalizers(self):
         self.assert_closes_once_with_all_events("finalizers_record")

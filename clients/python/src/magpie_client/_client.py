@@ -172,6 +172,9 @@ def _flush_all() -> Callable[[], None]:
     deadline = time.monotonic() + _TIMEOUT
     for sender in filter(Sender.has_thread, senders):
         sender.outbox.await_settled(max(0, deadline - time.monotonic()))
+        # Logging has shut down by the time that they close.
+        if time.monotonic() >= deadline and (pending := sender.outbox.stats().pending):
+            sender.log.warn("has run out of time at the exit, with %d events that have no receipt", pending)
     return functools.partial(_close_all, deadline - time.monotonic())
 
 
