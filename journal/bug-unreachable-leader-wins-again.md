@@ -30,7 +30,11 @@ We killed three real nodes so that one had the last writes, erased a second one'
 | Now | 18 s, with the start of the nodes |
 | Now, with TLS | 14 s |
 
-If the followers' ports are blocked too, they still wait, and `status` names the port. A port that another program holds was not tried.
+If the followers' ports are blocked too, they still wait, and `status` names the port.
+
+A tester of this fix let another program hold that voter's port after a crash of all. No voter led for 100 s, in four runs of four. ZooKeeper's leader does not begin without its port, and followers that the program accepted never asked for a call.
+Now such a leader begins without a port, and a follower that once got no answer from a leader asks for the call before it dials. On busy cores, the tester's two cases were then well after 50 s and 20 s, in one run each.
+`theVoterWithTheLastWritesLeadsThoughAnotherProgramHasItsPort` fails without this.
 
 ## Cost
 

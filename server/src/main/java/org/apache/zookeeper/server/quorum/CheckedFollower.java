@@ -16,32 +16,41 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CheckedFollower extends Follower {
   /** Runs on the server's thread. */
-  public interface Unreached {
-    /** Gives a connection to the leader that was made in another way, if any. */
-    @Nullable Socket handle() throws IOException;
+  public interface OtherWay {
+    /** Gives a connection to the leader that was not dialled, if any. */
+    @Nullable Socket connect() throws IOException;
   }
 
-  private final Unreached unreached;
+  private final OtherWay beforeDialling;
+  private final OtherWay ifUnreached;
 
-  public CheckedFollower(
-      QuorumPeer self, FileTxnSnapLog files, ZKDatabase database, Unreached unreached)
-      throws IOException {
+  public CheckedFollower(QuorumPeer self, FileTxnSnapLog files, ZKDatabase database, OtherWay beforeDialling, OtherWay ifUnreached) throws IOException {
     super(self, new FollowerZooKeeperServer(files, self, database));
-    this.unreached = unreached;
+    this.beforeDialling = beforeDialling;
+    this.ifUnreached = ifUnreached;
+  }
+
+  private boolean connectsBy(OtherWay way) throws IOException {
+    Socket other = way.connect();
+    if (other == null) {
+      return false;
+    }
+    sock = other;
+    sockBeingClosed.set(false);
+    sock.setSoTimeout(self.getTickTime() * self.getInitLimit());
+    return true;
   }
 
   @Override
   protected void connectToLeader(MultipleAddresses address, String host) throws IOException {
-    try {
-      super.connectToLeader(address, host);
-    } catch (IOException e) {
-      Socket other = unreached.handle();
-      if (other == null) {
-        throw e;
+    if (!connectsBy(beforeDialling)) {
+      try {
+        super.connectToLeader(address, host);
+      } catch (IOException e) {
+        if (!connectsBy(ifUnreached)) {
+          throw e;
+        }
       }
-      sock = other;
-      sockBeingClosed.set(false);
-      sock.setSoTimeout(self.getTickTime() * self.getInitLimit());
     }
     Socket checked = new CheckedSocket(sock);
     leaderIs = BinaryInputArchive.getArchive(checked.getInputStream());

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.engine.metadata.voter.SeatKeeper;
 import dev.magpie.server.engine.metadata.voter.Voter;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -127,6 +129,25 @@ class SingleFaultTest {
       cluster.start("v0", "v1");
 
       cluster.assertNothingLost(ALL);
+    }
+  }
+
+  /** That program takes connections, and says nothing. */
+  @Test
+  void theVoterWithTheLastWritesLeadsThoughAnotherProgramHasItsPort() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.stop("v0");
+      cluster.write("v2", 5);
+      cluster.stopAll();
+      Rig.delete(cluster.dataDir("v1"));
+
+      try (ServerSocket other = new ServerSocket()) {
+        other.setReuseAddress(true);
+        other.bind(new InetSocketAddress("127.0.0.1", cluster.endpoint("v2").ports().quorum()), 500);
+        cluster.start(ALL);
+
+        cluster.assertNothingLost(ALL);
+      }
     }
   }
 

@@ -75,7 +75,7 @@ final class CallBacks {
       }
       Socket call = takeCall(port.accept(), ask);
       LOG.warn(
-          "This voter cannot reach the quorum_port {} of {}, so that one has called it back",
+          "This voter got no answer at the quorum_port {} of {}, so that one has called it back",
           leader.ports().quorum(),
           leader.id());
       return call;

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.Collection;
@@ -35,6 +36,7 @@ import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.PortlessLeader;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.StateSummary;
@@ -430,7 +432,9 @@ final class GuardedPeer extends QuorumPeer {
   protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
     long leaderId = getCurrentVote().getId();
     handicaps.dials(leaderId);
-    return new CheckedFollower(this, files, getZkDb(), () -> reachOtherwise(leaderId));
+    // Another program may have that port, and take connections.
+    boolean wasSilent = handicaps.hasNotAnswered(leaderId);
+    return new CheckedFollower(this, files, getZkDb(), () -> wasSilent ? callBacks.request(leaderId) : null, () -> reachOtherwise(leaderId));
   }
 
   private @Nullable Socket reachOtherwise(long leaderId) throws IOException {
@@ -518,13 +522,22 @@ final class GuardedPeer extends QuorumPeer {
     return new InetSocketAddress(InetAddress.getByName(config.listen()), port);
   }
 
-  private final class GuardedLeader extends Leader {
+  private final class GuardedLeader extends PortlessLeader {
     private final LeaderZooKeeperServer server;
 
     GuardedLeader(LeaderZooKeeperServer server) throws IOException {
       super(GuardedPeer.this, server);
       this.server = server;
       VoterPorts.checkFollowers(this, isSslQuorum(), callBacks.openForLeader());
+    }
+
+    @Override
+    protected ServerSocket silentListener() {
+      try {
+        return new HandedSockets();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     /**

@@ -78,6 +78,11 @@ final class Handicaps {
     return lastUnreached;
   }
 
+  boolean hasNotAnswered(long leader) {
+    Endpoint last = lastUnreached;
+    return last != null && last.equals(otherVoters.bySeat().get(leader));
+  }
+
   /** A leader to which nobody came may have its port blocked, so it loses the next tie. */
   long positionInVote(long zxid) {
     // ZooKeeper ignores a vote with -1.
