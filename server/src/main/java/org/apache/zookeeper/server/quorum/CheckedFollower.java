@@ -24,7 +24,13 @@ public final class CheckedFollower extends Follower {
   private final OtherWay beforeDialling;
   private final OtherWay ifUnreached;
 
-  public CheckedFollower(QuorumPeer self, FileTxnSnapLog files, ZKDatabase database, OtherWay beforeDialling, OtherWay ifUnreached) throws IOException {
+  public CheckedFollower(
+      QuorumPeer self,
+      FileTxnSnapLog files,
+      ZKDatabase database,
+      OtherWay beforeDialling,
+      OtherWay ifUnreached)
+      throws IOException {
     super(self, new FollowerZooKeeperServer(files, self, database));
     this.beforeDialling = beforeDialling;
     this.ifUnreached = ifUnreached;

@@ -143,7 +143,8 @@ class SingleFaultTest {
 
       try (ServerSocket other = new ServerSocket()) {
         other.setReuseAddress(true);
-        other.bind(new InetSocketAddress("127.0.0.1", cluster.endpoint("v2").ports().quorum()), 500);
+        other.bind(
+            new InetSocketAddress("127.0.0.1", cluster.endpoint("v2").ports().quorum()), 500);
         cluster.start(ALL);
 
         cluster.assertNothingLost(ALL);

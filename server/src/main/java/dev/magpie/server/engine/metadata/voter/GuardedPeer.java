@@ -434,7 +434,12 @@ final class GuardedPeer extends QuorumPeer {
     handicaps.dials(leaderId);
     // Another program may have that port, and take connections.
     boolean wasSilent = handicaps.hasNotAnswered(leaderId);
-    return new CheckedFollower(this, files, getZkDb(), () -> wasSilent ? callBacks.request(leaderId) : null, () -> reachOtherwise(leaderId));
+    return new CheckedFollower(
+        this,
+        files,
+        getZkDb(),
+        () -> wasSilent ? callBacks.request(leaderId) : null,
+        () -> reachOtherwise(leaderId));
   }
 
   private @Nullable Socket reachOtherwise(long leaderId) throws IOException {
