@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.engine.metadata.voter.SeatKeeper;
 import dev.magpie.server.engine.metadata.voter.Voter;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -144,7 +145,7 @@ class SingleFaultTest {
       try (ServerSocket other = new ServerSocket()) {
         other.setReuseAddress(true);
         other.bind(
-            new InetSocketAddress("127.0.0.1", cluster.endpoint("v2").ports().quorum()), 500);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.endpoint("v2").ports().quorum()), 500);
         cluster.start(ALL);
 
         cluster.assertNothingLost(ALL);
