@@ -145,7 +145,9 @@ class SingleFaultTest {
       try (ServerSocket other = new ServerSocket()) {
         other.setReuseAddress(true);
         other.bind(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.endpoint("v2").ports().quorum()), 500);
+            new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), cluster.endpoint("v2").ports().quorum()),
+            500);
         cluster.start(ALL);
 
         cluster.assertNothingLost(ALL);
