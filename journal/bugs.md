@@ -26,6 +26,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 ## Partly fixed
 
 - [A small node's limits add up to more than its heap](bug-small-limits-exceed-heap.md)
+- [A zone that lost packets before it died stopped logs](bug-failing-zone-stops-logs.md)
 - [Nested spans in separate exports can count for the resource's merchant](bug-split-spans-wrong-merchant.md)
 - [A node whose group thread hangs goes on taking batches, and answers none](bug-hung-thread-holds-batches.md)
 - [Some whole windows are still marked around a fault](bug-whole-windows-still-marked.md)
@@ -647,3 +648,5 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [Old segments filled a small node in a new zone](bug-zone-move-fills-new-node.md)
 - [Importing the Python client let a program clean up before its children had ended](bug-python-import-reorders-exit.md)
 - [The Python client logged its loss at the exit only after logging had shut down](bug-python-exit-loss-unlogged.md)
+- [In three zones, two old disks cost events that the third copy had](bug-two-old-disks-in-zones.md)
+- [A test of the manifest's tail could wait for a member that was left out](bug-tail-test-reads-left-out-member.md)

@@ -72,7 +72,7 @@ A takeover still writes an entry that it has found back to two members only, and
 The loss of the large zone leaves two machines, which must go on. For that reason such a cluster at first kept two of three at all times, and so had every weakness of three machines without any zone being lost.
 
 Now its receipts need all three too. A writer begins a segment with two of three only while no machine of the large zone takes entries, and leaves it as soon as one does. Two lost machines in different zones do not lower the quorum.
-Nothing new is stored: a takeover treats both kinds of segment alike, and a resumed writer remembers the quorum together with the segment. `models/three-zones.pml` covers the closing of a segment whatever follows it.
+Nothing new was stored at first: a takeover treated both kinds of segment alike, [which was a bug](bug-two-old-disks-in-zones.md). And a resumed writer remembers the quorum together with the segment. `models/three-zones.pml` covers the closing of a segment whatever follows it.
 
 It costs what the table above says. And a lone machine that is lost beside one of a zone of two now stops the logs, as any two of four machines do. All three cases of `UnevenZonesTest` failed before.
 

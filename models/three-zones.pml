@@ -33,6 +33,7 @@
 
 byte disk[6];
 byte fenced, announced, restarted, bad; /* sets of members */
+byte givenUp;                           /* likewise; each counts as a bad disk */
 byte acked;                             /* the version that has a receipt */
 byte passedOn;                          /* the versions that the head has ever synced */
 bool closed;
@@ -121,6 +122,10 @@ inline restartEmpty(m) {
   d_step { mayGoBack(m) -> bad = bad | bitOf(m); restarted = restarted | bitOf(m); disk[m] = 0 }
 }
 
+inline giveUp(m) {
+  d_step { BAD_DISKS > 1 && mayGoBack(m) -> bad = bad | bitOf(m); givenUp = givenUp | bitOf(m) }
+}
+
 inline resume(m) {
   d_step {
     BAD_DISKS == 1 && mayGoBack(m) && !resumed ->
@@ -149,6 +154,7 @@ endless:
   :: d_step { !closed && size(agreeing) >= HEARD -> closed = true; kept = pending; done }
   anyMember(restart)
   anyMember(restartEmpty)
+  anyMember(giveUp)
   anyMember(resume)
   od
 }
@@ -159,7 +165,8 @@ endless:
 
 #if MEMBERS == 3
 #define wins(v) (said[v] != 0)
-#define isDenied (size(said[NEVER]) >= HEARD || size(said[NEVER] | said[UNSURE]) == 3)
+/* Witnesses also asks for a member that seems sound, which only makes it wait more often. */
+#define isDenied (size(said[NEVER]) >= HEARD || size(said[NEVER] | said[UNSURE] | givenUp) == 3)
 #else
 /* As in four-copies.pml, which also has the write-back and the readers of more than three. */
 #define wins(v) (said[v] != 0 && heard >= HEARD && said[X + Y - v] >> 1 == 0)

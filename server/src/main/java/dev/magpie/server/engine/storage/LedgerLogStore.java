@@ -66,7 +66,7 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
       long lost =
           end.mayHaveGoneOn() ? Math.max(0, pastLoss.applyAsLong(end.index()) - end.index()) : 0;
       return new Segment(ledger.ledger(), end.index() + lost, ledger.members(), lost)
-          .leavingOut(ledger.leftOut())
+          .writtenWith(ledger.quorum(), ledger.leftOut())
           .after(end.digest())
           .withoutHearing(end.mayHaveGoneOn() ? List.of() : end.unheard());
     }

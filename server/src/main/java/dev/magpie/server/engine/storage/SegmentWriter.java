@@ -401,7 +401,8 @@ final class SegmentWriter implements LogWriter {
     }
     Verify.verify(reported == current.durableEnd(), "the digest is that of another entry");
     Segment segment =
-        new Segment(ledger.ledger(), reported, ledger.members()).leavingOut(ledger.leftOut());
+        new Segment(ledger.ledger(), reported, ledger.members())
+            .writtenWith(ledger.quorum(), ledger.leftOut());
     Open successor = new Open(segment.after(current.ledger().digest()), ledger);
     next = successor;
     ledger.onChange(this::report);

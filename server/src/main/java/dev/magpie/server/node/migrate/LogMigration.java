@@ -166,7 +166,8 @@ public final class LogMigration {
             open.replaced(),
             open.digestBefore(),
             open.unheardBefore(),
-            open.leftOut()));
+            open.leftOut(),
+            open.allThree()));
     return with(manifest, segments);
   }
 

@@ -3,6 +3,7 @@ package dev.magpie.server.engine.storage;
 import static dev.magpie.server.engine.storage.StorageCluster.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.engine.storage.StorageCluster.Client;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three members among five machines, and a receipt needs all three, as in three zones. */
 @Tag("slow")
@@ -99,6 +101,18 @@ class AllThreeTest extends TenEntriesFixture {
     await(() -> ledger() != first);
     written.append(writer, 10);
     written.check(own.store, 0);
+  }
+
+  /** As when a zone is lost that got a second copy while another zone was out of reach. */
+  @Test
+  @ExpectedToFail(
+      value = "the third member is as it would be had it been resumed from a snapshot",
+      withExceptions = AssertionError.class)
+  void aLogGoesOnWithoutTwoMembersThatAreLostTogether() throws Exception {
+    own.close();
+    cluster.stop("a", "b");
+
+    assertThatCode(cluster.client().store.takeOver(LOG, 2)::join).doesNotThrowAnyException();
   }
 
   private List<String> members() {

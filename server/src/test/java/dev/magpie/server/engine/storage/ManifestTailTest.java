@@ -279,6 +279,8 @@ class ManifestTailTest extends OldMetadataFixture {
   void nothingIsAcknowledgedBeforeTheMembersKnowThatTheSegmentIsListed() throws Exception {
     cluster.start(ALL);
     Client client = cluster.client();
+    // A member that has not answered yet would be left out, and this writer cannot roll over.
+    await(() -> Stream.of(ALL).allMatch(node -> client.store.health().of(node).isUp()));
     Fleet fleet = client.store.fleet();
     CompletableFuture<Void> delivered = new CompletableFuture<>();
     InvocationHandler slowWithTails =

@@ -79,6 +79,16 @@ final class EntryPoll {
     return answers.values().stream().filter(answer -> answer.knows() == knows).count();
   }
 
+  /** The members that lack it and know of no damage, or none if any has produced it by now. */
+  synchronized List<String> deniers() {
+    return count(Knows.HAS_IT) > 0
+        ? List.of()
+        : answers.entrySet().stream()
+            .filter(answer -> answer.getValue().knows() != Knows.DAMAGED)
+            .map(Map.Entry::getKey)
+            .toList();
+  }
+
   synchronized List<String> silent() {
     return segment.members().stream().filter(node -> !answers.containsKey(node)).toList();
   }

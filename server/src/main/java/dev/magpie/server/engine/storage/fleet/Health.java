@@ -57,6 +57,7 @@ public final class Health {
   public final class State {
     private volatile @Nullable Report report;
     private volatile @Nullable String machine;
+    private volatile @Nullable String zone;
     private volatile boolean probing;
     private CompletableFuture<Report> lastProbe = new CompletableFuture<>();
     private volatile boolean leaving;
@@ -72,6 +73,7 @@ public final class Health {
     private volatile long probedAt = metAt;
     private volatile long syncedAt = metAt - PROBE_MS;
     private volatile long slowUntil = loop.nowMs();
+    private volatile long lateUntil = metAt;
     private volatile long stuckUntil = loop.nowMs();
     // When it was first found slow since it last synced anything.
     private volatile long owingSince = Long.MAX_VALUE;
@@ -101,7 +103,26 @@ public final class Health {
     }
 
     public boolean isFit() {
-      return isUp() && !isFull() && !leaving && !draining && loop.nowMs() >= slowUntil;
+      return isWilling() && (!isSlow() || (!hasFailedItsChance() && mayOnlySeemSlow(zone)));
+    }
+
+    private boolean isWilling() {
+      return isUp() && !isFull() && !leaving && !draining;
+    }
+
+    private boolean isSlow() {
+      return loop.nowMs() < slowUntil;
+    }
+
+    /** One that writers left at once has had no chance to sync anything since. */
+    private boolean hasFailedItsChance() {
+      long lastFoundSlow = slowUntil - SLOW_FOR_MS;
+      return isStuck() || owingSince < lastFoundSlow - STUCK_AFTER_MS;
+    }
+
+    /** Probes need no disk, so this tells of the link. */
+    private boolean hasBeenLate() {
+      return loop.nowMs() < lateUntil || isSilentFor(LATE_MS);
     }
 
     public boolean isDraining() {
@@ -332,6 +353,27 @@ public final class Health {
     return zones < members.size() && zonesOf(choose(members.size())) > zones;
   }
 
+  /**
+   * Whether all of this zone seems slow while the links to all other zones are poor. Then this
+   * node's own zone is the likeliest to be failing, and the worst place for a second copy.
+   */
+  private boolean mayOnlySeemSlow(@Nullable String zone) {
+    Set<@Nullable String> all = new HashSet<>();
+    Set<@Nullable String> late = new HashSet<>();
+    for (Site site : sites) {
+      State node = of(site.node());
+      if (Objects.equals(site.zone(), zone) && node.isWilling() && !node.isSlow()) {
+        return false;
+      }
+      all.add(site.zone());
+      if (node.hasBeenLate()) {
+        late.add(site.zone());
+      }
+    }
+    sites.stream().filter(Site::local).forEach(own -> late.remove(own.zone()));
+    return late.contains(zone) && late.size() >= Math.max(2, all.size() - 1);
+  }
+
   /** Whether no machine of some zone takes entries, and two machines must go on without it. */
   public boolean isDownToTwoByALostZone() {
     Set<@Nullable String> working = new HashSet<>();
@@ -429,6 +471,7 @@ public final class Health {
       for (Site site : all) {
         State node = of(site.node());
         node.machine = site.machine();
+        node.zone = site.zone();
         node.leaving = site.leaving();
         node.draining = site.draining();
         node.inCopySet = site.distance() == 0;
@@ -529,6 +572,9 @@ public final class Health {
       loop.execute(
           () ->
               LOG.info("Storage node {} {}", name, report == null ? "does not answer" : "is back"));
+    }
+    if (node.everHeard && node.isSilentFor(LATE_MS)) {
+      node.lateUntil = loop.nowMs() + SLOW_FOR_MS;
     }
     if (report != null) {
       node.heardAt = loop.nowMs();

@@ -16,6 +16,7 @@ import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.engine.storage.fleet.Bookies.Knows;
 import dev.magpie.server.engine.storage.fleet.FourthMemberWaits.Attempt;
+import dev.magpie.server.engine.storage.fleet.Recovery.Finding;
 import dev.magpie.server.engine.storage.manifest.Histories;
 import dev.magpie.server.engine.storage.manifest.History.Mark;
 import dev.magpie.server.engine.storage.manifest.LedgerIds;
@@ -295,11 +296,11 @@ public final class OwnFleet implements Fleet {
   private CompletableFuture<End> recover(
       Segment open, Attempt attempt, Recovery.Credibility credibility) {
     Witnesses heeded = witnesses;
-    CompletableFuture<End> found =
+    CompletableFuture<Finding> found =
         ids.learnRunsBefore(open.ledger())
             .thenCompose(unused -> findEnd(open, attempt, credibility));
     if (heeded == null) {
-      return found;
+      return found.thenApply(Finding::end);
     }
     // If entries are missing, a machine that was put back with its memory may have denied them.
     Recovery.Credibility wary =
@@ -418,7 +419,7 @@ public final class OwnFleet implements Fleet {
     bookies.close();
   }
 
-  private CompletableFuture<End> findEnd(
+  private CompletableFuture<Finding> findEnd(
       Segment open, Attempt attempt, Recovery.Credibility credibility) {
     // The write-offs cost a read, and matter only if somebody does not answer.
     return findEnd(open, attempt, credibility, WriteOffs.Listing.NONE)
@@ -432,7 +433,7 @@ public final class OwnFleet implements Fleet {
                                 : failedFuture(failure)));
   }
 
-  private CompletableFuture<End> findEnd(
+  private CompletableFuture<Finding> findEnd(
       Segment open,
       Attempt attempt,
       Recovery.Credibility credibility,

@@ -34,6 +34,14 @@ final class Recovery {
     CompletableFuture<Knows> weigh(String node, Knows claim);
   }
 
+  /**
+   * An end, and what the members said of the entry that would come next.
+   *
+   * @param deniers those that lack it, and know of no damage. None if the segment was closed before
+   * @param silent those that had not answered
+   */
+  record Finding(End end, List<String> deniers, List<String> silent) {}
+
   private static final int ENTRIES_AT_ONCE = 4;
   private static final long LAST_ENTRY_MS = 100;
   private static final long PATIENCE_MS = 2000;
@@ -83,7 +91,7 @@ final class Recovery {
   }
 
   /** Where the segment may be closed. */
-  CompletableFuture<End> run() {
+  CompletableFuture<Finding> run() {
     // Any last entry will do for a start. A better one that comes later lets the walk skip ahead.
     CompletableFuture<Void> started = new CompletableFuture<>();
     List<CompletableFuture<Void>> heard = new ArrayList<>();
@@ -101,7 +109,14 @@ final class Recovery {
     Futures.all(heard).thenRun(() -> started.complete(null));
     return Futures.doneOrAfter(started, loop, LAST_ENTRY_MS)
         .thenCompose(unused -> walkFrom(0))
-        .thenCompose(this::endAt);
+        .thenCompose(entries -> endAt(entries).thenApply(end -> findingAt(entries, end)));
+  }
+
+  private Finding findingAt(long entries, End end) {
+    EntryPoll poll = requireNonNull(polls.get(entries));
+    // In this order, an entry that arrives in between is not overlooked.
+    List<String> silent = poll.silent();
+    return new Finding(end, wasClosed ? List.of() : poll.deniers(), silent);
   }
 
   private CompletableFuture<End> endAt(long entries) {

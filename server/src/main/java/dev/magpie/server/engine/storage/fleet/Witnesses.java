@@ -1,5 +1,6 @@
 package dev.magpie.server.engine.storage.fleet;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
@@ -8,6 +9,7 @@ import dev.magpie.server.contracts.log.LogException;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.engine.storage.fleet.Fleet.End;
 import dev.magpie.server.engine.storage.fleet.Fleet.Site;
+import dev.magpie.server.engine.storage.fleet.Recovery.Finding;
 import dev.magpie.server.engine.storage.manifest.Histories;
 import dev.magpie.server.engine.storage.manifest.Histories.Objection;
 import dev.magpie.server.engine.storage.manifest.History.Mark;
@@ -109,11 +111,50 @@ public final class Witnesses {
    * disks look as if their last entries had never come. Those must keep their places, so that
    * readers report the loss. If nothing says how many there were, it waits for an operator.
    */
-  CompletableFuture<End> review(Segment open, End found) {
-    if (found.mayHaveGoneOn()) {
-      return completedFuture(found.atLeast(heardEndOf(open)));
+  CompletableFuture<End> review(Segment open, Finding finding) {
+    return progressIn(open).thenCompose(progress -> review(open, finding, progress));
+  }
+
+  private CompletableFuture<End> review(
+      Segment open, Finding finding, Map<String, Progress> progress) {
+    End found = finding.end();
+    End known =
+        found.atLeast(
+            Math.max(heardEndOf(open), found.mayHaveGoneOn() ? 0 : recordedEndOf(open, progress)));
+    if (!found.mayHaveGoneOn()
+        && known.equals(found)
+        && progress.values().stream().noneMatch(Progress::lost)) {
+      return completedFuture(found);
     }
-    return progressIn(open).thenCompose(progress -> review(open, found, progress));
+    return fleet
+        .writeOffs()
+        .read()
+        .thenCompose(
+            given -> {
+              if (oneSoundMemberSettles(open, finding, progress, given)) {
+                return completedFuture(End.at(found.index()));
+              }
+              return found.mayHaveGoneOn()
+                  ? completedFuture(known)
+                  : endBesideBadDisks(open, found, known, progress, given);
+            });
+  }
+
+  /**
+   * If each receipt took all three members, an entry that all lack was acknowledged only if all
+   * three disks have lost it. So one against which nothing speaks shows the end. But it may have
+   * gone back unnoticed, so each other member must have answered too, or have been given up.
+   */
+  private boolean oneSoundMemberSettles(
+      Segment open, Finding finding, Map<String, Progress> progress, WriteOffs.Listing given) {
+    long end = finding.end().index();
+    return open.allThree()
+        && heardEndOf(open) <= end
+        && finding.silent().stream().allMatch(given::isGone)
+        && finding.deniers().stream()
+            .filter(node -> !given.covers(node, open.ledger()))
+            .map(node -> requireNonNull(progress.get(node)))
+            .anyMatch(recorded -> !recorded.lost() && recorded.entries() <= open.entryOf(end));
   }
 
   private CompletableFuture<Map<String, Progress>> progressIn(Segment open) {
@@ -135,47 +176,33 @@ public final class Witnesses {
     return Math.max(open.first(), open.indexOf(synced));
   }
 
-  private CompletableFuture<End> review(Segment open, End found, Map<String, Progress> progress) {
-    End known = found.atLeast(Math.max(heardEndOf(open), recordedEndOf(open, progress)));
-    if (known.equals(found) && progress.values().stream().noneMatch(Progress::lost)) {
-      return completedFuture(found);
+  /** Any quorum of bad disks may have been alone in holding further entries. */
+  private static CompletableFuture<End> endBesideBadDisks(
+      Segment open, End found, End known, Map<String, Progress> progress, WriteOffs.Listing given) {
+    Map<String, Progress> bad = new TreeMap<>(progress);
+    List<String> unheard = found.unheard().stream().filter(node -> !given.isGone(node)).toList();
+    bad.entrySet()
+        .removeIf(
+            m ->
+                !m.getValue().lost() && !given.isGone(m.getKey()) && !unheard.contains(m.getKey()));
+    int quorum = Segment.quorumOf(progress.size());
+    // Machines that were put back with their memory have not checked their disks.
+    Map<String, Progress> suspects = bad.size() < quorum && !known.equals(found) ? progress : bad;
+    long limit = reachedByQuorum(open, suspects.values().stream().map(Progress::limit));
+    if (limit <= open.entryOf(known.index()) && (unheard.isEmpty() || known.equals(found))) {
+      return completedFuture(known);
     }
-    return fleet
-        .writeOffs()
-        .read()
-        .thenCompose(
-            given -> {
-              Map<String, Progress> bad = new TreeMap<>(progress);
-              List<String> unheard =
-                  found.unheard().stream().filter(node -> !given.isGone(node)).toList();
-              bad.entrySet()
-                  .removeIf(
-                      m ->
-                          !m.getValue().lost()
-                              && !given.isGone(m.getKey())
-                              && !unheard.contains(m.getKey()));
-              int quorum = Segment.quorumOf(progress.size());
-              // Machines that were put back with their memory have not checked their disks.
-              Map<String, Progress> suspects =
-                  bad.size() < quorum && !known.equals(found) ? progress : bad;
-              long limit = reachedByQuorum(open, suspects.values().stream().map(Progress::limit));
-              if (limit <= open.entryOf(known.index())
-                  && (unheard.isEmpty() || known.equals(found))) {
-                return completedFuture(known);
-              }
-              if (!unheard.isEmpty()) {
-                return LogException.failed(Recovery.waitingFor(unheard));
-              }
-              if (suspects.keySet().stream().filter(n -> given.covers(n, open.ledger())).count()
-                  >= quorum) {
-                return completedFuture(new End(known.index(), true, known.digest(), List.of()));
-              }
-              return LogException.failed(
-                  ("entries from %d on may have been acknowledged, but the disks of %s have lost"
-                          + " what they held; restore one of those disks, or accept the loss with"
-                          + " `magpie give-up` for each")
-                      .formatted(found.index(), String.join(", ", suspects.keySet())));
-            });
+    if (!unheard.isEmpty()) {
+      return LogException.failed(Recovery.waitingFor(unheard));
+    }
+    if (suspects.keySet().stream().filter(n -> given.covers(n, open.ledger())).count() >= quorum) {
+      return completedFuture(new End(known.index(), true, known.digest(), List.of()));
+    }
+    return LogException.failed(
+        ("entries from %d on may have been acknowledged, but the disks of %s have lost"
+                + " what they held; restore one of those disks, or accept the loss with"
+                + " `magpie give-up` for each")
+            .formatted(found.index(), String.join(", ", suspects.keySet())));
   }
 
   /** The highest that a quorum of these numbers reaches, or 0. */

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param unheardBefore the member of such a segment without whom a takeover found its end, if any
  * @param leftOut the member of three that was down when it began, if any. Its writer sends that one
  *     no entry, so each receipt takes both others.
+ * @param allThree it has three members, and each receipt takes all of them. Without this, nothing
+ *     is known: a node of 0.4 drops it when it writes the manifest.
  */
 public record Segment(
     long ledger,
@@ -34,7 +36,8 @@ public record Segment(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> replaced,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer digestBefore,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unheardBefore,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> leftOut) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> leftOut,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allThree) {
   // So many of the replaced ledgers go wherever a segment must be small.
   private static final int LATELY_REPLACED = 32;
   // The first index of a stub, which no segment of a log has.
@@ -49,7 +52,7 @@ public record Segment(
 
   public Segment(
       long ledger, long first, List<String> members, long lostBefore, List<Long> replaced) {
-    this(ledger, first, members, lostBefore, replaced, null, List.of(), List.of());
+    this(ledger, first, members, lostBefore, replaced, null, List.of(), List.of(), false);
   }
 
   public Segment(long ledger, long first, List<String> members, long lostBefore) {
@@ -62,24 +65,26 @@ public record Segment(
 
   Segment withMembers(List<String> nodes) {
     return new Segment(
-        ledger, first, nodes, lostBefore, replaced, digestBefore, unheardBefore, leftOut);
+        ledger, first, nodes, lostBefore, replaced, digestBefore, unheardBefore, leftOut, allThree);
   }
 
   /** The same, behind a segment that was closed with this digest. */
   public Segment after(@Nullable Integer digest) {
     return new Segment(
-        ledger, first, members, lostBefore, replaced, digest, unheardBefore, leftOut);
+        ledger, first, members, lostBefore, replaced, digest, unheardBefore, leftOut, allThree);
   }
 
   /** The same, behind a segment that a takeover has closed without these members. */
   public Segment withoutHearing(List<String> unheard) {
     return new Segment(
-        ledger, first, members, lostBefore, replaced, digestBefore, unheard, leftOut);
+        ledger, first, members, lostBefore, replaced, digestBefore, unheard, leftOut, allThree);
   }
 
-  public Segment leavingOut(List<String> nodes) {
+  /** The same, with the rule by which its writer gives receipts. That never changes. */
+  public Segment writtenWith(int quorum, List<String> without) {
+    boolean all = members.size() == 3 && quorum == 3;
     return new Segment(
-        ledger, first, members, lostBefore, replaced, digestBefore, unheardBefore, nodes);
+        ledger, first, members, lostBefore, replaced, digestBefore, unheardBefore, without, all);
   }
 
   /** This one in the place of a segment that has stayed empty. */
@@ -98,7 +103,8 @@ public record Segment(
         all,
         empty.digestBefore,
         empty.unheardBefore,
-        leftOut);
+        leftOut,
+        allThree);
   }
 
   /** The same with only the last few of the ledgers that it has replaced. */
@@ -144,7 +150,15 @@ public record Segment(
 
   private Segment withReplaced(List<Long> ledgers) {
     return new Segment(
-        ledger, first, members, lostBefore, ledgers, digestBefore, unheardBefore, leftOut);
+        ledger,
+        first,
+        members,
+        lostBefore,
+        ledgers,
+        digestBefore,
+        unheardBefore,
+        leftOut,
+        allThree);
   }
 
   /**
