@@ -140,6 +140,6 @@ Those fixes shifted the numbers, and three tests failed:
 
 | Test | Cause | Now |
 |---|---|---|
-| `Failure.aCleanRestartOfEveryNode...`, case 8 | As in the first sweep. A retry came 1,051 ms after the window's end, and the result after 1,601 ms, where 1,500 were allowed. The rule must wait for such retries | **The test is changed.** A result may take over 1,500 ms only if it comes within 600 ms after its window's last event was saved. `CleanRestartScenariosTest` has the old limit, and is expected to fail |
+| `Failure.aCleanRestartOfEveryNode...`, case 8 | As in the first sweep. A retry came 1,051 ms after the window's end, and the result after 1,601 ms, where 1,500 were allowed. | [Fixed for this case](bug-last-retry-prolongs-wait.md). For a few commits the test allowed such results, and it is strict again. `CleanRestartScenariosTest` tries more seeds, and is expected to fail |
 | `ResultsLogOutage.aShortOutage...` | 4 ms too late | [One cause is fixed](bug-unnoticed-second-counted-twice.md) |
 | `FailoverRulesTest`, case 20 | Two scenarios begin with the name that it looks for, and reflection gives them in any order | It takes only a repeated test |

@@ -291,6 +291,7 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [A new sender's request was forgotten when the node that held it died](bug-dead-nodes-report-forgotten.md)
 - [After a takeover, a sender that lacked a few milliseconds owed a whole window](bug-heir-overcharges-senders.md)
 - [A node's clock that was a little behind made a job's pause a hole](bug-skew-makes-pause-a-hole.md)
+- [A window waited half a second more after its last missing batch had come](bug-last-retry-prolongs-wait.md)
 - [A rollup of 4,096 regions is refused, although 20,000 are allowed](bug-wide-rollup-refused.md)
 - [A node that was cut off denied restored windows](bug-cut-off-node-denies-restore.md)
 - [A sender that stayed live by empty batches was not awaited](bug-idle-sender-not-awaited.md)

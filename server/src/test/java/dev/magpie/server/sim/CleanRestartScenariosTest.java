@@ -7,10 +7,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The rolling restart of {@link FailureScenariosTest}, without its allowance for late retries. */
+/** The rolling restart of {@link FailureScenariosTest}, with many more seeds. */
 @Tag("slow")
 class CleanRestartScenariosTest {
-  /** One seed in 200 fails, and which one shifts with the protocol. It stops at the first. */
+  /** Few seeds fail, and they shift with the protocol. It stops at the first. */
   private static final int SEEDS = 1500;
 
   @Test

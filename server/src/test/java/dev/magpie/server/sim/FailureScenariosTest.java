@@ -214,18 +214,12 @@ class FailureScenariosTest {
         .allSatisfy(published -> assertThat(published.result().missingShards()).isEqualTo(shards));
   }
 
-  /** A window waits while retries that the stop caused still arrive, and for 500 ms after that. */
   @RepeatedTest(SEEDS)
   void aCleanRestartOfEveryNodeInTurnHardlyDelaysAResult() {
     Simulation world = settled(seed, Plan.of(nodes, 1000, 8000));
     for (Host host : world.hosts) {
       world.stop(host, () -> world.scheduler.after(1000, () -> world.start(host)));
-      for (Model.Published one : resultsWithin(world, 5000)) {
-        long savedMs = world.model.lastSavedLateMs(one.result().window());
-        assertThat(one.result().missingShards()).isEmpty();
-        assertThat(one.lateMs()).as("%s", one).isLessThanOrEqualTo(Math.max(1500, savedMs + 600));
-      }
-      assertCompleteFor(world, 0, 1500);
+      assertCompleteFor(world, 5000, 1500);
     }
     assertThat(world.isBalanced()).isTrue();
   }

@@ -99,7 +99,6 @@ final class Model {
   private final Map<BatchId, Sent> sent = new HashMap<>();
   private final Set<BatchId> sampledSpans = new HashSet<>();
   private final Map<Long, List<Saved>> windows = new HashMap<>();
-  private final Map<Long, Long> lastSavedMs = new HashMap<>();
   private final List<Published> published = new ArrayList<>();
   // For each entry of these two logs, the last window that needs it.
   private final List<Long> summaries = new ArrayList<>();
@@ -144,11 +143,6 @@ final class Model {
       }
     }
     return List.copyOf(spans);
-  }
-
-  /** From the window's end until it got the last event of its own. */
-  long lastSavedLateMs(long window) {
-    return lastSavedMs.getOrDefault(window, 0L) - layout.endOf(window);
   }
 
   List<Saved> savedIn(long window) {
@@ -573,9 +567,6 @@ final class Model {
         long window = own < oldest || own > newest ? oldest : own;
         batch.windows()[i] = window;
         lastWindow = Math.max(lastWindow, window);
-        if (window == own) {
-          lastSavedMs.put(window, scheduler.timeOfDayMs());
-        }
         windows
             .computeIfAbsent(window, unused -> new ArrayList<>())
             .add(

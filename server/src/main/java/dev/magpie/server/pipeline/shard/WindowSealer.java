@@ -131,7 +131,7 @@ final class WindowSealer {
             ? state.sessions().senders().roster().wasPunctual(batch.id().source())
                 && !isStraggler(batch, open)
             : state.sessions().senders().wasPunctual(batch.id());
-    if (batch.size() > 0 && punctual) {
+    if (batch.size() > 0 && punctual && !state.sessions().senders().wasLastMissing(batch.id())) {
       long window = Math.max(open.oldest(), layout.windowOf(batch.earliestMs()));
       rule.noteArrival(window, batch.earliestMs(), nowMs);
     }

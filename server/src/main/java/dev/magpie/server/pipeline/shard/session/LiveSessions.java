@@ -68,6 +68,14 @@ final class LiveSessions {
     return tracked == 0 && untrackedWindow == NOT_LIVE;
   }
 
+  /** Only numbers can show that. */
+  boolean lackNoBatch() {
+    return untrackedWindow == NOT_LIVE
+        && sessions.stream()
+            .noneMatch(
+                session -> session.progress != null && session.progress.lacksBatchOf(session));
+  }
+
   boolean hasHeard(String source, long window) {
     return sessions.stream()
         .anyMatch(

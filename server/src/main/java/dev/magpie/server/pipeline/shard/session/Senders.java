@@ -118,6 +118,19 @@ public final class Senders {
     return isLiveAnd(id, (progress, session) -> !progress.lacksBatchOf(session));
   }
 
+  /**
+   * Whether later batches had overtaken this one, which was just added, and no live sender is seen
+   * to lack another. Such a retry announces no further ones.
+   */
+  public boolean wasLastMissing(BatchId id) {
+    return !id.isTimed()
+        && isLiveAnd(
+            id,
+            (progress, session) ->
+                id.sequence() < session.highest() && !progress.lacksBatchOf(session))
+        && live.lackNoBatch();
+  }
+
   private boolean isLiveAnd(BatchId id, BiPredicate<Progress, Session> condition) {
     Session session = sessions.get(new Sessions.Key(id));
     return session != null && session.progress != null && condition.test(session.progress, session);
