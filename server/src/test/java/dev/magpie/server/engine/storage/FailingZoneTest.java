@@ -24,6 +24,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where a writer on a1 puts three copies. A machine's letter is its zone. */
 @SuppressWarnings("NullAway")
@@ -143,6 +144,16 @@ class FailingZoneTest {
     markSlow("c1");
 
     assertThat(health.choose(3)).doesNotContain("c1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only late probes show that the links are at fault, and not the disks",
+      withExceptions = AssertionError.class)
+  void aWriterKeepsACopyInEachZoneThoughBothOthersSeemSlowAndNoProbeWasLate() {
+    markSlow("b1", "b2", "c1");
+
+    assertThat(chosenZones()).containsExactly("a", "b", "c");
   }
 
   private void delayForASecond(String... nodes) {
