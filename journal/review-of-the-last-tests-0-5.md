@@ -1,6 +1,6 @@
 # A fourth review of the changed tests
 
-A model that wrote none of these changes read them, from commit b843dc4b to 50d2bf64. Where a test had been eased, it ran the strict form.
+A model that wrote none of these changes read them, from commit b843dc4b to b39738ba. Where a test had been eased, it ran the strict form.
 
 ## Tests that were eased
 
@@ -8,7 +8,7 @@ A model that wrote none of these changes read them, from commit b843dc4b to 50d2
 |---|---|---|---|
 | `UnevenSendersScenariosTest.aNodeThatNobodyUsesIsLostAndThenAnotherFails` | It excuses the marks of sparse and ticking senders for two more windows. The excuse was taken out, and put back when runs failed. | Seed 6 of its ten fails, with two false marks. | Its author had already added `sparseSendersMarkNoWholeWindowAfterAFault` as an expected failure, and listed [the bug](bug-sparse-senders-mark-takeover.md) in the README. |
 | `FormerVotersTest.aRolloutOfNewPortsMayBeginWithANodeWithoutAVote` | It lost its mark, but now waits until the node has noted the voters' addresses. 0.4.0 leaves no such note. | It fails without the wait. | The fix was then undone, since a real node could join a drill. The test has its first form and its mark again, and is among the known issues. The test of the undone rule went with it. |
-| `FailureScenariosTest.aCleanRestartOfEveryNodeInTurnHardlyDelaysAResult` | After seed 8 had failed, a result may take over 1,500 ms if it comes within 600 ms after its window's last event was saved. The promises allow that wait, but the test did not. | It fails with 3 of 600 seeds, after 1,601 to 1,694 ms. Just before the change none of 240 failed, but an earlier sweep also had 3 of 600. So we see no regression. | `CleanRestartScenariosTest` has the old limit, is expected to fail, and is among the known issues. |
+| `FailureScenariosTest.aCleanRestartOfEveryNodeInTurnHardlyDelaysAResult` | After seed 8 had failed, a result may take over 1,500 ms if it comes within 600 ms after its window's last event was saved. The promises allow that wait, but the test did not. | It fails with 3 of 600 seeds, after 1,601 to 1,694 ms. Just before the change none of 240 failed, but an earlier sweep also had 3 of 600. So we see no regression. | Its author then mended one cause, and the test has its old limit again. `CleanRestartScenariosTest` runs more seeds, is expected to fail, and is among the known issues. |
 | `StutterScenariosTest.afterTwoFaultsANewOwnerWaitsAtLeastUntilTheDeadline` | A result could come 50 ms sooner, since the nodes' clocks differ by that much. | It passes with the test's own seed. | The old limit is back. With four of 21 other salts a result comes up to 19 ms before it, which is no fault of the node. |
 | "windows wait again for a process that has gone on", in Node's `exit.test.js` | It gave the client 500 ms to take its last watermark back, and then recorded an event. It now waits for up to a minute, and records nothing. | It passes, in 12 of 12 runs. | It is back beside the new form, with the same 500 ms. They are two timers of 250 ms, as the client has two, so that a stall cannot change their order. |
 
@@ -44,7 +44,6 @@ None of these changes hides its regression. What each gives up is among the know
 - These lost their marks, with the same input and assertions: three cases of `HungThreadScenariosTest`, two of `RosterTest`, two of `ExportTest`, and one each of `NestingMarksTest`, `HeldUpSendersScenariosTest` and `HeapSharesTest`. One of `SingleFaultTest` also gained assertions.
 - The exporters of `RosterTest` keep their name in the old cases. The case without a source is new.
 - `FailoverRulesTest` looks only among repeated scenarios. It could run no others.
-- The simulation's `Model` only notes when a window got its last event. Its checks are the same.
 - `ManifestTailTest.nothingIsAcknowledgedBeforeTheMembersKnowThatTheSegmentIsListed` awaits its three nodes before it begins. Its checks are the same.
 - Python's test of an earlier exit handler demands one more warning. `BackupSequencesTest` has a second variant, and its first is the same.
 - `three-zones.pml` also lets disks be given up, and checks the same. Its script has one more planted case.
