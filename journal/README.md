@@ -210,4 +210,5 @@ Read these first:
 | [review-of-tests-and-proofs-0-5](review-of-tests-and-proofs-0-5.md) | Are the later replaced tests as strict, and do the voters' proofs hold? | Eight checks had been eased, and were tightened again. Several proofs leave a fix to try. |
 | [review-of-later-tests-0-5](review-of-later-tests-0-5.md) | And those after that, with the proofs about resumes? | Two tests had been eased, and were restored. One proof holds only for four machines. |
 | [review-of-the-last-tests-0-5](review-of-the-last-tests-0-5.md) | And the last ones? Has each open bug a failing test? | A few had been eased, and have their strict forms as expected failures. It lists the bugs that lack one. |
+| [last-outside-checks-0-5](last-outside-checks-0-5.md) | What did the last outside checks of 0.5 show? | Their recorded runs, what held, what was seen and not traced, and what was not tried. |
 | [review-of-the-rare-faults](review-of-the-rare-faults.md) | Has each loss under rare faults a fix or a proof, in each deployment? | Most have. Five gaps were found, and one of them is closed. |

@@ -6,6 +6,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Open
 
+- [Beside a silent node, whole windows wait and are marked for batches of later ones](bug-later-batch-marks-whole-windows.md)
+- [A sender that was refused, and then ends properly, marks a minute of whole windows](bug-refused-leaver-marks-minute.md)
 - [On a wrong clock, Python and Node misdate events while every answer is slow in one direction](bug-one-sided-delay-misdates.md)
 - [Without a quorum of voters, one event with an unknown region holds up its whole client](bug-unknown-region-holds-up-client.md)
 - [Sparse senders without watermarks mark whole windows after a fault](bug-sparse-senders-mark-takeover.md)

@@ -415,6 +415,41 @@ class RosterTest {
     }
   }
 
+  @Test
+  void aWindowOwesNothingForALaterOnesBatchIfItsOwnCameWithinAWindow() {
+    sendWithALateBatchAndAMissingOneOfTheNextWindow(17);
+    assertThat(owed()).isZero();
+    assertThat(sessions.senders().laggardsAt(window)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the latest window's watermark is kept",
+      withExceptions = AssertionError.class)
+  void aWindowOwesNothingForALaterOnesBatchHoweverLateItsOwnCame() {
+    sendWithALateBatchAndAMissingOneOfTheNextWindow(22);
+    assertThat(owed()).isZero();
+    assertThat(sessions.senders().laggardsAt(window)).isEmpty();
+  }
+
+  /** Each batch spans a second. Batch 5 comes after the one given, and batch 15 is still away. */
+  private void sendWithALateBatchAndAMissingOneOfTheNextWindow(int lateAfter) {
+    for (int i = 0; i < 30; i++) {
+      sendMarked(i, i % 10 * 1000L, 1000);
+      if (i % 10 == 9) {
+        seal();
+      }
+    }
+    for (int i = 0; i < 25; i++) {
+      if (i != 5 && i != 15) {
+        sendMarked(30 + i, i * 1000L, 1000);
+      }
+      if (i == lateAfter) {
+        sendMarked(35, 5000, 1000);
+      }
+    }
+  }
+
   private void sendMarked(long sequence, long fromMs, int lengthMs) {
     Batch batch =
         Batch.of(new BatchId("api", "s", sequence), eventsAt(lengthMs / 10, n -> fromMs + 10 * n));
