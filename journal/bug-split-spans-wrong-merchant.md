@@ -21,6 +21,9 @@ The first case, and the second if the outer span is not held, as no root is. Onl
 | Count the late inner span as doubtful | The fallback's `lower` would still be false. |
 | Hold each span whose merchant is its resource's | It fixed the second case, and made a new wrong answer. Of 4,000 plain requests, 2,081 filled the room, and the next nested pair without `flags` got its inner span's 7 ms for 9 ms. Long requests also became doubtful without cause. So it was dropped. |
 
+A later outside test found a third case. Of three nested spans in separate exports, only the innermost names a merchant, and it comes last. The request counts for the resource's merchant, though the outermost is held.
+`OwnerJudgement.ignore` lends only to the span's first partner, which is the middle one. That was left out, and its record does not name the held one. No fix was tried.
+
 ## Test
 
-In `ExportTest`, `anInnerSpanLendsItsMerchantToAHeldOuterOneThatHasNone` failed before. `anInnerSpanWithoutARegionLendsItsMerchantToALaterExport` and `anInnerSpanLendsItsMerchantToAnEarlierExport` are expected to fail.
+In `ExportTest`, `anInnerSpanLendsItsMerchantToAHeldOuterOneThatHasNone` failed before. `anInnerSpanWithoutARegionLendsItsMerchantToALaterExport`, `anInnerSpanLendsItsMerchantToAnEarlierExport` and `aLateInnerSpanLendsItsMerchantAcrossTwoLevels` are expected to fail.

@@ -8,6 +8,8 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 - [Beside a silent node, whole windows wait and are marked for batches of later ones](bug-later-batch-marks-whole-windows.md)
 - [A sender that was refused, and then ends properly, marks a minute of whole windows](bug-refused-leaver-marks-minute.md)
+- [A Python client that closes in trouble omits its last watermark](bug-troubled-close-omits-watermark.md)
+- [R's `1.5e+07` is refused in CSV](bug-csv-round-number-refused.md)
 - [On a wrong clock, Python and Node misdate events while every answer is slow in one direction](bug-one-sided-delay-misdates.md)
 - [Without a quorum of voters, one event with an unknown region holds up its whole client](bug-unknown-region-holds-up-client.md)
 - [Sparse senders without watermarks mark whole windows after a fault](bug-sparse-senders-mark-takeover.md)
@@ -27,6 +29,7 @@ What is still broken is listed in [the README](../README.md#known-issues) if it 
 
 ## Partly fixed
 
+- [A connection's rejected span drops its later requests, or replaces its only one](bug-connection-between-requests.md)
 - [A small node's limits add up to more than its heap](bug-small-limits-exceed-heap.md)
 - [A zone that lost packets before it died stopped logs](bug-failing-zone-stops-logs.md)
 - [Nested spans in separate exports can count for the resource's merchant](bug-split-spans-wrong-merchant.md)

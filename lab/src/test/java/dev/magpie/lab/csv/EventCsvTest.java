@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventCsvTest {
   private final List<String> warnings = new ArrayList<>();
@@ -253,6 +254,15 @@ class EventCsvTest {
         .hasSize(3)
         .containsOnly(new Row("s", new Event(1_799_000_000_123L, "m", "r", 100_000, true)));
     assertThat(warnings).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A number that printf has rounded looks the same",
+      withExceptions = {IllegalArgumentException.class, IOException.class})
+  void readsARoundNumberOfTwoDigitsAsRWritesIt() throws IOException {
+    assertThat(read("1799000000123,s,m,r,1.5e+07\n".getBytes(UTF_8)))
+        .containsExactly(new Row("s", new Event(1_799_000_000_123L, "m", "r", 15_000_000)));
   }
 
   private void assertNotMisreadInSilence(String line, Event meant) throws IOException {

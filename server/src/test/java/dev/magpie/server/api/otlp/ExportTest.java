@@ -24,6 +24,8 @@ class ExportTest {
       AttributeSchedule.NONE.extended(1L << 42, SpanAttributes.DEFAULT.keys());
   private static final String REGION = "{'key': 'cloud.region', 'value': {'stringValue': 'eu'}}";
   private static final String GOOD = span(99, "good", "");
+  private static final String CONNECTION =
+      span(1, "m", "'status': {'code': 2}").replace("merchant.id", "peer");
   private static final int LOCAL = 0x101;
   private static final int REMOTE = 0x301;
   private static final int UNSTATED = 0;
@@ -455,6 +457,60 @@ class ExportTest {
     groups.countHeld();
 
     assertThat(groups.saved).hasSize(41).noneMatch(saved -> saved.event().failed());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {LOCAL, UNSTATED})
+  void aConnectionsSpanBetweenItsRequestsDropsNoLaterOne(int flags) {
+    String first = span(2, "a", under(1, flags));
+    String second = span(3, "b", under(1, flags));
+    String third = span(4, "c", under(1, flags));
+
+    assertThat(eventsOf(first, CONNECTION, second, third, CONNECTION, first, second))
+        .extracting(Event::merchant)
+        .containsExactlyInAnyOrder("a", "b", "c");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With one request so far, it has the bytes of an outer span",
+      withExceptions = AssertionError.class)
+  void aConnectionsSpanBetweenItsRequestsLeavesTheFirstAsItIs() {
+    assertThat(eventsOf(span(2, "a", under(1, LOCAL)), CONNECTION, span(3, "b", under(1, LOCAL))))
+        .noneMatch(Event::failed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rejected span leaves no record, so its retry is judged anew",
+      withExceptions = AssertionError.class)
+  void aRetryOfAConnectionsSpanLeavesItsOnlyRequestAsItIs() {
+    String request = span(2, "m", under(1, UNSTATED));
+
+    assertThat(eventsOf(CONNECTION, request, CONNECTION)).isEqualTo(eventsOf(CONNECTION, request));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the nearest outer span is asked, and that one is not the held one",
+      withExceptions = AssertionError.class)
+  void aLateInnerSpanLendsItsMerchantAcrossTwoLevels() {
+    String outer = span(1, "m", under(9, LOCAL)).replace("merchant.id", "other");
+    String middle = span(2, "m", under(1, LOCAL)).replace("merchant.id", "other");
+
+    assertThat(countedBesideAFallback(REGION, outer, middle, span(3, "real", under(2, LOCAL))))
+        .containsExactly("real");
+  }
+
+  /** Each span is an export of its own. */
+  private List<Event> eventsOf(String... spans) {
+    SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
+    groups.keepsHolding = true;
+    for (String span : spans) {
+      groups.save(read(span));
+    }
+    groups.countHeld();
+    return groups.saved.stream().map(saved -> saved.event()).toList();
   }
 
   private List<String> countedBesideAFallback(String attribute, String... spans) {

@@ -6,7 +6,9 @@ import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -136,11 +138,20 @@ public record Lineage(SpanIds ids, int from, int to, long trace, int traits, Spa
 
   /** All that the log needs after the record that names the span. */
   void writeTo(ByteSink out) {
+    writeTo(out, Use.KEPT);
+  }
+
+  /** The same without the marks by which later spans would be left out as lying within it. */
+  void writeAsInnerTo(ByteSink out) {
+    writeTo(out, EnumSet.of(Use.KEEP, Use.KEEP_UNSTATED));
+  }
+
+  private void writeTo(ByteSink out, Set<Use> marks) {
     if (trace != 0) {
       writeDetails(out, trace, traits, times);
     }
     for (int at = from + 1; at < to; at++) {
-      if (Use.KEPT.contains(ids.useOf(at))) {
+      if (marks.contains(ids.useOf(at))) {
         out.raw(ids.bytes(), at * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
       }
     }

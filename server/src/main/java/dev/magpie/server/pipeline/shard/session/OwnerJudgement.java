@@ -99,7 +99,8 @@ final class OwnerJudgement extends SpanJudgement {
 
   /**
    * Each borrows the names of a held span within it, and is held in its place, or is dropped. One
-   * around several requests may be a connection's, and is dropped.
+   * around several requests may be a connection's, and is dropped. So may one around a single
+   * request, which therefore proves nothing of the spans that come later.
    */
   void judgeNameless() {
     if (!batch.spans().beginsWith(Use.NAMELESS)) {
@@ -112,7 +113,7 @@ final class OwnerJudgement extends SpanJudgement {
       if (inner != null) {
         holds.hold(inner.within(outer, inner.event()));
         new Mark(Use.KEEP, timeMs, outer.fingerprint()).writeTo(logged);
-        joined(outer, partnersOf(outer)).writeTo(logged);
+        joined(outer, partnersOf(outer)).writeAsInnerTo(logged);
       }
     }
   }
