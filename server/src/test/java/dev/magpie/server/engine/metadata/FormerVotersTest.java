@@ -242,6 +242,26 @@ class FormerVotersTest {
     }
   }
 
+  @Test
+  void suchARolloutAlsoBeginsIfTheFilesStillListAReplacedVoter() throws Exception {
+    try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
+      cluster.handOver("v2", "x");
+      cluster.awaitNoted("v0", "x");
+      cluster.awaitServing("v0", "v1", "x");
+      Stream.of(FOUNDERS).forEach(voter -> cluster.moveTo(voter, Rig.endpoint(voter)));
+      List<Endpoint> listed = Stream.of(FOUNDERS).map(cluster::endpoint).toList();
+      for (String voter : List.of("v1", "x")) {
+        cluster.node(voter).seatKeeper.seating().rereadWith(() -> listed);
+      }
+
+      cluster.stop("v0");
+      cluster.start("v0");
+
+      cluster.write("v0", 5);
+      cluster.assertNothingLost("v0", "v1", "x");
+    }
+  }
+
   /** The others' files still have v2 at an earlier address, where a drill from its disk starts. */
   @Test
   void aDrillDoesNotTakeASeatFromAnAddressThatOldFilesStillList() throws Exception {
