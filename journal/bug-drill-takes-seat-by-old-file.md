@@ -12,7 +12,7 @@ For [a rollout of new ports](bug-port-change-strands-voter.md), a voter admits a
 
 ## Fix
 
-The file must have changed since the voter started, and name today's voters. And the asker must list every one of them where that file does. A drill lists none of the real voters, so it cannot.
+The file must have changed since the voter started. And the asker must list every voter where that file does. A drill lists none of the real voters, so it cannot.
 
 ## Cost
 

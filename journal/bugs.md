@@ -656,3 +656,4 @@ These were not fixed. [The promises were changed](closing-rule.md), since they c
 - [The Python client logged its loss at the exit only after logging had shut down](bug-python-exit-loss-unlogged.md)
 - [In three zones, two old disks cost events that the third copy had](bug-two-old-disks-in-zones.md)
 - [A test of the manifest's tail could wait for a member that was left out](bug-tail-test-reads-left-out-member.md)
+- [After `replace-voter`, new ports stranded a voter unless the files named the heir](bug-rollout-needs-heir-in-files.md)

@@ -243,7 +243,7 @@ class FormerVotersTest {
   }
 
   @Test
-  void suchARolloutAlsoBeginsIfTheFilesStillListAReplacedVoter() throws Exception {
+  void suchARolloutAlsoWorksIfTheFilesStillListAReplacedVoter() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
       cluster.handOver("v2", "x");
       cluster.awaitNoted("v0", "x");
@@ -254,10 +254,12 @@ class FormerVotersTest {
         cluster.node(voter).seatKeeper.seating().rereadWith(() -> listed);
       }
 
-      cluster.stop("v0");
-      cluster.start("v0");
-
-      cluster.write("v0", 5);
+      for (String voter : List.of("v0", "v1")) {
+        cluster.stop(voter);
+        cluster.start(voter);
+        cluster.write(voter, 5);
+        cluster.node(voter).join();
+      }
       cluster.assertNothingLost("v0", "v1", "x");
     }
   }

@@ -147,7 +147,7 @@ public final class Seating {
   }
 
   /**
-   * Whether our file has got new addresses for today's voters since we started, and that voter goes
+   * Whether our file has got new addresses for the voters since we started, and that voter goes
    * by the same. An old file lists former addresses, where a drill may run. May wait for the disk.
    */
   boolean isListedNow(Standing.Introduction other) {
@@ -155,7 +155,6 @@ public final class Seating {
     List<String> addresses = voters.stream().map(Endpoint::peerAddress).toList();
     return !listed.containsAll(addresses)
         && other.listed().containsAll(addresses)
-        && voters.stream().map(Endpoint::id).sorted().toList().equals(nodesOf(seats))
         && voters.stream()
             .anyMatch(
                 voter ->
