@@ -147,8 +147,8 @@ public final class Seating {
   }
 
   /**
-   * Whether our file has got new addresses for the voters since we started, and that voter goes
-   * by the same. An old file lists former addresses, where a drill may run. May wait for the disk.
+   * Whether our file has got new addresses for the voters since we started, and that voter goes by
+   * the same. An old file lists former addresses, where a drill may run. May wait for the disk.
    */
   boolean isListedNow(Standing.Introduction other) {
     List<Endpoint> voters = listedNow.get();
