@@ -1,6 +1,6 @@
 # The last outside checks of 0.5
 
-Six checks ran on real processes, on crowded processors, so they say little about bounds on time. Their repeated finds are in [the list of bugs](bugs.md). This file keeps the rest.
+Seven checks ran on real processes, on crowded processors, so they say little about bounds on time. Their repeated finds are in [the list of bugs](bugs.md). This file keeps the rest.
 Each ran before the final commit, and later commits took up some of the leads. "By reading" means that no run showed it.
 
 ## The core, after its last fixes
@@ -9,6 +9,7 @@ Each ran before the final commit, and later commits took up some of the leads. "
 |---|---|--:|--:|---|---|---|---|
 | a3d48293 | Three | 14 | 3.0 million | none | right | none in 12 cases | right |
 | c4017063 with the change for three zones | Five in three zones | 10 | 2.2 million | none | right | none in 4 cases | 844 too early |
+| 28b57e53 | Three | 12 | 1.6 million | none | right | none in 51 cases | right |
 
 No event was lost. The checker's rule for false marks skips windows with anyone `behind`, and exporters were not run. Scripts found two false marks: [one for later batches](bug-later-batch-marks-whole-windows.md), and [one for a refused sender](bug-refused-leaver-marks-minute.md).
 In three zones, two old disks lost nothing in 16 tries, and four losses of a zone were borne.
@@ -75,3 +76,11 @@ Small finds at 541b62fc:
 - By reading, one scan that gets no memory fails a whole query with 429.
 
 Not tried: Python other than 3.11, a clock step under Python, summaries of several MiB, nodes that are only shards, TLS, and upgrades.
+
+## Restores, and the last changes to the voters
+
+At 28b57e53, one run each: restores held from a folder that was read-only, had another owner or came from 0.4.0, with partial results, with a shared hour and beside a backup. So did new ports, a quorum port that another program held, and Python's pools.
+
+Small finds, not fixed: a restore that waits for a backup prints nothing. After `--skip-damaged`, part of the gap can be called `expired` where it is `lost`. With windows of two hours, `--skip-damaged` exits with 1 if an old file of summaries is missing.
+
+Not tried: an idle cluster's own expiry, which takes 25 hours; new hosts for voters; and a leader without its port beside 0.4.0.
