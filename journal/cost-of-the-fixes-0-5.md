@@ -37,9 +37,24 @@ The new code is 6d380794. Six windows were measured, after 30 s of load. A node 
 
 The median of the worst results went from 1.92 to 2.05 s, and the new code has the worst run of all. The ranges overlap, so three runs do not show a difference.
 
+### Again, after the last fixes
+
+The same runs, with 971abb71. All six passed their checks, with no partial result. The manual has these figures.
+
+| Run | Results, s | Receipts p50, p99, max, ms | Largest redated share |
+|---|---|---|---|
+| 0.4.0 | 2.22, 0.23, 0.24, 1.09, 0.27, 0.26 | 55, 606, 2,318 | 0.008% |
+| New | 1.94, 0.37, 0.30, 1.17, 0.28, 0.66 | 60, 393, 2,051 | 0 |
+| 0.4.0 | 1.56, 0.23, 0.21, 1.13, 0.28, 0.27 | 60, 375, 1,652 | 0.008% |
+| New | 2.33, 0.35, 0.27, 1.39, 0.24, 0.41 | 71, 546, 2,248 | 0 |
+| 0.4.0 | 2.42, 0.26, 0.28, 1.22, 0.23, 0.23 | 60, 520, 2,706 | 0.005% |
+| New | 1.32, 0.32, 0.25, 1.34, 0.27, 0.36 | 60, 244, 1,270 | 0 |
+
+The worst results again overlap. In all three pairs, the second window and the last came 0.06 to 0.4 s later with the new code. We did not trace that.
+
 ## What was not measured
 
-We did not measure each fix by itself, nor the few that came after those two commits. The host has one disk, so no copy was slower than another, and the wait for a spare copy hardly showed.
+We did not measure each fix by itself, nor a steady load after 4dc4adeb. The host has one disk, so no copy was slower than another, and the wait for a spare copy hardly showed.
 
 The manual compared 0.3.0 with a build shortly before 0.4.0, whose clients did not pack names yet. Packing costs a node about 4% more CPU. That host was not idle, and its sorted figures were:
 

@@ -84,3 +84,14 @@ At 28b57e53, one run each: restores held from a folder that was read-only, had a
 Small finds, not fixed: a restore that waits for a backup prints nothing. After `--skip-damaged`, part of the gap can be called `expired` where it is `lost`. With windows of two hours, `--skip-damaged` exits with 1 if an old file of summaries is missing.
 
 Not tried: an idle cluster's own expiry, which takes 25 hours; new hosts for voters; and a leader without its port beside 0.4.0.
+
+## The scripts of the bugs of 0.4.0
+
+All 70 ran on the code of a81e6fff, but without d5b9465c. Of them, 65 no longer show their bug.
+
+| Script | Outcome |
+|---|---|
+| [A caller's `tracestate`](bug-caller-sets-sampled.md) | It shows. The bug is open. |
+| Nested spans under a connection's span | It shows, since they count twice, [with a stated doubt](pairing-by-proof.md). |
+| The chart's [pause](bug-chart-no-pause.md) and [dead pod](bug-chart-rolls-past-dead-pod.md) | Both show on Kubernetes 1.34.3. The scripts run no hook, which is where the fixes are. |
+| A query that hid `cut_short` | Undecided, since no result became partial. A copy with three copies of each log did not show it, in one run. |

@@ -101,7 +101,9 @@ class PlantedBugsTest {
             "sealing early although a sender is late",
             List.of(SEALED_ON_TIME),
             new Edit(
-                SERVER + "pipeline/shard/ClosingRule.java", "if (!awaited.late())", "if (true)")),
+                SERVER + "pipeline/shard/ClosingRule.java",
+                "awaited.late() ? latestMs",
+                "false ? latestMs")),
         new Bug(
             "a latency bound that is too narrow",
             List.of(BOUNDS_HOLD),
