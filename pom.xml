@@ -4,7 +4,7 @@
 
   <groupId>dev.magpie</groupId>
   <artifactId>magpie</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Magpie</name>
   <description>Top merchants and latency percentiles of a stream, with bounds that always hold.</description>

@@ -3,6 +3,7 @@ package dev.magpie.server.pipeline.shard.entry;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.pipeline.retention.Stamp;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.List;
  * can be found by binary search. The first batches after {@code reached} has risen begin a new run
  * of the {@link Dictionary}, so those entries are all that a reader of the window needs.
  *
+ * @param format whose rules apply to this entry. Along a log it never falls, and it rises only with
+ *     an entry that seals a window. Entries of earlier releases count as the previous format.
  * @param open the windows that take this entry's events
  * @param reached no event up to here lies in a later window; at least {@code open.oldest()}
  * @param checkpoint where the latest checkpoint begins that is whole by the end of this entry
@@ -24,6 +27,7 @@ import java.util.List;
  * @param items the {@link Columns} of some batches, which stay packed, or one part of a checkpoint
  */
 public record GroupEntry(
+    int format,
     Kind kind,
     OpenWindows open,
     long reached,
@@ -33,7 +37,7 @@ public record GroupEntry(
     SourcesBehind behind,
     NewLimits limits,
     List<byte[]> items) {
-  /** One that states no limits. */
+  /** One of the newest format that states no limits. */
   public GroupEntry(
       Kind kind,
       OpenWindows open,
@@ -43,7 +47,17 @@ public record GroupEntry(
       long timeMs,
       SourcesBehind behind,
       List<byte[]> items) {
-    this(kind, open, reached, checkpoint, stamp, timeMs, behind, NewLimits.NONE, items);
+    this(
+        Version.FORMAT,
+        kind,
+        open,
+        reached,
+        checkpoint,
+        stamp,
+        timeMs,
+        behind,
+        NewLimits.NONE,
+        items);
   }
 
   /** The order is part of the format. */
@@ -64,7 +78,10 @@ public record GroupEntry(
   /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
   public static final int FULL_BYTES = 1 << 20;
 
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
+
+  /** That of formats 9 and 10. */
+  private static final int PREVIOUS_VERSION = 6;
 
   /** That of 0.3, whose seals say only how many sources were behind. */
   private static final int OLDEST_VERSION = 5;
@@ -75,7 +92,8 @@ public record GroupEntry(
         kind == Kind.BATCHES
             ? items
             : items.stream().map(item -> Packing.pack(item, item.length)).toList();
-    ByteSink out = new ByteSink(128).unsigned(VERSION).unsigned(kind.ordinal());
+    ByteSink out = new ByteSink(128);
+    out.unsigned(format == Version.FORMAT ? VERSION : PREVIOUS_VERSION).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     stamp.writeTo(out);
     behind.writeTo(out.signed(timeMs));
@@ -95,6 +113,7 @@ public record GroupEntry(
     }
 
     return new GroupEntry(
+        head.format,
         head.kind,
         head.open,
         head.reached,
@@ -120,6 +139,7 @@ public record GroupEntry(
     Kind kind = Kind.values()[(int) in.unsigned()];
     OpenWindows open = new OpenWindows(in.signed(), in.signed());
     return new GroupEntry(
+        version == VERSION ? Version.FORMAT : Version.PREVIOUS_FORMAT,
         kind,
         open,
         in.signed(),
@@ -134,7 +154,8 @@ public record GroupEntry(
   }
 
   public GroupEntry stating(NewLimits stated) {
-    return new GroupEntry(kind, open, reached, checkpoint, stamp, timeMs, behind, stated, items);
+    return new GroupEntry(
+        format, kind, open, reached, checkpoint, stamp, timeMs, behind, stated, items);
   }
 
   /** Their size when they are unpacked. */

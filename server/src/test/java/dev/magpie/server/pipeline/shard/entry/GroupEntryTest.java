@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.pipeline.retention.Stamp;
 import dev.magpie.server.pipeline.shard.entry.Shortfall.Totals;
 import java.util.Arrays;
@@ -79,6 +80,7 @@ class GroupEntryTest {
 
   private static GroupEntry entryOf(byte[]... items) {
     return new GroupEntry(
+        Version.PREVIOUS_FORMAT,
         GroupEntry.Kind.CHECKPOINT_END,
         new OpenWindows(7, 8),
         8,
@@ -89,6 +91,7 @@ class GroupEntryTest {
             new TreeMap<>(Map.of(6L, new Totals(2, 9, 4))),
             List.of(new SourcesBehind.Named(new Shortfall.Source("a", true, 9), 6)),
             ImmutableRangeSet.of(Range.closedOpen(6L, 7L))),
+        NewLimits.NONE,
         List.of(items));
   }
 
