@@ -1,5 +1,5 @@
 // Delivers the last events when the process runs out of work. That need not be its end, so no client is closed for it.
-// Each wait brings about another "beforeExit", which the rules here keep from going on for ever. See journal/bug-node-closes-at-before-exit.md.
+// Each wait brings about another "beforeExit", which the rules here keep from going on for ever. See journal/bugs/0.5/clients/node-closes-at-before-exit.md.
 import { nowMs } from "./clock.js";
 
 /**

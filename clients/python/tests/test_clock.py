@@ -22,7 +22,7 @@ class ClockTest(unittest.TestCase):
     def test_a_slow_first_greeting_gives_its_middle(self):
         self.assertEqual(ClusterClock(41_300, 0, 2600, None).offset_ms, 40_000)
 
-    # journal/bug-one-sided-delay-misdates.md
+    # journal/bugs/open/one-sided-delay-misdates.md
     @unittest.expectedFailure
     def test_a_first_greeting_that_a_busy_node_begins_late_gives_the_true_offset(self):
         self.assertAlmostEqual(ClusterClock(42_600, 0, 2600, None).offset_ms, 40_000, delta=500)
@@ -46,7 +46,7 @@ class ClockTest(unittest.TestCase):
     def test_the_doubt_about_earlier_ones_is_stated(self):
         self.assertEqual(self.dates_around_a_suspend([50]), ([50], 60_000))
 
-    # journal/bug-stopped-clock-dates-events-early.md
+    # journal/bugs/open/stopped-clock-dates-events-early.md
     @unittest.expectedFailure
     def test_an_event_between_the_resume_and_that_receipt_is_dated_rightly(self):
         self.assertEqual(self.dates_around_a_suspend([150])[0], [60_150])

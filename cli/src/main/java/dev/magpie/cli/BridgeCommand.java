@@ -81,7 +81,8 @@ final class BridgeCommand {
 
     // Keeps bad records so that they can be mended and sent again; its cost was not measured. Off,
     // since it needs a topic that the bridge may write. Turn it on if a count and a line in the log
-    // are not enough. journal/kafka-bridge.md has the design, but does not weigh this.
+    // are not enough. journal/decisions/clients/kafka-bridge.md has the design, but does not weigh
+    // this.
     @Option(
         names = "--dead-letter-topic",
         paramLabel = "T",
@@ -92,7 +93,7 @@ final class BridgeCommand {
     // With skip or resend the bridge goes on where it would stop; how often that happens was not
     // measured. Off, since skip may lose up to 5,000 records a batch and resend may count them
     // twice. Turn one on for a partition whose replay you have examined, or for all if you prefer a
-    // small error to a stop. See journal/bug-bridge-doubt.md.
+    // small error to a stop. See journal/bugs/0.4/clients/bridge-doubt.md.
     @Option(
         names = "--in-doubt",
         paramLabel = "[P=]ACTION",

@@ -43,7 +43,8 @@ public final class DrainCommand implements Callable<Integer> {
 
   // Frees the caller while the drain goes on; it makes no drain faster, and nothing was measured.
   // Off, since the command's end is otherwise the sign that the nodes may be stopped. Turn it on if
-  // you watch the progress yourself. journal/draining.md has the design, but does not weigh this.
+  // you watch the progress yourself. journal/decisions/storage/draining.md has the design, but does
+  // not weigh this.
   @Option(names = "--no-wait", description = "Begins, shows the progress once, and returns.")
   private boolean noWait;
 

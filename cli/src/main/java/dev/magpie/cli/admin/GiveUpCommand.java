@@ -37,7 +37,7 @@ public final class GiveUpCommand implements Callable<Integer> {
 
   // Ends a wait that would otherwise last until the node returns; there is no gain to measure. Off,
   // since giving up can lose acknowledged events for good. Give it only if neither the node nor its
-  // disk can be brought back. See journal/bug-log-waits-for-absent-member.md.
+  // disk can be brought back. See journal/bugs/open/log-waits-for-absent-member.md.
   @Option(names = "--yes", description = "Accepts the risk.")
   private boolean yes;
 

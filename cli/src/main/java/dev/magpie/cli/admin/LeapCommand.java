@@ -38,7 +38,7 @@ public final class LeapCommand implements Callable<Integer> {
 
   // Ends at once the five minutes for which the cluster distrusts clocks that have stepped. Off,
   // since a leap to a wrong time publishes empty windows for good. Give it once you know that the
-  // clocks are right, as after a suspension. See journal/bug-all-machines-suspended.md.
+  // clocks are right, as after a suspension. See journal/bugs/open/all-machines-suspended.md.
   @Option(names = "--yes", description = "Accepts the risk.")
   private boolean yes;
 

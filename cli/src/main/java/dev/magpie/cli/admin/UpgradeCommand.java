@@ -36,7 +36,7 @@ public final class UpgradeCommand implements Callable<Integer> {
 
   // Puts the new release's format to use; there is no gain to measure. Off, since it ends the way
   // back. Give it once every node has run the new release for long enough. See
-  // journal/keeping-data-across-upgrades.md.
+  // journal/decisions/operations/keeping-data-across-upgrades.md.
   @Option(
       names = "--finalize",
       description = "Moves the cluster to the newest format. That cannot be undone.")

@@ -85,7 +85,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin AccessOptions access = new AccessOptions();
 
   // Measures the cluster as it runs in production. Off, so that the figures show Magpie's own work:
-  // TLS added 17% to the nodes' CPU. Turn it on to size a secured cluster. See journal/security.md.
+  // TLS added 17% to the nodes' CPU. Turn it on to size a secured cluster. See
+  // journal/decisions/security/security.md.
   @Option(names = "--secure", description = "With TLS on every port, and tokens.")
   private boolean secure;
 
@@ -102,7 +103,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   // Spares the 70 to 160 ms that a second round takes on flat traffic. Off, since the first answer
   // is mostly useless there. Turn it on to measure a cluster that runs without that round. See
-  // journal/second-round.md.
+  // journal/decisions/summaries/second-round.md.
   @Option(names = "--no-second-round", description = "As for a cluster.")
   private boolean oneRound;
 

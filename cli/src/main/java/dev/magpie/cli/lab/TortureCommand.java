@@ -86,7 +86,7 @@ public final class TortureCommand implements Callable<Integer> {
 
   // Puts the handshakes through the faults too; how many more bugs that finds was not measured.
   // Off, since TLS added 17% to the CPU of nodes that here share one machine. Turn it on before a
-  // release, and after a change to connections. See journal/security.md.
+  // release, and after a change to connections. See journal/decisions/security/security.md.
   @Option(names = "--secure", description = "With TLS on every port, and tokens.")
   private boolean secure;
 

@@ -60,7 +60,8 @@ final class TortureRecordCommand implements Callable<Integer> {
 
   // Keeps the replay's traffic off the senders' link. On a link that was too full, receipts took 3
   // s at p99; this switch's own gain was not measured. Off, since the check needs some part to
-  // replay. Turn it on for the senders of a run on several machines. See journal/baseline.md.
+  // replay. Turn it on for the senders of a run on several machines. See
+  // journal/measurements/version-0-1.md.
   @Option(
       names = "--no-replay",
       description = "Leaves the replay to part 0, so that its traffic cannot slow these senders.")
@@ -68,7 +69,7 @@ final class TortureRecordCommand implements Callable<Integer> {
 
   // Keeps the replay from competing with the load. That gain was not measured. Off, since events
   // would expire unread in a run that outlasts the retention. Turn it on for short runs on many
-  // machines. journal/baseline.md tells how a replay slowed the senders.
+  // machines. journal/measurements/version-0-1.md tells how a replay slowed the senders.
   @Option(
       names = "--replay-afterwards",
       description = "Replays only when the load has ended. The retention must outlast the run.")
@@ -76,7 +77,7 @@ final class TortureRecordCommand implements Callable<Integer> {
 
   // Lets a window close on its watermarks, and so up to the whole grace sooner. Off, since the odd
   // senders test retries and redating. Turn it on to measure freshness. See
-  // journal/packets-and-bytes.md.
+  // journal/measurements/packets-and-bytes.md.
   @Option(
       names = "--clients-only",
       description =

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes warnings of the libraries' errors while a node stops. The node then ends their threads and
  * connections on purpose, and which of them takes that for a failure is a matter of chance.
- * Magpie's own errors stay errors. See journal/bug-error-logged-at-a-stop.md.
+ * Magpie's own errors stay errors. See journal/bugs/0.5/clients/error-logged-at-a-stop.md.
  */
 public final class StopWarnings {
   static final String STOPPING = StopWarnings.class.getName();

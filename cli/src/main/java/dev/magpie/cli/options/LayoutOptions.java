@@ -42,7 +42,7 @@ public final class LayoutOptions {
 
   // Folding takes 17 to 27% less CPU. Off, since ranks lose their bound, and intervals were 170
   // times wider on bunched latencies. Turn it on for very many regions or slow links. See
-  // journal/gk-or-histogram.md.
+  // journal/decisions/summaries/gk-or-histogram.md.
   @Option(
       names = "--histogram-only",
       description = "Summarises latencies without GK: cheaper, but with no bound on their ranks.")

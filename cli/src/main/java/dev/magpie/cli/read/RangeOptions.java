@@ -30,7 +30,7 @@ final class RangeOptions {
 
   // Spares a script the search for gaps; nothing was measured. Off, since an answer that lists its
   // gaps is of more use during an outage than none. Turn it on where nobody reads that list.
-  // journal/rollup.md has the design of ranges, but does not weigh this.
+  // journal/decisions/history/rollup.md has the design of ranges, but does not weigh this.
   @Option(
       names = "--complete-only",
       description = "Fails if a window is partial, missing or cut short.")

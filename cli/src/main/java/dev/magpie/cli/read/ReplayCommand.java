@@ -57,7 +57,7 @@ public final class ReplayCommand implements Callable<Integer> {
 
   // Keeps a spreadsheet from running a name as a formula, or turning it into a number or a date.
   // Off, since other programs would take the mark for a part of the name. Turn it on for any file
-  // that a spreadsheet will open. See journal/files-as-saved.md.
+  // that a spreadsheet will open. See journal/decisions/operations/files-as-saved.md.
   @Option(
       names = "--spreadsheet",
       description = "Puts ' before each name, so that a spreadsheet keeps it as text.")

@@ -50,7 +50,8 @@ public final class ReportCommand implements Callable<Integer> {
   private int top = 100;
 
   // Also covers names that are dates in other languages, and has Excel read UTF-8. Off, since other
-  // programs would take the mark for a part of every name. See journal/files-as-saved.md.
+  // programs would take the mark for a part of every name. See
+  // journal/decisions/operations/files-as-saved.md.
   @Option(
       names = "--spreadsheet",
       description = "Puts ' before every name, not only those like a formula, number or date.")

@@ -78,7 +78,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   // Checks the bounds of the merged range, which the check of each result does not; there is no
   // gain to measure. Off, since it holds 120 MB a window at the reference load. Turn it on for a
-  // short range whose rollup you doubt. See journal/rollup.md.
+  // short range whose rollup you doubt. See journal/decisions/history/rollup.md.
   @Option(
       names = "--rollup",
       description = "Checks the range's rollup, in place of each result. Needs 4 bytes an event.")

@@ -88,7 +88,7 @@ public final class ClusterCommand {
 
     // Turns strangers away at every port. Off, since a local cluster listens on loopback alone,
     // every caller would need a token, and TLS added 17% to the nodes' CPU. Turn it on if others
-    // use this machine, or to try a client's TLS. See journal/security.md.
+    // use this machine, or to try a client's TLS. See journal/decisions/security/security.md.
     @Option(
         names = "--secure",
         description = "With TLS on every port, and tokens, all made in DIR/secrets.")
@@ -99,7 +99,7 @@ public final class ClusterCommand {
 
     // Spares the 70 to 160 ms that a second round takes on flat traffic. Off, since the first
     // answer is mostly useless there. Turn it on if freshness matters above all. See
-    // journal/second-round.md.
+    // journal/decisions/summaries/second-round.md.
     @Option(
         names = "--no-second-round",
         description = "Does not ask the shards again when the top merchants are not certain.")

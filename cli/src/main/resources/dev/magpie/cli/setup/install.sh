@@ -8,7 +8,7 @@
 set -eu
 # --no-systemd needs no systemd and adds no user; there is no gain to measure. It is off, since
 # nothing then starts, restarts or confines the nodes. Use it under another supervisor.
-# journal/deployment.md tells what the unit adds.
+# journal/decisions/operations/deployment.md tells what the unit adds.
 case "$#:${2-}" in
   1: | 2:--no-systemd) ;;
   *) echo "usage: $0 magpie-VERSION.tar.gz [--no-systemd]" >&2; exit 2 ;;

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Magpie 0.3.0 wrote the fixture, to an external ZooKeeper and BookKeeper. Its first events have
  * expired, so its groups' logs are trimmed. Bookie b1 missed the last four seconds, and then all
- * nodes were killed. journal/external-stores.md says how it was made.
+ * nodes were killed. journal/decisions/storage/external-stores.md says how it was made.
  */
 @EndToEnd
 class MigrateIT {

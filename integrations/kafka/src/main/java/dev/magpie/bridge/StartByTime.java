@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds where a partition stood when its group began. Kafka tells an end only some time after that,
- * so new records can lie below it. See journal/bug-bridge-since-now-gap.md.
+ * so new records can lie below it. See journal/bugs/open/bridge-since-now-gap.md.
  */
 record StartByTime(LogOffsets log, TopicPartition partition, Beginning beginning) {
   private static final Logger LOG = LoggerFactory.getLogger(StartByTime.class);

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * Reads rows straight from a file's bytes, for as long as they are as a program writes them: one a
  * line, with bare digits, no padding, and quotes only around a whole field that needs none. It
  * refuses nothing. From the first other line on, the general parser has the {@link #rest}. See
- * journal/ways-in-and-out.md.
+ * journal/decisions/ingest/ways-in-and-out.md.
  */
 final class PlainRows {
   private static final int MAX_LINE_BYTES = 8 << 10;

@@ -60,7 +60,8 @@ final class ConfigReader {
         // Fits a shard node into 235 to 243 MiB instead of 886 to 1,239 (one run each). Off, since
         // it leaves the node one core and no optimising compiler, without which the code for each
         // event takes 1.9 times the CPU. Turn it on for many nodes that each do little, and neither
-        // store nor vote. See journal/deployment.md and journal/cold-starts.md.
+        // store nor vote. See journal/decisions/operations/deployment.md and
+        // journal/decisions/failover/cold-starts.md.
         file.flag("small"),
         new FailoverSettings(
             file.parsed(
@@ -71,7 +72,7 @@ final class ConfigReader {
         // Lets a node without TLS and tokens listen beyond loopback, which spares the certificates
         // and the 17% that TLS added to the nodes' CPU. Off, since whoever reaches a port could
         // then read and change everything. Turn it on only in a test network that nobody else
-        // reaches. See journal/security.md.
+        // reaches. See journal/decisions/security/security.md.
         file.flag("insecure"),
         voters,
         storage.is("copies", "auto") ? Copies.AUTO : storage.number("copies", Copies.AUTO),
@@ -90,7 +91,7 @@ final class ConfigReader {
         // Turns strangers away at every port. Off, since it needs certificates and tokens that a
         // node cannot make up, and it added 17% to the nodes' CPU. Turn it on whenever other
         // machines or users can reach a port; magpie setup does so by itself. See
-        // journal/security.md.
+        // journal/decisions/security/security.md.
         file.has("security") || file.table("security").hasAny(SECURITY_KEYS)
             ? security(file.table("security"), folder)
             : null);
@@ -165,7 +166,7 @@ final class ConfigReader {
         // Without GK, folding took 17 to 27% less CPU and the root was sent 379 KB instead of 702.
         // Off, since percentiles lose their bound on ranks, and their intervals were 170 times
         // wider on bunched latencies. Turn it on for a new cluster with very many regions or slow
-        // links. See journal/gk-or-histogram.md.
+        // links. See journal/decisions/summaries/gk-or-histogram.md.
         cluster.flag("histogram_only"),
         !cluster.has("second_round") || cluster.flag("second_round"),
         cluster.parsed("grace", Durations::parseMs, 500L),
@@ -174,7 +175,7 @@ final class ConfigReader {
         cluster.parsed("retention", Durations::parseLimitMs, 3_600_000L),
         // Judges requests by an objective, such as 300 ms, and costs nothing. Off, since Magpie
         // cannot know the objective, and the usual p99 needs no setting. Set it where there is one.
-        // See journal/suspects.md.
+        // See journal/decisions/results/suspects.md.
         cluster.table("slow").parsedByKey(Durations::parseMs));
   }
 

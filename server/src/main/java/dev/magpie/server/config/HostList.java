@@ -184,7 +184,7 @@ public record HostList(Path installDir, Path configDir, List<Node> nodes) {
     keys.put("roles", place.roles());
     // Off by default. It fits a shard node into about a quarter of the memory, but leaves it one
     // core and no optimising compiler. Turn it on for many nodes that each do little. See
-    // journal/deployment.md.
+    // journal/decisions/operations/deployment.md.
     keys.put("small", place.group().flag("small"));
     keys.put("voters", voters.stream().map(HostList::endpointOf).toList());
     keys.put(
@@ -196,7 +196,8 @@ public record HostList(Path installDir, Path configDir, List<Node> nodes) {
     }
     // The key insecure spares the certificates, and the 17% that TLS added to the nodes' CPU. Off,
     // since it opens every port to whoever reaches it. Turn it on only in a test network that
-    // nobody else reaches. See journal/deployment.md and journal/security.md.
+    // nobody else reaches. See journal/decisions/operations/deployment.md and
+    // journal/decisions/security/security.md.
     if (!file.flag("insecure")) {
       SecurityFiles files = SecurityFiles.in(Path.of(""), place.id());
       keys.put(

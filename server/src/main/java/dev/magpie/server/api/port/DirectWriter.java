@@ -24,7 +24,8 @@ final class DirectWriter {
     try {
       sent = socket.send(buffer.put(0, bytes), 0, bytes.length);
       // After one answer that took over 40 ms, Linux would acknowledge the next request in a packet
-      // of its own, and not wait for that one's answer. See journal/packets-and-bytes.md.
+      // of its own, and not wait for that one's answer. See
+      // journal/measurements/packets-and-bytes.md.
       socket.setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
     } catch (IOException broken) {
       // The channel's own read or write fails too, and closes it.

@@ -145,7 +145,8 @@ final class BatchJson {
         // Lets a try with other events pass for a retry, instead of getting 409. That is no gain in
         // speed, and none was measured. Off, since a number that is reused by mistake would then
         // lose its events without a sign. Turn it on if, like the Kafka bridge, you cannot repeat a
-        // batch exactly but know that one number means one range of input. See journal/retries.md.
+        // batch exactly but know that one number means one range of input. See
+        // journal/decisions/ingest/retries.md.
         case "may_differ" -> batch.mayDiffer = flag();
         case "watermark_ms" -> batch.watermarkMs = number();
         case "stamp_ms" -> batch.stampMs = number();

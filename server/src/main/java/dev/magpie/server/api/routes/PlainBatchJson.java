@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Reads a valid batch in plain JSON straight from its bytes, with no object for an event. Plain
  * means no escapes, no long strings, only whole numbers from 0 up, and no unknown field that is an
  * object or an array. It gives up on all else, so {@link BatchJson} alone decides what is refused.
- * See journal/ways-in-and-out.md.
+ * See journal/decisions/ingest/ways-in-and-out.md.
  */
 final class PlainBatchJson {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;

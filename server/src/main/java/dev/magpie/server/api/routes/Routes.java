@@ -76,7 +76,7 @@ public final class Routes {
     // With time_only, the route tells the cluster's time and withdraws nothing, so a sender with a
     // wrong clock can still number its batches. Nothing was measured. Off, since the route is there
     // to withdraw. Use it in a sender with timed sessions. See
-    // journal/bug-bridge-skip-discards-all.md.
+    // journal/bugs/0.4/clients/bridge-skip-discards-all.md.
     Router.Handler withdraw = withBatch(parsers, backend::withdraw);
     router.ingest(
         "/v1/withdrawals",

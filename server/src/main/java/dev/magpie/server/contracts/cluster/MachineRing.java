@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 /**
  * The cluster's machines in a circle, on which the zones take turns. A machine keeps the copies and
  * the standbys of its logs among its nearest neighbours. So its links do not grow with the cluster,
- * and two failures meet in a log only if they are neighbours. See journal/copy-sets.md.
+ * and two failures meet in a log only if they are neighbours. See
+ * journal/decisions/storage/copy-sets.md.
  *
  * <p>Every node works out the same ring from the members, up or not, so no failure changes it.
  */

@@ -2,7 +2,7 @@ package dev.magpie.server.contracts.log;
 
 /**
  * How a node writes its copies. Each engine opens the folders of the others. See
- * journal/write-once.md.
+ * journal/decisions/storage/write-once.md.
  */
 public enum StorageEngine {
   /** Writes events once, past the page cache. This is the default. */

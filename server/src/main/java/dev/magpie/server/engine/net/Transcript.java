@@ -21,7 +21,8 @@ import java.util.zip.CRC32C;
  *           checksum:4   CRC32C of the sender's previous checksum, the payload, nonce and echo
  * </pre>
  *
- * One thread may send while another receives. See journal/bug-resumed-forwarder-false-receipts.md.
+ * One thread may send while another receives. See
+ * journal/bugs/0.4/storage/resumed-forwarder-false-receipts.md.
  */
 final class Transcript {
   static final int TRAILER_BYTES = 16;

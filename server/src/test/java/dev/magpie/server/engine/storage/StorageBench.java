@@ -32,7 +32,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Measures storage alone: five nodes in one process, of which four append to four logs each on
  * every beat. It prints the CPU time and the wake-ups of each kind of thread. See
- * journal/storage-cpu.md.
+ * journal/decisions/storage/storage-cpu.md.
  *
  * <p>The arguments are an empty folder, the bytes of an entry (0 for idle logs), the microseconds
  * that a group takes to make one, and the {@link StorageEngine}.

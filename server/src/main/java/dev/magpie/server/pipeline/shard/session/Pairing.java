@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 /**
  * What is known of one batch's traces. It proves that two server spans tell of one request, and
  * says when a span that counts may yet repeat another. Whatever it lacks causes doubt, and never a
- * loss. See journal/pairing-by-proof.md. Not thread-safe.
+ * loss. See journal/decisions/spans/pairing-by-proof.md. Not thread-safe.
  */
 final class Pairing {
   /** For each record that it was given. Only spans with equal ids need more. */

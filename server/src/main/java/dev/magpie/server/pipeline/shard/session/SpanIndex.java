@@ -30,7 +30,8 @@ import java.util.function.Function;
  * fingerprints and marks, so the heap needs nothing for each span. A source's next spans are nearly
  * always later than those before, whatever its clock says, and then no entry is read at all. The
  * other spans of a trace are found by its hash, so that no clock can hide them. See
- * journal/span-index.md and journal/pairing-by-proof.md. Not thread-safe.
+ * journal/decisions/spans/span-index.md and journal/decisions/spans/pairing-by-proof.md. Not
+ * thread-safe.
  */
 final class SpanIndex {
   /** A run, its place in a list, and its numbers in a checkpoint. */

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * Says in which entries of the log the spans of a trace lie, for spans without a source. A span's
  * retry and the spans nested with it are all of its trace, so one key stands for its fingerprint
  * and for any number of marks. Traces that share a key cost only a read. See
- * journal/trace-index.md. Not thread-safe.
+ * journal/decisions/spans/trace-index.md. Not thread-safe.
  */
 final class TraceIndex {
   // A key has four bytes of the trace's hash, the shared source's number, and the entry's low bits.
