@@ -23,6 +23,7 @@
     <module>lab/disk</module>
     <module>server</module>
     <module>lab</module>
+    <module>lab/experiments</module>
     <module>integrations/kafka</module>
     <module>integrations/kafka/broker</module>
     <module>cli</module>
@@ -70,6 +71,11 @@
       <dependency>
         <groupId>dev.magpie</groupId>
         <artifactId>magpie-lab</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.magpie</groupId>
+        <artifactId>magpie-lab-experiments</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

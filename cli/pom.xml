@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>dev.magpie</groupId>
+      <artifactId>magpie-lab-experiments</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.magpie</groupId>
       <artifactId>magpie-bridge</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -57,7 +61,7 @@
 
   <build>
     <plugins>
-      <!-- target/lib becomes the whole class path of the launcher. -->
+      <!-- target/lib is the launcher's class path. It adds target/lib/experiments for the commands that need it. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
@@ -74,7 +78,20 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <excludeArtifactIds>magpie-lab-experiments,magpie-lab-disk</excludeArtifactIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <execution>
+            <id>experiments</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>magpie-lab-experiments,magpie-lab-disk</includeArtifactIds>
+              <outputDirectory>${project.build.directory}/lib/experiments</outputDirectory>
               <silent>true</silent>
             </configuration>
           </execution>

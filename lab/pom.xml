@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>magpie-lab</artifactId>
-  <description>Load, exact checks, fault runs and benchmarks.</description>
+  <description>Load, exact checks and local clusters.</description>
 
   <dependencies>
     <dependency>
@@ -23,10 +23,6 @@
     <dependency>
       <groupId>dev.magpie</groupId>
       <artifactId>magpie-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.magpie</groupId>
-      <artifactId>magpie-lab-disk</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

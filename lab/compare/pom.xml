@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.magpie</groupId>
-      <artifactId>magpie-lab</artifactId>
+      <artifactId>magpie-lab-experiments</artifactId>
     </dependency>
     <dependency>
       <groupId>org.openjdk.jmh</groupId>

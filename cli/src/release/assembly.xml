@@ -63,7 +63,17 @@
       <excludes>
         <exclude>io.netty:*:jar:osx-*:*</exclude>
         <exclude>io.netty:*:jar:windows-*:*</exclude>
+        <exclude>dev.magpie:magpie-lab-experiments</exclude>
+        <exclude>dev.magpie:magpie-lab-disk</exclude>
       </excludes>
+      <fileMode>0644</fileMode>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/experiments</outputDirectory>
+      <includes>
+        <include>dev.magpie:magpie-lab-experiments</include>
+        <include>dev.magpie:magpie-lab-disk</include>
+      </includes>
       <fileMode>0644</fileMode>
     </dependencySet>
   </dependencySets>

@@ -57,6 +57,26 @@ class ArchitectureTest {
         .check(MAGPIE);
   }
 
+  /** The launcher gives a node, and every other command, a class path without these packages. */
+  @Test
+  void onlyTheirOwnCommandsUseTheExperiments() {
+    String[] experiments = {
+      "dev.magpie.lab.bench..",
+      "dev.magpie.lab.torture..",
+      "dev.magpie.lab.shapes..",
+      "dev.magpie.lab.disk.."
+    };
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(experiments)
+        .and()
+        .haveNameNotMatching("dev\\.magpie\\.cli\\.lab\\.(Bench|Torture\\w*|Shapes)Command(\\$.*)?")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(experiments)
+        .check(MAGPIE);
+  }
+
   @Test
   void packagesFormNoCycles() {
     slices().matching("dev.magpie.(**)").should().beFreeOfCycles().check(MAGPIE);

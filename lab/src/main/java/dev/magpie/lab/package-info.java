@@ -1,2 +1,2 @@
-/** Load, exact checks, fault runs and benchmarks. */
+/** Load, exact checks and local clusters. */
 package dev.magpie.lab;

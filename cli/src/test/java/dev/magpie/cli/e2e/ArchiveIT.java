@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the release archive holds. {@link ReleaseIT} runs it. */
 class ArchiveIT {
@@ -41,6 +43,26 @@ class ArchiveIT {
     assertThat(dir.resolve("clients/node/src/index.d.ts")).exists();
     assertThat(dir.resolve("lib"))
         .isDirectoryNotContaining("glob:**{rocksdb,rxjava,-osx-,-windows-}*.jar");
+  }
+
+  @Test
+  void theExperimentsAreOffTheClassPathOfANode() {
+    assertThat(dir.resolve("lib")).isDirectoryNotContaining("glob:**-lab-{experiments,disk}-*.jar");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bench", "torture", "shapes"})
+  void itsLauncherRunsAndListsTheCommandOfEachExperiment(String command) throws Exception {
+    assertThat(launch(command, "--help")).contains("Usage: magpie " + command);
+    assertThat(launch("help", command)).contains("Usage: magpie " + command);
+    assertThat(launch("--help")).containsPattern("(?m)^  " + command + " ");
+    assertThat(launch("completion")).contains("_picocli_magpie_" + command);
+  }
+
+  private static String launch(String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of(dir.resolve("bin/magpie").toString()));
+    command.addAll(List.of(arguments));
+    return Cli.ok(new ProcessBuilder(command)).out();
   }
 
   @Test

@@ -68,7 +68,7 @@ record Cli(int exit, String out, String err) {
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
       command.add("--enable-native-access=ALL-UNNAMED");
       command.addAll(javaOptions);
-      command.addAll(List.of("-cp", lib + "/*", Magpie.class.getName()));
+      command.addAll(List.of("-cp", lib + "/*:" + lib + "/experiments/*", Magpie.class.getName()));
     }
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     ProcessBuilder builder = new ProcessBuilder(command);
