@@ -77,8 +77,8 @@ class FileCommandsIT {
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        List.of("-cp", Path.of("target/lib").toAbsolutePath() + "/*", Magpie.class.getName()));
+    Path lib = Path.of("target/lib").toAbsolutePath();
+    command.addAll(List.of("-cp", lib + "/*:" + lib + "/experiments/*", Magpie.class.getName()));
     command.addAll(List.of(arguments.split(" ")));
     Path out = folder.resolve("out");
     Path err = folder.resolve("err");
