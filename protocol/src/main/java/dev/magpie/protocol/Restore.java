@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolean done) {
-  /** From this format on, a cluster takes pieces in slices, and plans of over 10,000 runs. */
-  public static final int SLICES_FORMAT = 10;
-
   /** In the order in which they expire, which is also their order in a plan. */
   public enum Kind {
     @JsonProperty("summaries")

@@ -2,6 +2,7 @@ package dev.magpie.cli.admin;
 
 import dev.magpie.cli.options.JsonOption;
 import dev.magpie.cli.options.NodeConfigOption;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.engine.metadata.Identity;
 import dev.magpie.server.engine.metadata.voter.SeatGrowth;
@@ -22,10 +23,6 @@ import picocli.CommandLine.Mixin;
     footer = {"  magpie add-voters --config /etc/magpie/n1/node.toml"})
 @SuppressWarnings("NullAway.Init")
 public final class AddVotersCommand implements Callable<Integer> {
-  // Nodes of earlier formats know nothing of added seats.
-  private static final int SINCE_FORMAT = 9;
-  private static final int EVEN_SINCE_FORMAT = 10;
-
   @Mixin private JsonOption json;
 
   @Mixin private final NodeConfigOption configuration = new NodeConfigOption();
@@ -34,13 +31,9 @@ public final class AddVotersCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     NodeConfig config = configuration.read();
     int format = Identity.of(config.dataDir()).map(Identity::format).orElse(0);
-    if (format < SINCE_FORMAT) {
+    if (format < Version.RELEASE.oldestFormat()) {
       throw new IllegalArgumentException(
           config.dataDir() + " has not run in a cluster of this release yet; start it first");
-    }
-    if (format < EVEN_SINCE_FORMAT && config.voters().size() % 2 == 0) {
-      throw new IllegalArgumentException(
-          "0.4 cannot run four or six voters; run magpie upgrade --finalize first");
     }
     Identity.checkFormat(config.dataDir());
     try (Closeable lock = DataDirLock.acquire(config.dataDir())) {

@@ -71,8 +71,6 @@ final class MemoryCluster implements AutoCloseable {
   final NodeApi api;
   final ScriptedPublisher publisher;
 
-  volatile int format = Version.RELEASE.newestFormat();
-
   /** Those of each window that is published. */
   Doubts doubts = Doubts.NONE;
 
@@ -255,7 +253,7 @@ final class MemoryCluster implements AutoCloseable {
     return switch (method) {
       case "serve" -> handlers.put(given[0], (Function<Object, Object>) given[1]);
       case "ask" -> requireNonNull(handlers.get(given[1].getClass())).apply(given[1]);
-      case "format" -> format;
+      case "format" -> Version.FORMAT;
       default -> throw new UnsupportedOperationException(method);
     };
   }

@@ -60,7 +60,7 @@ class RestoreCommandTest extends MemoryClusters {
   }
 
   @Test
-  void doubtfulSpansAreRestoredOnlyWhenThereIsNoWayBack() throws Exception {
+  void doubtfulSpansAreRestored() throws Exception {
     MemoryCluster old = found(START, MONTH_MS);
     Doubts.Recorder doubts = new Doubts.Recorder();
     doubts.add("eu", "shop-0", "api-1");
@@ -69,9 +69,6 @@ class RestoreCommandTest extends MemoryClusters {
     old.backUpTo(folder);
     MemoryCluster heir = heirAt(START + 2 * HOUR);
 
-    heir.format = 9;
-    assertThatThrownBy(() -> heir.restoreFrom(folder)).hasMessageContaining("upgrade --finalize");
-    heir.format = 10;
     heir.restoreFrom(folder);
 
     assertThat(eventsOfFirstHours(heir, 1)).isEqualTo(HOUR);

@@ -47,8 +47,6 @@ class RestoreScenariosTest {
 
   @Test
   void aNodeThatIsCutOffDuringARestoreNeverDeniesAWindowThatAnotherShows() {
-    // Until an upgrade is finalized, a member may be one that relies on being told.
-    world.hosts.forEach(host -> host.format = 9);
     Host apart = bystander();
     RestoredPast itsPast = requireNonNull(apart.core()).past();
     assertThat(insist(() -> itsPast.lookFor(WINDOW))).isGreaterThan(WINDOW);
@@ -63,11 +61,10 @@ class RestoreScenariosTest {
     world.metadata.down.lastFor(5000);
     assertThat(outcomeOf(itsPast.lookFor(WINDOW))).contains("cannot tell");
     world.scheduler.runFor(5000);
-    assertThat(outcomeOf(addPiece())).contains(apart.id + " does not answer");
 
     world.scheduler.runFor(60_000);
     assertThat(insist(this::addPiece).done()).isTrue();
-    // It has had the notice, but has not read the record.
+    // It is back, but has not read the record.
     world.metadata.down.lastFor(5000);
     assertThat(outcomeOf(itsPast.lookFor(WINDOW))).contains("cannot tell");
     assertThat(insist(() -> itsPast.lookFor(WINDOW))).isEqualTo(WINDOW);

@@ -12,7 +12,6 @@ import java.util.Map;
  */
 final class ScannedSeals {
   private final Map<Long, Shortfall> byWindow = new HashMap<>();
-  private boolean someAreUnknown;
 
   /** For a scan's {@link Scans.Part}. */
   static void write(ByteSink out, long window, Shortfall lack) {
@@ -22,18 +21,13 @@ final class ScannedSeals {
   }
 
   void add(Scans.Part part) {
-    byte[] seals = part.seals();
-    if (seals == null) {
-      someAreUnknown = true;
-      return;
-    }
-    for (ByteSource in = new ByteSource(seals); in.hasMore(); ) {
+    for (ByteSource in = new ByteSource(part.seals()); in.hasMore(); ) {
       byWindow.merge(in.signed(), Shortfall.readFrom(in), Shortfall::plus);
     }
   }
 
   /** For a window that has at least so many events. */
   boolean cutShort(long window, long events) {
-    return someAreUnknown || byWindow.getOrDefault(window, Shortfall.NONE).cutsShort(events);
+    return byWindow.getOrDefault(window, Shortfall.NONE).cutsShort(events);
   }
 }

@@ -49,10 +49,10 @@ final class Scans {
   /**
    * The {@link QuerySummary} of a scan's windows up to this one, which may not be its last.
    *
-   * @param seals see {@link ScannedSeals}. A node of 0.4 sends none
+   * @param seals see {@link ScannedSeals}
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Part(long to, byte[] summary, byte @Nullable [] seals) {}
+  record Part(long to, byte[] summary, byte[] seals) {}
 
   static final long WAIT_MS = 250;
 

@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 record StoredRestore(Plan plan, long base, boolean done) {
   static final String NAME = "restore";
 
-  /** So many fit a document as plain JSON, which is all that format 9 reads. */
-  static final int MAX_PLAIN_RUNS = 10_000;
+  /** So many fit a document as plain JSON. A longer plan is compressed. */
+  private static final int MAX_PLAIN_RUNS = 10_000;
 
   /** A piece's entries of the log, {@code [index, end)}, and the first window that it covers. */
   record Place(long index, long end, long from) {}

@@ -70,9 +70,7 @@ final class Archivist {
           entry ->
               blocks.append(
                   block,
-                  blocks.takes(entry) && entry.length <= LargeSummaries.maxBytes(context.heap())
-                      ? entry
-                      : NOT_STORED,
+                  entry.length <= LargeSummaries.maxBytes(context.heap()) ? entry : NOT_STORED,
                   this::advance));
     }
     history.advance(last);

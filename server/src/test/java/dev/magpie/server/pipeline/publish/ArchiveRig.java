@@ -66,7 +66,6 @@ public final class ArchiveRig {
   public final Set<Long> windowsRead = new HashSet<>();
 
   public boolean hasRoom = true;
-  public int format = Version.RELEASE.newestFormat();
 
   private final Documents documents = MemoryDocuments.withoutThreads();
   // Until then it is as 0.3, which had no history.
@@ -121,7 +120,7 @@ public final class ArchiveRig {
   @SuppressWarnings("unchecked")
   private @Nullable Object peers(String id, String method, Object[] arguments) {
     return switch (method) {
-      case "format" -> format;
+      case "format" -> Version.FORMAT;
       case "serve" ->
           handlers.put(List.of(id, arguments[0]), (Function<Object, Object>) arguments[1]);
       case "ask" ->

@@ -100,16 +100,12 @@ class EveryHourIsKeptTest {
   }
 
   @Test
-  void anHourThatTheLastReleaseLeftOutIsStoredOnceTheUpgradeIsFinalized() {
-    rig.format = 9;
+  void anHourThatAnEarlierReleaseLeftOutIsStoredBeforeItsWindowsExpire() {
     rig.archive();
     publishHours(3);
     rig.entriesOf(Context.HISTORY_LOG).set(0, new byte[0]);
     restart();
     publishHours(30);
-    assertThat(rig.entriesOf(HISTORY_CHUNKS)).isEmpty();
-
-    rig.format = 10;
     publishHours(30);
     restart();
     assertHasAll(1);
