@@ -360,7 +360,8 @@ final class Model {
       scheduler.reach(Rare.SEAL_WITHOUT_A_CHECKPOINT);
     }
     long lastWindow = UNSAVED;
-    scheduler.check(version == 6, Promise.SAVED_ONCE, () -> "an entry of version " + version);
+    scheduler.check(
+        version == 6 || version == 7, Promise.SAVED_ONCE, () -> "an entry of version " + version);
     List<byte[]> items = new ArrayList<>();
     while (in.hasMore()) {
       items.add(kind == 0 && items.size() >= 5 ? in.sized() : unpack(in.sized(), kind == 0));
