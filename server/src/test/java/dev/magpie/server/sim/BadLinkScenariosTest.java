@@ -62,7 +62,9 @@ class BadLinkScenariosTest {
   @Test
   void aBatchWithARefusedRegionGetsItsFinalAnswer() {
     cut(node, owner, HOUR_MS);
-    assertThat(answerToSecondTry(batchOf(10, Regions.NEVER_LISTED))).isEqualTo(Refusal.INVALID);
+    Batch batch = batchOf(10, Regions.NEVER_LISTED);
+    world.model.withdrawn.add(batch.id());
+    assertThat(answerToSecondTry(batch)).isEqualTo(Refusal.INVALID);
   }
 
   @ParameterizedTest

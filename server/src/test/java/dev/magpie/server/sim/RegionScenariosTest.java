@@ -200,11 +200,9 @@ class RegionScenariosTest {
 
   /** The delayed try goes to the owner, as from a node whose list has got the region since. */
   @Test
-  @ExpectedToFail(
-      value = "A deliberate second try after the operator's change sends the same",
-      withExceptions = AssertionError.class)
   void aTryThatIsDelayedUntilItsRegionIsAllowedIsNotSavedAfterARefusal() {
     BatchId id = new BatchId(SOURCE, "session", 0);
+    world.model.withdrawn.add(id);
     List<Event> events = List.of(eventIn(0, "eu"), eventIn(1, Regions.NEVER_LISTED));
     Batch batch = Batch.of(id, world.model.send(id, events).events());
     checkState(answerTo(batch) == Refusal.INVALID);
@@ -216,6 +214,30 @@ class RegionScenariosTest {
     checkState(late.isDone());
 
     assertThat(late.join()).isEqualTo(OpenWindows.WITHDRAWN);
+  }
+
+  @Test
+  void aBatchWithAnUnlistedRegionCanBeMendedUnderItsNumber() {
+    BatchId id = new BatchId(SOURCE, "session", 0);
+    world.model.withdrawn.add(id);
+    Event good = eventIn(0, "eu");
+    Batch refused = Batch.of(id, List.of(good, eventIn(1, Regions.NEVER_LISTED)));
+    assertThat(answerTo(refused)).isEqualTo(Refusal.INVALID);
+    assertThat(answerTo(refused)).isEqualTo(Refusal.INVALID);
+
+    assertThat(answerTo(Batch.of(id, world.model.send(id, List.of(good)).events())))
+        .isEqualTo(SAVED);
+  }
+
+  @Test
+  void aBatchThatMayDifferIsWithdrawnBeforeItsUnlistedRegionIsRefused() {
+    BatchId id = new BatchId(SOURCE, "session", 0);
+    world.model.withdrawn.add(id);
+    List<Event> events = List.of(eventIn(0, "eu"), eventIn(1, Regions.NEVER_LISTED));
+    assertThat(answerTo(Batch.of(id, events).allowedToDiffer())).isEqualTo(Refusal.INVALID);
+
+    assertThat(answerTo(Batch.of(id, events.subList(0, 1)).allowedToDiffer()))
+        .isEqualTo(Refusal.TOO_OLD);
   }
 
   @Test
