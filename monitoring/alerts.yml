@@ -82,6 +82,32 @@ groups:
           summary: "Over 1% of events count in another window than their own."
           runbook: docs/reference/alerts.md#magpiemanyredated
 
+      # A query cannot match the names of labels, so this lists all that Magpie's series have.
+      - alert: MagpieLabelsReplaced
+        expr: |
+          count by (cluster, job) (
+            {__name__=~"magpie_.+", exported_act!=""}
+            or {__name__=~"magpie_.+", exported_cause!=""}
+            or {__name__=~"magpie_.+", exported_certificate!=""}
+            or {__name__=~"magpie_.+", exported_kind!=""}
+            or {__name__=~"magpie_.+", exported_log!=""}
+            or {__name__=~"magpie_.+", exported_machine!=""}
+            or {__name__=~"magpie_.+", exported_merchant!=""}
+            or {__name__=~"magpie_.+", exported_name!=""}
+            or {__name__=~"magpie_.+", exported_node!=""}
+            or {__name__=~"magpie_.+", exported_outcome!=""}
+            or {__name__=~"magpie_.+", exported_q!=""}
+            or {__name__=~"magpie_.+", exported_reason!=""}
+            or {__name__=~"magpie_.+", exported_region!=""}
+            or {__name__=~"magpie_.+", exported_source!=""}
+            or {__name__=~"magpie_.+", exported_status!=""}
+            or {__name__=~"magpie_.+", exported_token!=""}
+            or {__name__=~"magpie_.+", exported_version!=""})
+        labels: {severity: warning}
+        annotations:
+          summary: "The job {{ $labels.job }} replaces Magpie's labels with its own, so graphs and alerts mix series up."
+          runbook: docs/reference/alerts.md#magpielabelsreplaced
+
       - alert: MagpieNodeDown
         expr: up{job="magpie"} == 0
         for: 2m

@@ -29,6 +29,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'magpie_region_events{cluster="main",job="magpie-answer",region="eu"}', values: 1x4 stale}
+      - {series: 'http_requests{cluster="main",job="shop",region="dc1",exported_region="eu"}', values: 1x9}
+      - {series: 'magpie_region_events{cluster="main",job="magpie-answer",region="dc1",exported_region="eu"}', values: _x5 1x4}
+      - {series: 'magpie_region_failed_events{cluster="main",job="magpie-answer",region="dc1",exported_region="eu"}', values: _x5 1x4}
+    alert_rule_test:
+      - {alertname: MagpieLabelsReplaced, eval_time: 4m}
+      - alertname: MagpieLabelsReplaced
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, job: magpie-answer, severity: warning}
+            exp_annotations: {summary: "The job magpie-answer replaces Magpie's labels with its own, so graphs and alerts mix series up.", runbook: "docs/reference/alerts.md#magpielabelsreplaced"}
+
+  - interval: 1m
+    input_series:
       - {series: 'magpie_voter_seats{cluster="main",instance="n4"}', values: 3x9}
       - {series: 'magpie_voter_serving{cluster="main",instance="n1"}', values: 1x5 stale}
       - {series: 'magpie_voter_serving{cluster="main",instance="n2"}', values: 1x5 stale}

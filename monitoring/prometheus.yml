@@ -6,10 +6,12 @@ global:
 rule_files:
   - alerts.yml
 
+# Without honor_labels, a target's label such as "region" would replace Magpie's own.
 scrape_configs:
   # Every node, for its health.
   - job_name: magpie
     params: {only: [node]}
+    honor_labels: true
     #scheme: https
     #tls_config: {ca_file: ca.pem}
     #authorization: {credentials_file: read.token}
@@ -20,6 +22,7 @@ scrape_configs:
   # Two or three nodes with the role api, for the answer. It is the same on all of them.
   - job_name: magpie-answer
     params: {only: [answer]}
+    honor_labels: true
     #scheme: https
     #tls_config: {ca_file: ca.pem}
     #authorization: {credentials_file: read.token}

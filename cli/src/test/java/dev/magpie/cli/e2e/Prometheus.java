@@ -35,6 +35,8 @@ final class Prometheus implements AutoCloseable {
         Files.readString(SHIPPED.resolve("prometheus.yml"))
             .replaceAll("#(?=\\w)", "")
             .replace("interval: 10s", "interval: 1s")
+            // Many sites label their targets so. Magpie's own label of that name must survive.
+            .replace("{cluster: main}", "{cluster: main, region: where-the-nodes-run}")
             .replaceAll("targets: .*", "targets: [\"" + targets + "\"]"));
     log = dir.resolve("log");
     process =

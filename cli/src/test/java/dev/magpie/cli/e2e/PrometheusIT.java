@@ -225,6 +225,14 @@ class PrometheusIT {
     prometheus.get("label/__name__/values").forEach(name -> scraped.add(name.asText()));
     assertThat(scraped)
         .containsAll(find("\\b(magpie|jvm)_\\w+", Prometheus.SHIPPED.resolve("alerts.yml")));
+    Set<String> labels = new TreeSet<>();
+    prometheus
+        .get("labels?match%5B%5D=%7B__name__%3D~%22magpie_.%2B%22%7D")
+        .forEach(label -> labels.add(label.asText()));
+    labels.removeAll(Set.of("__name__", "cluster", "instance", "job", "le"));
+    assertThat(find("(?<=exported_)\\w+", Prometheus.SHIPPED.resolve("alerts.yml")))
+        .as("the labels that MagpieLabelsReplaced watches")
+        .containsAll(labels);
     assertThat(find("\\bmagpie_\\w+", Path.of("../docs/reference/metrics.md")))
         .containsExactlyInAnyOrderElementsOf(
             scraped.stream().filter(name -> name.matches("magpie_.*(?<!_sum|_count)")).toList());
