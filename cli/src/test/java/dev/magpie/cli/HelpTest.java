@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 
@@ -56,6 +57,30 @@ class HelpTest {
   void anAddressWithoutItsSchemeIsAnsweredWithAnExample() {
     assertThatThrownBy(() -> Magpie.commandLine().parseArgs("status", "--url", "10.0.0.1:7401"))
         .hasMessageEndingWith("'10.0.0.1:7401' is not a URL like http://127.0.0.1:7401");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "backup --url http://127.0.0.1:1 --to s3://bucket/magpie",
+        "restore --url http://127.0.0.1:1 --from gs://bucket/magpie",
+        "cluster start --dir file:///tmp/magpie",
+        "setup machines.toml --out S3://bucket/fleet",
+        "fold https://files.example/events.csv",
+        "node --config hdfs://name/node.toml",
+        "status --url http://127.0.0.1:1 --ca https://files.example/ca.pem"
+      })
+  void aUrlIsRefusedWhereAPathIsExpected(String arguments) {
+    assertThatThrownBy(() -> Magpie.commandLine().parseArgs(arguments.split(" ")))
+        .isInstanceOf(CommandLine.ParameterException.class)
+        .hasMessageEndingWith("is a URL, but this must be a path on this machine");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backups/2027-01-08T09:30", "./s3://kept", "a:b", "-"})
+  void aPathMayHaveAColon(String path) {
+    CommandLine.ParseResult parsed = Magpie.commandLine().parseArgs("fold", path);
+    assertThat(parsed.subcommand().matchedPositionalValue(0, Path.of(""))).isEqualTo(Path.of(path));
   }
 
   @Test

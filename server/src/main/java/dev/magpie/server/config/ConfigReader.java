@@ -67,7 +67,7 @@ final class ConfigReader {
             file.parsed(
                 "failure_timeout", Durations::parseMs, FailoverSettings.DEFAULT.timeoutMs()),
             file.parsed("standby", ConfigReader::readiness, FailoverSettings.DEFAULT.readiness())),
-        folder.resolve(file.text("data_dir")),
+        folder.resolve(path(file, "data_dir")),
         file.text("listen", self.host()),
         // Lets a node without TLS and tokens listen beyond loopback, which spares the certificates
         // and the 17% that TLS added to the nodes' CPU. Off, since whoever reaches a port could
@@ -108,9 +108,14 @@ final class ConfigReader {
             + " cluster to its own storage with `magpie migrate`");
   }
 
+  private static Path path(TomlTable table, String key) {
+    String text = table.text(key);
+    return table.parsed(key, LocalPaths::parse, Path.of(text));
+  }
+
   private static SecurityFiles security(TomlTable table, Path folder) {
     table.only(SECURITY_KEYS);
-    Function<String, Path> path = key -> folder.resolve(table.text(key)).normalize();
+    Function<String, Path> path = key -> folder.resolve(path(table, key)).normalize();
     String api = table.has("api_certificate") || table.has("api_key") ? "api_" : "";
     return new SecurityFiles(
         path.apply("ca"),

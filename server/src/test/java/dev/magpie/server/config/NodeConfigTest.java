@@ -81,6 +81,12 @@ class NodeConfigTest {
   }
 
   @Test
+  void aUrlIsNoDataFolder() {
+    assertThatThrownBy(() -> NodeConfig.parse("id = 'n1'\ndata_dir = 's3://bucket/n1'", FOLDER))
+        .hasMessageContaining("data_dir: 's3://bucket/n1' is a URL");
+  }
+
+  @Test
   void aSecuredNodeMayListenAnywhere() {
     NodeConfig config =
         parse(
@@ -112,6 +118,7 @@ class NodeConfigTest {
           listen = '0.0.0.0'                | set insecure = true
           host = '10.0.0.1'                 | set insecure = true
           security.ca = 'ca.pem'            | security.certificate is missing
+          security.ca = 's3://keys/ca.pem'  | security.ca: 's3://keys/ca.pem' is a URL
           host = 'a:7401'                   | without a port
           host = 'magpie_1'; insecure = true | cannot be part of a URL
           host = '1:2:3'; insecure = true   | cannot be part of a URL
