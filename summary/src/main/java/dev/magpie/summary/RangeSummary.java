@@ -41,8 +41,9 @@ public final class RangeSummary {
   private static final int MAX_UNPACKED_BYTES = 8 << 20;
 
   // Version 1, that of 0.3, does not say which windows were cut short, or what was sampled or
-  // failed.
-  private static final Envelope ENVELOPE = new Envelope('R', 2, 1);
+  // failed. Version 2 has no late events, and is written for ranges that have no record of them.
+  private static final Envelope ENVELOPE = new Envelope('R', 3, 1);
+  private static final Envelope WITHOUT_LATE_EVENTS = new Envelope('R', 2);
   private static final Envelope LATENCIES = new Envelope('r', 1);
 
   /**
@@ -84,6 +85,7 @@ public final class RangeSummary {
   private final Failures failures;
   private final Doubts doubts;
   private final RangeLimits limits;
+  private final LateEvents late;
   // The most folds between a window and this range.
   private final int folds;
   private final byte[] counters;
@@ -100,6 +102,7 @@ public final class RangeSummary {
       Failures failures,
       Doubts doubts,
       RangeLimits limits,
+      LateEvents late,
       int folds,
       byte[] counters,
       byte[] latencies) {
@@ -113,6 +116,7 @@ public final class RangeSummary {
     this.failures = failures;
     this.doubts = doubts;
     this.limits = limits;
+    this.late = late;
     this.folds = folds;
     this.counters = counters;
     this.latencies = latencies;
@@ -135,6 +139,7 @@ public final class RangeSummary {
         Failures.NONE,
         Doubts.NONE,
         RangeLimits.NONE,
+        LateEvents.NONE,
         0,
         root.counters(),
         root.latencies());
@@ -173,23 +178,24 @@ public final class RangeSummary {
     long[] weights = parts.stream().mapToLong(part -> part.events).toArray();
     long unpackedBytes = MAX_UNPACKED_BYTES / parts.size();
     int below = parts.stream().mapToInt(part -> part.folds).max().orElseThrow();
-    List<Run> cutShort = new ArrayList<>();
-    extendRuns(
-        cutShort,
-        parts.stream()
-            .flatMap(part -> part.cutShort.stream())
-            .sorted(Comparator.comparingLong(Run::from))
-            .toList());
+    long from = parts.stream().mapToLong(part -> part.from).min().orElseThrow();
+    long to = parts.stream().mapToLong(part -> part.to).max().orElseThrow();
+    LateEvents late =
+        parts.stream().anyMatch(RangeSummary::recordsLateEvents)
+            ? LateEvents.sum(parts.stream().map(RangeSummary::lateEventsOfShards).toList())
+                .ofRange(from, to)
+            : LateEvents.NONE;
     return encode(
-        parts.stream().mapToLong(part -> part.from).min().orElseThrow(),
-        parts.stream().mapToLong(part -> part.to).max().orElseThrow(),
+        from,
+        to,
         gaps,
-        List.copyOf(cutShort),
+        union(parts.stream().flatMap(part -> part.cutShort.stream()).toList()),
         parts.stream().mapToLong(part -> part.redated).sum(),
         parts.stream().mapToLong(part -> part.sampled).sum(),
         Failures.sum(parts.stream().map(part -> part.failures).toList()),
         Doubts.sum(parts.stream().map(part -> part.doubts).toList()),
         RangeLimits.sum(parts.stream().map(part -> part.limits).toList()),
+        late,
         below + 1,
         execute(
             settings.counterShape().plan(weights),
@@ -238,6 +244,7 @@ public final class RangeSummary {
         failures,
         doubts,
         limits,
+        late,
         folds,
         counters,
         latencies);
@@ -263,6 +270,20 @@ public final class RangeSummary {
     }
   }
 
+  /** The windows of runs that are in any order and may overlap, in order and in the fewest runs. */
+  public static List<Run> union(List<Run> runs) {
+    List<Run> all = new ArrayList<>();
+    for (Run run : runs.stream().sorted(Comparator.comparingLong(Run::from)).toList()) {
+      Run last = all.isEmpty() ? null : all.get(all.size() - 1);
+      if (last != null && run.from <= last.to + 1) {
+        all.set(all.size() - 1, new Run(last.from, Math.max(last.to, run.to)));
+      } else {
+        all.add(run);
+      }
+    }
+    return List.copyOf(all);
+  }
+
   /** The same, with all its windows marked as closed before their events had come. */
   public RangeSummary asCutShort() {
     return new RangeSummary(
@@ -276,6 +297,7 @@ public final class RangeSummary {
         failures,
         doubts,
         limits,
+        late,
         folds,
         counters,
         latencies);
@@ -284,15 +306,44 @@ public final class RangeSummary {
   /** The same, with so many of its events noted as sampled spans, as failed, and as doubtful. */
   public RangeSummary withFlagged(long spans, Failures failed, Doubts doubted) {
     return new RangeSummary(
-        from, to, gaps, cutShort, events, redated, spans, failed, doubted, limits, folds, counters,
-        latencies);
+        from, to, gaps, cutShort, events, redated, spans, failed, doubted, limits, late, folds,
+        counters, latencies);
   }
 
   /** The same, with the limits for slow events that its result states. */
   public RangeSummary withLimits(RangeLimits stated) {
     return new RangeSummary(
-        from, to, gaps, cutShort, events, redated, sampled, failures, doubts, stated, folds,
+        from, to, gaps, cutShort, events, redated, sampled, failures, doubts, stated, late, folds,
         counters, latencies);
+  }
+
+  /** The same, with its one window's record of redated events. Format 10 cannot read that. */
+  public RangeSummary withLateEvents(LateEvents recorded) {
+    return new RangeSummary(
+        from, to, gaps, cutShort, events, redated, sampled, failures, doubts, limits, recorded,
+        folds, counters, latencies);
+  }
+
+  public boolean recordsLateEvents() {
+    return late.horizon() > 0;
+  }
+
+  /** What a gap holds of them is unknown. */
+  public LateEvents lateEvents() {
+    return gaps.isEmpty()
+        ? lateEventsOfShards()
+        : LateEvents.sum(
+            List.of(
+                lateEventsOfShards(), LateEvents.unrecorded(WindowTally.NONE, gaps.get(0).from)));
+  }
+
+  /** Without a record, the totals still tell the size of a single window, and whether any came. */
+  private LateEvents lateEventsOfShards() {
+    return recordsLateEvents()
+        ? late
+        : LateEvents.unrecorded(
+            from == to ? WindowTally.of(from, events - redated) : WindowTally.NONE,
+            redated > 0 ? from : LateEvents.NO_WINDOW);
   }
 
   public RangeLimits limits() {
@@ -396,13 +447,14 @@ public final class RangeSummary {
         failures,
         doubts,
         limits,
+        late,
         folds,
         counters,
         LATENCIES.wrapMeasured(latencies().withoutRanks()::writeTo));
   }
 
   public byte[] toBytes() {
-    return ENVELOPE.wrapMeasured(this::writeTo);
+    return (recordsLateEvents() ? ENVELOPE : WITHOUT_LATE_EVENTS).wrapMeasured(this::writeTo);
   }
 
   /**
@@ -425,6 +477,7 @@ public final class RangeSummary {
         + failures.heapBytes()
         + doubts.heapBytes()
         + limits.heapBytes()
+        + (recordsLateEvents() ? late.heapBytes() : 0)
         + counters.length
         + latencies.length
         + 128L * gaps.size()
@@ -468,6 +521,7 @@ public final class RangeSummary {
         Failures.NONE,
         Doubts.NONE,
         RangeLimits.NONE,
+        LateEvents.NONE,
         0,
         none.counters(),
         none.latencies());
@@ -483,6 +537,7 @@ public final class RangeSummary {
       Failures failures,
       Doubts doubts,
       RangeLimits limits,
+      LateEvents late,
       int folds,
       CounterSummary counters,
       RegionLatencies latencies) {
@@ -500,6 +555,7 @@ public final class RangeSummary {
         failures,
         doubts,
         limits,
+        late,
         folds,
         counters.toBytes(),
         LATENCIES.wrapMeasured(latencies::writeTo));
@@ -536,6 +592,9 @@ public final class RangeSummary {
     out.writeVarint(sampled);
     failures.writeTo(out);
     limits.writeTo(out);
+    if (recordsLateEvents()) {
+      late.writeTo(out);
+    }
     out.writeVarint(folds);
     for (byte[] summary : List.of(counters, latencies)) {
       out.writeVarint(summary.length);
@@ -555,6 +614,8 @@ public final class RangeSummary {
     long sampled = version > 1 ? in.readLong("the number of sampled events", 0, events) : 0;
     Failures failures = version > 1 ? Failures.readFrom(in) : Failures.NONE;
     RangeLimits limits = version > 1 ? RangeLimits.readFrom(in) : RangeLimits.NONE;
+    LateEvents late = version > 2 ? LateEvents.readFrom(in) : LateEvents.NONE;
+    WireReader.check(version < 3 || late.horizon() > 0, "its late events have no horizon");
     int folds = in.readInt("the number of folds", 0, MAX_FOLDS);
     byte[] counters = in.readBytes(in.readCount("the counts' length", 1));
     byte[] latencies = in.readBytes(in.readCount("the latencies' length", 1));
@@ -569,6 +630,7 @@ public final class RangeSummary {
         failures,
         Doubts.readFrom(in),
         limits,
+        late,
         folds,
         counters,
         latencies);
