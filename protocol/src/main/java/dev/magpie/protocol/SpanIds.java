@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,10 @@ public final class SpanIds {
   /** For every batch that is not part of an export. */
   public static final SpanIds NONE = new SpanIds(new byte[0]);
 
-  /** What a group does with a mark. The order is stored. */
+  /**
+   * What a group does with a mark. All but {@link #TRACE} served the pairing of nested spans, which
+   * ended with 0.5. The order is stored.
+   */
   public enum Use {
     /**
      * Remember it: an inner span's mark on a parent that is stated to be local, or with a time, the
@@ -84,7 +88,7 @@ public final class SpanIds {
   }
 
   /**
-   * A key by which a group finds that two server spans tell of one request, though they came apart.
+   * A further key by which a group may find a span.
    *
    * @param timeMs for one that seeks, the earliest end of a span that can have left it. Otherwise
    *     its span's end, or 0
@@ -132,23 +136,14 @@ public final class SpanIds {
     this.hasInnerMarks = inner;
   }
 
-  /** What a group logs when it has settled which spans count, though others are to save them. */
-  public static SpanIds withWinners(byte[] marks, byte[] winners) {
-    return withTrailer(marks, END, winners);
-  }
-
-  /** What a group logs when it begins or ceases to hold some spans. */
+  /** What a group logs when it ceases to hold some spans. */
   public static SpanIds withHolds(byte[] records, byte[] changes) {
-    return withTrailer(records, END_BEFORE_HOLDS, changes);
+    ByteSink out = new ByteSink(records.length + BYTES_EACH + changes.length);
+    write(out.raw(records, 0, records.length), END_BEFORE_HOLDS, new byte[Fingerprint.BYTES]);
+    return new SpanIds(out.raw(changes, 0, changes.length).toBytes());
   }
 
-  private static SpanIds withTrailer(byte[] records, long head, byte[] trailer) {
-    ByteSink out = new ByteSink(records.length + BYTES_EACH + trailer.length);
-    write(out.raw(records, 0, records.length), head, new byte[Fingerprint.BYTES]);
-    return new SpanIds(out.raw(trailer, 0, trailer.length).toBytes());
-  }
-
-  /** Empty, unless it was made {@link #withWinners}. */
+  /** Empty, unless an arbiter of 0.5 has logged it. */
   public byte[] winners() {
     return trailerAfter(END);
   }
@@ -182,7 +177,7 @@ public final class SpanIds {
   }
 
   /** With its marks. */
-  void copy(int span, ByteSink out) {
+  public void copy(int span, ByteSink out) {
     out.raw(bytes, spans[span] * BYTES_EACH, (endOf(span) - spans[span]) * BYTES_EACH);
   }
 
@@ -206,6 +201,11 @@ public final class SpanIds {
   /** Whether it keeps any mark that a {@link Use#SEEK_INNER} may seek. */
   public boolean hasInnerMarks() {
     return hasInnerMarks;
+  }
+
+  /** Whether it has any mark but those that name traces. */
+  public boolean hasPairingMarks() {
+    return IntStream.range(0, records).anyMatch(at -> useOf(at) != null && useOf(at) != Use.TRACE);
   }
 
   public long timeMs(int span) {
@@ -245,7 +245,8 @@ public final class SpanIds {
     return marks;
   }
 
-  private int endOf(int span) {
+  /** The record after its last mark. */
+  public int endOf(int span) {
     return span + 1 < spans.length ? spans[span + 1] : records;
   }
 
@@ -284,10 +285,6 @@ public final class SpanIds {
   /** The first {@link #PREFIX_BYTES} of the record's key. */
   public long prefixOf(int record) {
     return sixBytesAt(bytes, record * BYTES_EACH + TIME_BYTES);
-  }
-
-  public static long prefixOf(byte[] key) {
-    return sixBytesAt(key, 0);
   }
 
   /** The encoded form itself, not a copy. */

@@ -31,7 +31,7 @@ class DoubtfulSpansIT {
 
   /**
    * Twenty requests of 90 ms have an inner span of 30 ms, and the span between is missing. A
-   * hundred other merchants have thirty requests each. With a spread of 1, an arbiter judges them.
+   * hundred other merchants have thirty requests each. With a spread of 1, they lie in many groups.
    */
   @ParameterizedTest
   @ValueSource(ints = {16, 1})

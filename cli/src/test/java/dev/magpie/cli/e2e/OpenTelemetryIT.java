@@ -163,7 +163,7 @@ class OpenTelemetryIT {
    * sampled.
    */
   @Test
-  void aNestedSpanIsNoRequestAndASampledOneLeavesNoMerchantCertain() throws Exception {
+  void anInnerSpanIsDoubtfulAndASampledOneLeavesNoMerchantCertain() throws Exception {
     try (Rig rig = new Rig(1, 4)) {
       start(rig);
       long first = rig.now();
@@ -206,11 +206,14 @@ class OpenTelemetryIT {
       long last = rig.now();
       assertThat(rig.replaySince(first))
           .map(row -> row.event().merchant() + (row.event().failed() ? " failed" : ""))
-          .containsExactlyInAnyOrder("nested failed", "apart", "sampled");
+          .containsExactlyInAnyOrder("nested", "apart", "apart", "sampled");
       Object url = rig.node(1).url();
       Cli.ok("verify", "--url", url, "--from", first, "--to", last);
       assertThat(Cli.ok("rollup", "--url", url, "--from", first, "--to", last).out())
-          .contains("SAMPLED: 1 of the events", "0 of the 3 listed are certain");
+          .contains(
+              "SAMPLED: 1 of the events",
+              "DOUBTFUL: 2 of the events",
+              "0 of the 3 listed are certain");
     }
   }
 

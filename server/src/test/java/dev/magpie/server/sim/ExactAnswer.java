@@ -34,6 +34,11 @@ final class ExactAnswer {
                 || result.topMerchants().stream().noneMatch(WindowResult.Merchant::certain)),
         Promise.COUNTED_ONCE,
         () -> sampled + " events are sampled, but " + result);
+    long doubtful = events.stream().filter(Model.Saved::doubtful).count();
+    judge.check(
+        result.doubtfulEvents() == doubtful,
+        Promise.COUNTED_ONCE,
+        () -> doubtful + " events are doubtful, but " + result);
     long failed = events.stream().filter(saved -> saved.event().failed()).count();
     judge.check(
         result.failedEvents() == failed,

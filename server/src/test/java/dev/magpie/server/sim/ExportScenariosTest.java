@@ -101,7 +101,7 @@ class ExportScenariosTest {
   void forgottenSpansAreRejectedAndThoseBesideThemAreSaved(int spread) {
     ClusterSettings settings =
         new ClusterSettings(
-            new Layout(60_000, 2, spread, 2), "auto", "auto", 500, 8000, Scenario.HOUR_MS);
+            new Layout(60_000, 2, spread, 2), "auto", "auto", 500, 8000, 6 * 60_000);
     Seeds.silenceNodes();
     Simulation world =
         new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
@@ -128,6 +128,34 @@ class ExportScenariosTest {
     assertThat(recent).allMatch(Sent::isSaved);
     assertThat(refusals).map(Refusal::reason).containsOnly(Reason.TOO_OLD);
     assertThat(refusals).map(Refusal::savedEvents).containsExactly(10, 10, 10);
+  }
+
+  @Test
+  void aSpanThatComesHalfAnHourLateCountsBesideARetryOfThatAge() {
+    ClusterSettings settings =
+        new ClusterSettings(
+            new Layout(60_000, 2, 2, 2), "auto", "auto", 500, 8000, Scenario.HOUR_MS);
+    Seeds.silenceNodes();
+    Simulation world =
+        new Simulation(new Scheduler(1, line -> {}), new Plan(3, 3, settings, Scenario.HOUR_MS));
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+    List<Event> events = spansOfManyMerchants(world);
+    Batch first = Spans.batchOf("api", 0, events.subList(0, 5));
+    exports.add(new Export(first, world.model.sendSpans(first)));
+    send(world, 0);
+    world.scheduler.runFor(30 * 60_000);
+    world.hosts.forEach(Host::crash);
+    world.hosts.forEach(world::start);
+    world.demandRecovery();
+
+    List<Sent> late = world.model.sendSpans(Spans.batchOf("api", 5, events.subList(5, 10)));
+    exports.add(new Export(Spans.batchOf("api", 0, events), late));
+    send(world, 1);
+    world.scheduler.runFor(Scenario.FRESH_MS);
+
+    assertThat(answered).containsExactly(0, 1);
+    assertThat(late).allMatch(Sent::isSaved);
   }
 
   /** Each batch takes the owner about a third of a second, and they come as their window ends. */

@@ -49,7 +49,15 @@ final class Model {
     }
   }
 
-  record Saved(BatchId id, int shard, Event event, boolean redated, boolean sampled) {}
+  record Saved(BatchId id, int shard, Event event, boolean redated, int spanFlags) {
+    boolean sampled() {
+      return (spanFlags & EventFlags.SAMPLED) != 0;
+    }
+
+    boolean doubtful() {
+      return (spanFlags & EventFlags.DOUBTFUL) != 0;
+    }
+  }
 
   /** {@code lateMs} runs from the window's end until the result was durable. */
   record Published(WindowResult result, byte[] json, long lateMs) {
@@ -97,7 +105,7 @@ final class Model {
   private final List<String> groupLogs;
   private final List<Group> groups;
   private final Map<BatchId, Sent> sent = new HashMap<>();
-  private final Set<BatchId> sampledSpans = new HashSet<>();
+  private final Map<BatchId, Integer> spanFlags = new HashMap<>();
   private final Map<Long, List<Saved>> windows = new HashMap<>();
   private final List<Published> published = new ArrayList<>();
   // For each entry of these two logs, the last window that needs it.
@@ -138,9 +146,7 @@ final class Model {
     for (int i = 0; i < events.size(); i++) {
       BatchId span = Fingerprint.toId(batch.id().source(), batch.spans().fingerprint(i));
       spans.add(send(span, List.of(events.get(i))));
-      if ((batch.flagsOf(i) & EventFlags.SAMPLED) != 0) {
-        sampledSpans.add(span);
-      }
+      spanFlags.put(span, batch.flagsOf(i) & ~EventFlags.FAILED);
     }
     return List.copyOf(spans);
   }
@@ -481,7 +487,7 @@ final class Model {
                 ? id
                 : Fingerprint.toId(id.source(), spans.fingerprint(events.size()));
         scheduler.check(
-            (flags & ~2) == (sampledSpans.contains(named) ? 1 : 0),
+            (flags & ~2) == spanFlags.getOrDefault(named, 0),
             Promise.SAVED_ONCE,
             () -> named + " has other flags than were sent");
         String merchant =
@@ -572,7 +578,11 @@ final class Model {
             .computeIfAbsent(window, unused -> new ArrayList<>())
             .add(
                 new Saved(
-                    piece.replayedAs(), shard, event, window != own, sampledSpans.contains(id)));
+                    piece.replayedAs(),
+                    shard,
+                    event,
+                    window != own,
+                    spanFlags.getOrDefault(id, 0)));
       }
     }
     scheduler.check(

@@ -16,11 +16,12 @@ import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.pipeline.shard.Arbitrate;
-import dev.magpie.server.pipeline.shard.session.NewSpans;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,7 +31,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nested server spans that name different merchants, in a row of shards that has four groups. */
+/**
+ * Nested server spans that name different merchants, in a row of shards that has four groups. The
+ * model checks that each is saved with the flags that it was read with, so the inner ones are
+ * doubtful.
+ */
 @Tag("slow")
 class NestedSpanScenariosTest {
   private static final AttributeSchedule ATTRIBUTES =
@@ -40,11 +45,11 @@ class NestedSpanScenariosTest {
       {"resourceSpans": [{
         "resource": {"attributes": [
           {"key": "service.instance.id", "value": {"stringValue": "%s"}},
-          {"key": "merchant.id", "value": {"stringValue": "m%d"}},
           {"key": "cloud.region", "value": {"stringValue": "eu"}}]},
         "scopeSpans": [{"spans": [{
           "traceId": "%032x", "spanId": "%016x", "parentSpanId": "%016x", "kind": 2, "flags": 257,
-          "startTimeUnixNano": "%d000000", "endTimeUnixNano": "%d000000"}]}]}]}
+          "startTimeUnixNano": "%d000000", "endTimeUnixNano": "%d000000",
+          "attributes": [{"key": "merchant.id", "value": {"stringValue": "m%d"}}]}]}]}]}
       """;
   private static final int OUTER = 0;
   private static final int INNER = 1;
@@ -52,25 +57,21 @@ class NestedSpanScenariosTest {
   private static final class Request {
     final List<Batch> exports = new ArrayList<>();
     final List<Sent> spans = new ArrayList<>();
-    boolean confirmed;
-
-    long counted() {
-      return spans.stream().filter(Sent::isSaved).count();
-    }
+    final Set<Integer> confirmed = new HashSet<>();
   }
 
   private final List<Request> requests = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void eachRequestCountsOnceThroughRandomFaults(long seed) {
+  void eachSpanCountsOnceThroughRandomFaults(long seed) {
     sendThroughFaults(started(seed, 1000), false);
   }
 
   /** Each row is one group here, whose heap is half full. */
   @ParameterizedTest
   @CsvSource({"1, false", "2, false", "1, true", "2, true"})
-  void eachRequestThatIsFoundByItsTraceCountsOnceThroughRandomFaults(
+  void eachSpanThatIsFoundByItsTraceCountsOnceThroughRandomFaults(
       long seed, boolean allCrashAtTheEnd) {
     Simulation world = started(seed, Layout.of(1000, 4, 4), 32 << 20);
     Event event = new Event(world.scheduler.timeOfDayMs(), "m", "eu", 1);
@@ -100,7 +101,6 @@ class NestedSpanScenariosTest {
 
     new Nemesis(world).rage(10_000);
     world.demandRecovery();
-    // A held span counts when its window closes. No retry and no memory may be needed for that.
     sending.set(false);
     if (allCrashAtTheEnd) {
       restartAll(world);
@@ -108,46 +108,34 @@ class NestedSpanScenariosTest {
       world.demandRecovery();
     }
 
-    assertThat(requests).allMatch(request -> request.counted() <= 1);
     assertThat(requests)
-        .filteredOn(request -> request.confirmed)
-        .isNotEmpty()
-        .allMatch(request -> request.counted() == 1);
+        .anyMatch(request -> request.confirmed.size() == 2)
+        .allMatch(
+            request ->
+                request.confirmed.stream().allMatch(span -> request.spans.get(span).isSaved()));
   }
 
   @Test
-  void aWinnerThatWasNeverSavedIsSavedByTheOtherSpansExport() {
-    Simulation world = started(1, 10_000);
-    Request request = newRequest(world);
-    onlyArbitrate(world, request, INNER);
-    world.scheduler.runFor(30_000);
-    restartAll(world);
-
-    send(world, request, OUTER);
-    world.scheduler.runFor(Scenario.FRESH_MS);
-
-    assertThat(request.confirmed).isTrue();
-    assertThat(request.spans).map(Sent::isSaved).containsExactly(false, true);
-  }
-
-  /** Some of these winners belong to the arbiter's own group. */
-  @Test
-  void aWinnerIsSavedByItsRetryWhenBothSavesHaveFailed() {
+  void aSpanWhoseNodeDiedAfterAskingTheArbiterIsSavedByItsRetry() {
     Simulation world = started(1, 10_000);
     for (int i = 0; i < 32; i++) {
       Request request = newRequest(world);
       onlyArbitrate(world, request, OUTER);
       onlyArbitrate(world, request, INNER);
-      send(world, request, OUTER);
     }
+    restartAll(world);
+
+    requests.forEach(request -> send(world, request, OUTER));
     world.scheduler.runFor(Scenario.FRESH_MS);
 
-    assertThat(requests).map(Request::counted).containsOnly(1L);
+    assertThat(requests)
+        .allSatisfy(
+            request -> assertThat(request.spans).map(Sent::isSaved).containsExactly(true, false));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anOuterSpanTakesItsInnerOnesPlaceUntilTheWindowCloses(boolean allCrash) {
+  void anOuterSpanCountsWhetherOrNotItsInnerOnesWindowHasClosed(boolean allCrash) {
     Simulation world = started(1, Layout.of(60_000, 4, 4), 2L << 30);
     world.scheduler.runFor(61_000 - world.scheduler.timeOfDayMs() % 60_000);
     long window = world.scheduler.timeOfDayMs() / 60_000;
@@ -155,7 +143,7 @@ class NestedSpanScenariosTest {
       send(world, newRequest(world), INNER);
     }
     world.scheduler.runFor(1000);
-    assertThat(requests).allMatch(request -> request.confirmed);
+    assertThat(requests).allMatch(request -> request.confirmed.contains(INNER));
     for (int crashes = allCrash ? 2 : 0; crashes > 0; crashes--) {
       world.hosts.forEach(Host::crash);
       world.hosts.forEach(world::start);
@@ -169,16 +157,16 @@ class NestedSpanScenariosTest {
     requests.forEach(request -> send(world, request, INNER));
     world.scheduler.runFor(65_000);
 
-    assertThat(world.model.savedIn(window)).hasSize(requests.size());
-    for (Request request : requests) {
-      assertThat(request.spans)
-          .map(Sent::isSaved)
-          .containsExactly(inTime.contains(request), !inTime.contains(request));
-    }
+    assertThat(world.model.savedIn(window)).hasSize(requests.size() + inTime.size());
+    assertAllSpansAreSaved();
+  }
+
+  private void assertAllSpansAreSaved() {
+    assertThat(requests).flatMap(request -> request.spans).allMatch(Sent::isSaved);
   }
 
   @Test
-  void heldSpansKeepTheirWindowThoughTheDisksAreFullAtItsEnd() {
+  void innerSpansKeepTheirWindowThoughTheDisksAreFullAtItsEnd() {
     Simulation world = started(1, Layout.of(10_000, 4, 4), 2L << 30);
     world.scheduler.runFor(11_000 - world.scheduler.timeOfDayMs() % 10_000);
     long window = world.scheduler.timeOfDayMs() / 10_000;
@@ -204,7 +192,7 @@ class NestedSpanScenariosTest {
 
   @ParameterizedTest
   @ValueSource(ints = {OUTER, INNER})
-  void neitherSpanCountsAgainWhileTheArbiterForgets(int first) {
+  void neitherSpanCountsAgainThoughOneIsRepeatedForTwelveMinutes(int first) {
     Simulation world = started(1, 60_000);
     for (int i = 0; i < 8; i++) {
       send(world, newRequest(world), first);
@@ -217,7 +205,7 @@ class NestedSpanScenariosTest {
     requests.forEach(request -> send(world, request, first));
     world.scheduler.runFor(Scenario.FRESH_MS);
 
-    assertThat(requests).map(Request::counted).containsOnly(1L);
+    assertAllSpansAreSaved();
   }
 
   private static void restartAll(Simulation world) {
@@ -252,7 +240,7 @@ class NestedSpanScenariosTest {
       String source = trace % 2 == 0 ? "" : "api-" + trace % 10;
       String json =
           EXPORT.formatted(
-              source, 2 * trace + span, trace, span + 1, span, nowMs - 9 + span, nowMs - span);
+              source, trace, span + 1, span, nowMs - 9 + span, nowMs - span, 2 * trace + span);
       Batch batch =
           Export.read(Encoding.JSON, json.getBytes(UTF_8), ATTRIBUTES).takeBatches().get(0);
       request.exports.add(batch);
@@ -264,7 +252,7 @@ class NestedSpanScenariosTest {
   private static void send(Simulation world, Request request, int span) {
     world.calls.askAny(
         core -> core.ingest().save(request.exports.get(span)),
-        receipt -> request.confirmed = true,
-        refusal -> request.confirmed |= NewSpans.isNested(refusal));
+        receipt -> request.confirmed.add(span),
+        refusal -> {});
   }
 }

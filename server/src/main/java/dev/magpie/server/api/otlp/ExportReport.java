@@ -17,10 +17,24 @@ public final class ExportReport {
   private final Map<Omission, Omitted> omitted = new LinkedHashMap<>();
   private int accepted;
   private int sampled;
+  private int withLocalParent;
+  private int nestedWithoutFlags;
 
-  synchronized void accept(boolean isSampled) {
+  synchronized void accept(Span span) {
     accepted++;
-    sampled += isSampled ? 1 : 0;
+    sampled += span.sampled ? 1 : 0;
+    withLocalParent += span.hasLocalParent() ? 1 : 0;
+    nestedWithoutFlags += span.isInner() && !span.hasLocalParent() ? 1 : 0;
+  }
+
+  /** The doubtful spans whose flags state a local parent. */
+  synchronized int withLocalParent() {
+    return withLocalParent;
+  }
+
+  /** The doubtful spans that have no flags, and lie below a server span of this export. */
+  synchronized int nestedWithoutFlags() {
+    return nestedWithoutFlags;
   }
 
   synchronized void omit(Omission reason, int spans, String detail) {
@@ -66,6 +80,12 @@ public final class ExportReport {
             parts.add(some.detail);
           }
         });
+    if (withLocalParent + nestedWithoutFlags > 0) {
+      parts.add(
+          (withLocalParent + nestedWithoutFlags)
+              + " doubtful: a server span lies below another span of its process, so its request"
+              + " may count twice. Name the merchant only on the span by which a request enters");
+    }
     if (sampled > 0) {
       parts.add(
           sampled

@@ -1,7 +1,7 @@
 package dev.magpie.server.api.otlp;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.pipeline.shard.session.NewSpans;
+import dev.magpie.server.pipeline.shard.session.PairedSpans;
 import java.util.Locale;
 
 /** Why a span does not become an event, from a short list that can serve as a metric's label. */
@@ -20,7 +20,7 @@ public enum Omission {
   TOO_FAR_AHEAD,
   /** Its batch needs more memory than its group may give to one. */
   TOO_LARGE,
-  /** It lies within or around another server span, which stands for the request. */
+  /** It lies below another span of its process, and names no merchant itself. */
   NESTED,
   /** A field that was not read may hold spans. Each such place counts as one span. */
   UNKNOWN_FIELDS,
@@ -30,7 +30,7 @@ public enum Omission {
   public static Omission of(Refusal refusal) {
     return switch (refusal.reason()) {
       case TOO_OLD -> TOO_OLD;
-      case CONFLICT -> NewSpans.isNested(refusal) ? NESTED : TOO_FAR_AHEAD;
+      case CONFLICT -> PairedSpans.isNested(refusal) ? NESTED : TOO_FAR_AHEAD;
       case TOO_LARGE -> TOO_LARGE;
       default -> REGION_REFUSED;
     };

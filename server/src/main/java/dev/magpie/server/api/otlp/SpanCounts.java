@@ -24,10 +24,14 @@ public final class SpanCounts {
 
   private final Map<Omission, Tally> omitted = new EnumMap<>(Omission.class);
   private long accepted;
+  private long withLocalParent;
+  private long nestedWithoutFlags;
 
   /** Takes an export that is answered with success. Any other comes again, or is a refusal. */
   public synchronized void add(ExportReport report, SocketAddress caller) {
     accepted += report.accepted();
+    withLocalParent += report.withLocalParent();
+    nestedWithoutFlags += report.nestedWithoutFlags();
     report.omitted().forEach((reason, some) -> add(reason, some, caller));
   }
 
@@ -56,6 +60,9 @@ public final class SpanCounts {
   /** Zeros too, since Prometheus sees no rise in a series that begins with it. */
   public synchronized void writeTo(Page page) {
     page.counter("accepted_spans", "Spans that are saved, those of retries too.", accepted);
+    String doubtful = "Server spans that count, though another span may count the same request.";
+    page.counter("doubtful_spans", doubtful, withLocalParent, "reason", "local_parent");
+    page.counter("doubtful_spans", doubtful, nestedWithoutFlags, "reason", "nested_without_flags");
     for (Omission reason : Omission.values()) {
       page.counter(
           reason.isRejection() ? "rejected_spans" : "ignored_spans",

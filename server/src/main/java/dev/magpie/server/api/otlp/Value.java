@@ -2,7 +2,6 @@ package dev.magpie.server.api.otlp;
 
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Refusal;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An attribute's value.
@@ -30,10 +29,6 @@ record Value(String text, String type) {
 
   static Value ofOtherType(String type) {
     return new Value("", type);
-  }
-
-  static @Nullable Value firstOf(@Nullable Value one, @Nullable Value other) {
-    return one != null ? one : other;
   }
 
   boolean isName() {

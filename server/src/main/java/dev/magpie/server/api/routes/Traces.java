@@ -66,12 +66,8 @@ public record Traces(Backend backend, Parsers parsers, SpanCounts counts) {
   }
 
   private CompletableFuture<Void> saveAll(Export export, Grant grant, Credit credit) {
-    // All are checked first, since 403 says that nothing is saved. Mere links are not worth one.
-    List<Batch> batches =
-        grant.admitAll(
-            export.takeBatches().stream()
-                .filter(batch -> batch.size() > 0 || grant.sources().test(batch.id().source()))
-                .toList());
+    // All are checked first, since 403 says that nothing is saved.
+    List<Batch> batches = grant.admitAll(export.takeBatches());
     if (batches.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }

@@ -10,8 +10,8 @@ import dev.magpie.server.contracts.runtime.Refused;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a source's arbiter which spans stand for the requests of a batch. See {@link
- * dev.magpie.server.pipeline.shard.session.Arbitration}.
+ * Asks a source's arbiter whether release 0.5 has picked other events for the spans of a batch. See
+ * {@code Winners}.
  */
 @SuppressWarnings("ArrayRecordComponent")
 @Peers.Named("shard.arbitrate")

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Collections2;
+import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFlags;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import java.util.List;
@@ -16,13 +19,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which spans of an export in JSON count, and what is said of the others. */
 class ExportTest {
   private static final AttributeSchedule ATTRIBUTES =
       AttributeSchedule.NONE.extended(1L << 42, SpanAttributes.DEFAULT.keys());
   private static final String REGION = "{'key': 'cloud.region', 'value': {'stringValue': 'eu'}}";
+  private static final String FALLBACK =
+      "{'key': 'merchant.id', 'value': {'stringValue': 'fallback'}}";
   private static final String GOOD = span(99, "good", "");
   private static final String CONNECTION =
       span(1, "m", "'status': {'code': 2}").replace("merchant.id", "peer");
@@ -131,22 +135,22 @@ class ExportTest {
 
   @ParameterizedTest
   @ValueSource(ints = {LOCAL, UNSTATED})
-  void aRequestWithNestedServerSpansCountsOnceAsItsOutermost(int flags) {
+  void innerServerSpansWithoutAMerchantAreIgnoredAndNotRejected(int flags) {
     Export export =
         read(
-            span(4, "handler", under(3, flags)),
+            bare(span(4, "", under(3, flags))),
             span(3, "filter", under(2, flags) + ", 'kind': 1"),
-            span(2, "framework", under(1, flags)),
+            bare(span(2, "", under(1, flags))),
             span(1, "server", "'flags': " + flags));
 
     assertThat(merchantsOf(export)).containsExactly("server");
     assertThat(omittedOf(export)).containsEntry(Omission.NESTED, 2);
     assertThat(export.report().rejected()).isZero();
-    assertThat(export.report().message()).contains("2 ignored");
+    assertThat(export.report().message()).contains("2 ignored").doesNotContain("doubtful");
   }
 
   @Test
-  void theOutermostSpanTakesAMerchantThatOnlyANestedOneHas() {
+  void aMerchantThatOnlyAnInnerSpanHasIsFound() {
     String outer = span(1, "", "").replace("merchant.id", "other");
 
     assertThat(merchantsOf(read(span(2, "inner", under(1, LOCAL)), outer)))
@@ -169,13 +173,15 @@ class ExportTest {
   void aSpanWhoseLocalParentIsNotInTheExportCounts() {
     Export export = read(span(3, "inner", under(2, LOCAL)), span(2, "outer", under(1, LOCAL)));
 
-    assertThat(merchantsOf(export)).containsExactly("outer");
-    assertThat(omittedOf(export)).isEqualTo(Map.of(Omission.NESTED, 1));
+    assertThat(merchantsOf(export)).containsExactly("inner", "outer");
+    assertThat(export.report().withLocalParent()).isEqualTo(2);
   }
 
   @Test
-  void aRequestIsSampledIfOnlyItsNestedSpanSaysSo() {
-    String rate = ", 'attributes': [{'key': 'SampleRate', 'value': {'intValue': 20}}]";
+  void anInnerSpanIsSampledByItsOwnRate() {
+    String rate =
+        ", 'attributes': [{'key': 'SampleRate', 'value': {'intValue': 20}},"
+            + " {'key': 'merchant.id', 'value': {'stringValue': 'm'}}]";
 
     assertThat(read(span(2, "m", under(1, LOCAL) + rate), span(1, "m", "")).report().message())
         .contains("1 sampled");
@@ -280,61 +286,30 @@ class ExportTest {
         .isEqualTo(failed);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A process that follows a sampling caller sends the same",
-      withExceptions = AssertionError.class)
-  void aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest() {
-    read(GOOD);
-    assertACallersTraceStateIsIgnored(REMOTE);
+  /** A process that samples as its caller says sends the same bytes as one that keeps all spans. */
+  @ParameterizedTest
+  @ValueSource(ints = {REMOTE, UNSTATED})
+  void aCallersTraceStateMarksItsOwnSpanAsSampledAndChangesNoEvent(int flags) {
+    String plain = span(1, "m", under(9, flags));
+    String stated = span(1, "m", under(9, flags) + ", 'traceState': 'ot=th:8'");
+
+    Batch batch = read(GOOD, stated).takeBatches().get(0);
+
+    assertThat(batch.events()).isEqualTo(read(GOOD, plain).takeBatches().get(0).events());
+    assertThat(List.of(batch.flagsOf(0), batch.flagsOf(1))).containsExactly(0, EventFlags.SAMPLED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A process that follows a sampling caller sends the same",
-      withExceptions = AssertionError.class)
-  void norIsItWithoutFlagsAfterAPlainRequest() {
-    read(GOOD);
-    assertACallersTraceStateIsIgnored(UNSTATED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A process that follows a sampling caller sends the same",
-      withExceptions = AssertionError.class)
-  void aTraceStateThatMayBeTheCallersIsNoSignOfSampling() {
-    assertACallersTraceStateIsIgnored(REMOTE);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A process that follows a sampling caller sends the same",
-      withExceptions = AssertionError.class)
-  void norIsItWithoutFlags() {
-    assertACallersTraceStateIsIgnored(UNSTATED);
-  }
-
-  private void assertACallersTraceStateIsIgnored(int flags) {
-    String state = ", 'traceState': 'ot=th:8'";
-    String inner = span(2, "m", under(1, LOCAL) + state);
-
-    assertThat(read(inner, span(1, "m", under(9, flags) + state)).report().message())
-        .doesNotContain("sampled");
-    assertThat(read(inner).report().message()).isEmpty();
-  }
-
-  @Test
-  void aNestedSpansRegionComesBeforeThatOfTheResource() {
+  void anInnerSpansRegionDoesNotChangeTheOuterOnes() {
     String inner = span(2, "us", under(1, LOCAL)).replace("merchant.id", "cloud.region");
 
-    assertThat(read(inner, span(1, "m", "")).takeBatches().get(0).regions()).containsExactly("us");
+    assertThat(read(inner, span(1, "m", "")).takeBatches().get(0).regions()).containsExactly("eu");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "'endTimeUnixNano': 0",
-        "'parentSpanId': '0000000000000002'",
         "'attributes': [{'key': 'merchant.id', 'value': {'boolValue': true}}]"
       })
   void aRequestCountsThoughItsOuterSpanIsOdd(String fields) {
@@ -343,11 +318,19 @@ class ExportTest {
   }
 
   @Test
+  void spansThatAreEachOthersParentsBothCountAndOneIsSure() {
+    Export export = read(span(2, "a", under(1, UNSTATED)), span(1, "b", under(2, UNSTATED)));
+
+    assertThat(merchantsOf(export)).containsExactly("a", "b");
+    assertThat(export.report().nestedWithoutFlags()).isOne();
+  }
+
+  @Test
   void aTraceStateIsBelievedIfTheTraceBeginsInTheExport() {
     String state = "'traceState': 'ot=th:8', ";
     Export export = read(span(2, "m", state + under(1, LOCAL)), span(1, "", state + "'kind': 1"));
 
-    assertThat(export.report().message()).startsWith("1 sampled");
+    assertThat(export.report().message()).contains("1 sampled");
   }
 
   @Test
@@ -391,140 +374,67 @@ class ExportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A span that lacks one name leaves none behind",
-      withExceptions = AssertionError.class)
-  void anInnerSpanWithoutARegionLendsItsMerchantToALaterExport() {
+  void anInnerSpanWithoutARegionIsRejectedThoughItsOuterOneHasOne() {
     String outer = span(1, "eu", "").replace("merchant.id", "cloud.region");
 
-    assertThat(countedBesideAFallback("{}", span(2, "real", under(1, LOCAL)), outer))
-        .containsExactly("real");
+    assertInAnyOrder(FALLBACK, "fallback", span(2, "real", under(1, LOCAL)), outer);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The outer span has counted by then",
-      withExceptions = AssertionError.class)
-  void anInnerSpanLendsItsMerchantToAnEarlierExport() {
-    String outer = span(1, "eu", "").replace("merchant.id", "cloud.region");
+  void theResourcesMerchantCountsForTheOuterSpanBesideAnInnerSpansOwn() {
+    String outer = bare(span(1, "", under(9, REMOTE)));
+    String inner = span(2, "real", under(1, LOCAL));
+    String resource = REGION + ", " + FALLBACK;
 
-    assertThat(countedBesideAFallback(REGION, outer, span(2, "real", under(1, LOCAL))))
-        .containsExactly("real");
+    assertInAnyOrder(resource, "fallback real?", outer, inner);
+    assertInAnyOrder(
+        resource, "fallback real? next?", outer, inner, span(3, "next", under(1, LOCAL)));
+    assertInAnyOrder(resource, "own real?", span(1, "own", under(9, REMOTE)), inner);
   }
 
+  @Test
+  void theInnermostOfThreeSpansCountsForItsOwnMerchant() {
+    assertInAnyOrder(
+        REGION + ", " + FALLBACK,
+        "real?",
+        bare(span(1, "", under(9, LOCAL))),
+        bare(span(2, "", under(1, LOCAL))),
+        span(3, "real", under(2, LOCAL)));
+  }
+
+  /** The connection's span has failed, and its requests have not. */
   @ParameterizedTest
-  @ValueSource(ints = {LOCAL, UNSTATED})
-  void anInnerSpanLendsItsMerchantToAHeldOuterOneThatHasNone(int flags) {
-    String named = span(1, "own", under(9, flags));
-    String outer = named.replace("merchant.id", "other");
-    String inner = span(2, "real", under(1, flags));
-
-    assertThat(countedBesideAFallback(REGION, outer, inner, outer, inner)).containsExactly("real");
-    assertThat(countedBesideAFallback(REGION, outer, inner, span(3, "next", under(1, flags))))
-        .containsExactly("real");
-    assertThat(countedBesideAFallback(REGION, named, inner)).containsExactly("own");
-  }
-
-  @Test
-  void aConnectionsSpanReplacesNoneOfItsRequests() {
-    SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
-    groups.keepsHolding = true;
-    String within = under(1, UNSTATED);
-    String connection = span(1, "m", "'status': {'code': 2}").replace("merchant.id", "peer");
-
-    groups.save(read(span(2, "m", within + ", 'endTimeUnixNano': '1700000000002000000'")));
-    groups.save(read(span(3, "m", within + ", 'startTimeUnixNano': '1700000000005000000'")));
-    groups.save(read(connection));
-    groups.countHeld();
-
-    assertThat(groups.saved.stream().map(saved -> saved.event().failed()))
-        .containsExactly(false, false);
-  }
-
-  @Test
-  void norDoesItIfItsOtherRequestsHaveCounted() {
-    SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
-    groups.keepsHolding = true;
-
-    groups.save(read(span(2, "m", under(1, UNSTATED))));
-    groups.save(
-        read(
-            IntStream.range(3, 43)
-                .mapToObj(id -> span(id, "m", under(1, UNSTATED)))
-                .toArray(String[]::new)));
-    assertThat(groups.held()).isOne();
-    groups.save(read(span(1, "m", "'status': {'code': 2}").replace("merchant.id", "peer")));
-    groups.countHeld();
-
-    assertThat(groups.saved).hasSize(41).noneMatch(saved -> saved.event().failed());
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {LOCAL, UNSTATED})
-  void aConnectionsSpanBetweenItsRequestsDropsNoLaterOne(int flags) {
+  @CsvSource({LOCAL + ", a?, a? b? c?", UNSTATED + ", a, a b c"})
+  void aConnectionsSpanChangesNoneOfItsRequests(int flags, String ofOne, String ofThree) {
     String first = span(2, "a", under(1, flags));
     String second = span(3, "b", under(1, flags));
-    String third = span(4, "c", under(1, flags));
 
-    assertThat(eventsOf(first, CONNECTION, second, third, CONNECTION, first, second))
-        .extracting(Event::merchant)
-        .containsExactlyInAnyOrder("a", "b", "c");
+    assertInAnyOrder(REGION, ofOne, CONNECTION, first);
+    assertInAnyOrder(REGION, ofThree, CONNECTION, first, second, span(4, "c", under(1, flags)));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "With one request so far, it has the bytes of an outer span",
-      withExceptions = AssertionError.class)
-  void aConnectionsSpanBetweenItsRequestsLeavesTheFirstAsItIs() {
-    assertThat(eventsOf(span(2, "a", under(1, LOCAL)), CONNECTION, span(3, "b", under(1, LOCAL))))
-        .noneMatch(Event::failed);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A rejected span leaves no record, so its retry is judged anew",
-      withExceptions = AssertionError.class)
-  void aRetryOfAConnectionsSpanLeavesItsOnlyRequestAsItIs() {
-    String request = span(2, "m", under(1, UNSTATED));
-
-    assertThat(eventsOf(CONNECTION, request, CONNECTION)).isEqualTo(eventsOf(CONNECTION, request));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only the nearest outer span is asked, and that one is not the held one",
-      withExceptions = AssertionError.class)
-  void aLateInnerSpanLendsItsMerchantAcrossTwoLevels() {
-    String outer = span(1, "m", under(9, LOCAL)).replace("merchant.id", "other");
-    String middle = span(2, "m", under(1, LOCAL)).replace("merchant.id", "other");
-
-    assertThat(countedBesideAFallback(REGION, outer, middle, span(3, "real", under(2, LOCAL))))
-        .containsExactly("real");
-  }
-
-  /** Each span is an export of its own. */
-  private List<Event> eventsOf(String... spans) {
-    SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
-    groups.keepsHolding = true;
-    for (String span : spans) {
-      groups.save(read(span));
-    }
-    groups.countHeld();
-    return groups.saved.stream().map(saved -> saved.event()).toList();
-  }
-
-  private List<String> countedBesideAFallback(String attribute, String... spans) {
-    SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
-    groups.keepsHolding = true;
+  /**
+   * Each span is an export of its own, which is later sent again. An event is written as its
+   * merchant, with a question mark if it is doubtful. None may have failed.
+   */
+  private void assertInAnyOrder(String resource, String events, String... spans) {
     String json =
-        """
-        {'resourceSpans': [{'scopeSpans': [{'spans': [%s]}], 'resource': {'attributes': [
-          %s, {'key': 'merchant.id', 'value': {'stringValue': 'fallback'}}]}}]}""";
-    for (String span : spans) {
-      groups.save(parse(json.formatted(span, attribute)));
+        "{'resourceSpans': [{'scopeSpans': [{'spans': [%s]}], 'resource': {'attributes': [%s]}}]}";
+    for (List<String> order : Collections2.permutations(List.of(spans))) {
+      SpanGroups groups = new SpanGroups(read(GOOD).takeBatches().get(0).latestMs(), 20 << 20);
+      for (int i = 0; i < 2 * spans.length; i++) {
+        groups.save(parse(json.formatted(order.get(i % spans.length), resource)));
+      }
+      assertThat(groups.saved)
+          .as("%s", order)
+          .noneMatch(saved -> saved.event().failed())
+          .map(saved -> saved.event().merchant() + (saved.doubtful() ? "?" : ""))
+          .containsExactlyInAnyOrder(events.split(" "));
     }
-    groups.countHeld();
-    return groups.saved.stream().map(saved -> saved.event().merchant()).toList();
+  }
+
+  private static String bare(String span) {
+    return span.replace("merchant.id", "other");
   }
 
   @Test

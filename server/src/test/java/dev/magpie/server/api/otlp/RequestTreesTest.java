@@ -3,7 +3,7 @@ package dev.magpie.server.api.otlp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.protocol.EventFlags;
+import dev.magpie.protocol.Event;
 import dev.magpie.server.api.otlp.SpanGroups.Saved;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -40,6 +41,12 @@ class RequestTreesTest {
     AFTER_AN_ENDED_PARENT
   }
 
+  private enum Named {
+    OUTER_SPANS,
+    INNER_SPANS,
+    ALL_SPANS
+  }
+
   private enum Order {
     ONE_EXPORT,
     AS_THEY_END,
@@ -52,14 +59,20 @@ class RequestTreesTest {
 
   @ParameterizedTest
   @EnumSource
-  void eachRequestCountsAndAnySecondCountIsInDoubt(Shape shape) {
-    tryAll(seed -> new Trial(shape, seed));
+  void withMerchantsOnTheOuterSpansEachRequestCountsOnceAsItsOuterSpan(Shape shape) {
+    tryAll(seed -> new Trial(shape, Named.OUTER_SPANS, seed));
   }
 
   @ParameterizedTest
   @EnumSource
-  void whileItsWindowIsOpenTheOuterSpanTakesAnInnerOnesPlace(Shape shape) {
-    tryAll(seed -> new Trial(shape, seed).inOneWindow(seed % 2 == 0));
+  void withMerchantsOnAllSpansEachCountsOnceAndTheInnerOnesAreDoubtful(Shape shape) {
+    tryAll(seed -> new Trial(shape, Named.ALL_SPANS, seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void withMerchantsOnTheInnerSpansEachCountsOnceAndIsDoubtful(Shape shape) {
+    tryAll(seed -> new Trial(shape, Named.INNER_SPANS, seed));
   }
 
   private static void tryAll(IntFunction<Trial> trials) {
@@ -77,6 +90,7 @@ class RequestTreesTest {
   /** One trace of one process. */
   private static final class Trial {
     private final Shape shape;
+    private final Named named;
     private final Random random;
     private final boolean statesFlags;
     private final String source;
@@ -89,9 +103,9 @@ class RequestTreesTest {
     private final SpanGroups groups = new SpanGroups(NOW_MS, 20 << 20);
     private int ids;
     private int minutes;
-    private boolean outerSpansBorrow;
 
-    Trial(Shape shape, int seed) {
+    Trial(Shape shape, Named named, int seed) {
+      this.named = named;
       this.shape = shape;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
       statesFlags = random.nextInt(3) > 0;
@@ -100,13 +114,6 @@ class RequestTreesTest {
       stepMs = random.nextInt(6) == 0 ? pick(-60_000, -5000, 5000, 60_000) : 0;
       filtered = random.nextInt(5) == 0;
       order = pick(Order.values());
-    }
-
-    Trial inOneWindow(boolean onlyInnerSpansHaveMerchants) {
-      groups.keepsHolding = true;
-      minutes = 5;
-      outerSpansBorrow = onlyInnerSpansHaveMerchants;
-      return this;
     }
 
     List<String> run() {
@@ -119,12 +126,11 @@ class RequestTreesTest {
         spans.sort(Comparator.comparing(span -> span.kind == Span.SERVER));
       }
       send(order == Order.ONE_EXPORT ? 0 : 1 + random.nextInt(8));
-      int firstCount = groups.saved.size() + groups.held();
+      int firstCount = groups.saved.size();
       for (int retry = random.nextInt(3); retry > 0; retry--) {
         Collections.shuffle(spans, random);
         send(random.nextInt(6));
       }
-      groups.countHeld();
       List<String> faults = new ArrayList<>();
       if (groups.saved.size() > firstCount) {
         faults.add("a retry counted");
@@ -136,49 +142,38 @@ class RequestTreesTest {
     private void judge(Made request, List<String> faults) {
       List<Saved> events =
           groups.saved.stream().filter(e -> e.event().merchant().equals(request.merchant)).toList();
+      List<Made> counting =
+          spans.stream().filter(s -> s.merchant.equals(request.merchant) && isNamed(s)).toList();
+      if (!sorted(events.stream().map(this::describe))
+          .equals(sorted(counting.stream().map(this::describe)))) {
+        faults.add("has other events than its spans that name a merchant");
+      }
       long sure = events.stream().filter(event -> !event.doubtful()).count();
-      if (events.isEmpty()) {
-        faults.add("lost");
-      } else if (sure > 1) {
-        faults.add("counted twice without doubt");
-      } else if (isProvedOnArrival() && events.size() > 1) {
-        faults.add("counted twice despite proof");
-      } else if (leavesNoDoubt() && sure == 0) {
-        faults.add("doubted without cause");
-      } else if (outerSpanIsInTime()
-          && events.get(0).event().latencyUs() != 1000 * (request.endMs - request.startMs)) {
-        faults.add("has an inner span's latency");
-      } else if (outerSpanIsInTime() && (events.get(0).flags() & EventFlags.FAILED) == 0) {
-        faults.add("has an inner span's status");
+      boolean counts = isNamed(request);
+      boolean entersProcess = request.parent == 0 || request.remote;
+      boolean nestingShows = statesFlags || (order == Order.ONE_EXPORT && !filtered);
+      if (nestingShows && sure > (counts ? 1 : 0)) {
+        faults.add("has an inner span without doubt");
+      } else if (counts && entersProcess && sure == 0) {
+        faults.add("is doubted without cause");
       }
     }
 
-    private boolean outerSpanIsInTime() {
-      return isProvedOnArrival()
-          && (order == Order.ONE_EXPORT || (groups.keepsHolding && order == Order.AS_THEY_END));
+    private static List<String> sorted(Stream<String> events) {
+      return events.sorted().toList();
     }
 
-    /** Whether the ids have joined each server span to the earlier ones of its request. */
-    private boolean isProvedOnArrival() {
-      long servers = spans.stream().filter(span -> span.kind == Span.SERVER).count();
-      return servers == requests.size()
-          || (!filtered
-              && stepMs == 0
-              && switch (order) {
-                case ONE_EXPORT -> true;
-                case AS_THEY_END -> shape != Shape.SIDE_BY_SIDE;
-                case SERVERS_LAST -> servers == 2;
-                case SHUFFLED -> spans.size() == 2;
-              });
+    private String describe(Saved saved) {
+      Event event = saved.event();
+      return event.timeMs() + " " + event.latencyUs() / 1000 + " " + event.failed();
     }
 
-    private boolean leavesNoDoubt() {
-      return isProvedOnArrival()
-          && switch (shape) {
-            case NESTED, SIDE_BY_SIDE -> true;
-            case FANNED_OUT -> statesFlags && order == Order.ONE_EXPORT;
-            default -> false;
-          };
+    private String describe(Made span) {
+      return (clockMs + span.endMs)
+          + " "
+          + (span.endMs - span.startMs)
+          + " "
+          + requests.contains(span);
     }
 
     private void grow() {
@@ -292,14 +287,12 @@ class RequestTreesTest {
               clockMs + span.startMs,
               clockMs + span.endMs,
               requests.contains(span) ? 2 : 0,
-              borrows(span) ? "other" : "merchant.id",
+              isNamed(span) ? "merchant.id" : "other",
               span.merchant);
     }
 
-    private boolean borrows(Made span) {
-      return outerSpansBorrow
-          && requests.contains(span)
-          && spans.stream().filter(other -> other.merchant.equals(span.merchant)).count() > 1;
+    private boolean isNamed(Made span) {
+      return named != (requests.contains(span) ? Named.INNER_SPANS : Named.OUTER_SPANS);
     }
 
     @SafeVarargs

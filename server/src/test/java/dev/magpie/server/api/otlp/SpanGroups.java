@@ -1,19 +1,17 @@
 package dev.magpie.server.api.otlp;
 
-import com.google.common.collect.Lists;
 import dev.magpie.protocol.Batch;
-import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.SpanIds;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.pipeline.shard.session.Laggard;
-import dev.magpie.server.pipeline.shard.session.NewSpans;
 import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SpanJudge.NewSpans;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -41,11 +39,7 @@ public final class SpanGroups {
   private final long budgetBytes;
   private long window;
   long timeMs;
-  boolean logsDetails = true;
-  boolean readsDetails = true;
-
-  /** Otherwise each export's held spans count at once, as if their window closed after it. */
-  public boolean keepsHolding;
+  int format = Version.FORMAT;
 
   public SpanGroups(long nowMs, long budgetBytes) {
     this(nowMs, budgetBytes, 1);
@@ -68,11 +62,9 @@ public final class SpanGroups {
   public List<String> save(List<Batch> batches) {
     OpenWindows open = new OpenWindows(window, window + 1);
     List<String> merchants = new ArrayList<>();
-    for (Batch batch :
-        Lists.transform(batches, read -> readsDetails ? read : withoutDetails(read))) {
+    for (Batch batch : batches) {
       Sessions group = groups[LAYOUT.groupOf(LAYOUT.rowStartOf(batch.id().source()))];
-      NewSpans judged =
-          logsDetails ? log.newSpansOf(group, batch, open) : log.newSpansOf(group, batch, open, 9);
+      NewSpans judged = log.newSpansOf(group, batch, open, format);
       Batch added = judged.batch();
       if (added != null) {
         merchants.addAll(append(group, added, open));
@@ -81,9 +73,6 @@ public final class SpanGroups {
       if (rejection != null) {
         leftOut.merge(Omission.of(rejection), batch.size() - rejection.savedEvents(), Integer::sum);
       }
-    }
-    if (!keepsHolding) {
-      merchants.addAll(countHeld());
     }
     return merchants;
   }
@@ -100,18 +89,6 @@ public final class SpanGroups {
         .anyMatch(group -> group.senders().roster().hasHeard(source, sinceMs));
   }
 
-  int held() {
-    return Arrays.stream(groups)
-        .flatMap(
-            group ->
-                group
-                    .spans()
-                    .heldBelow(Long.MAX_VALUE, new OpenWindows(window, window + 1))
-                    .stream())
-        .mapToInt(Batch::size)
-        .sum();
-  }
-
   public List<String> countHeld() {
     OpenWindows open = new OpenWindows(window, window + 1);
     List<String> merchants = new ArrayList<>();
@@ -125,23 +102,13 @@ public final class SpanGroups {
   }
 
   private List<String> append(Sessions group, Batch added, OpenWindows open) {
-    log.add(group, logsDetails ? added : withoutDetails(added), open);
+    log.add(group, added, open);
     group.senders().noteSaved(added, open, timeMs);
     List<Event> events = added.events();
     for (int i = 0; i < events.size(); i++) {
       saved.add(new Saved(events.get(i), added.flagsOf(i)));
     }
     return events.stream().map(Event::merchant).toList();
-  }
-
-  private static Batch withoutDetails(Batch batch) {
-    ByteSink out = new ByteSink(64);
-    for (int record = 0; record < batch.spans().records(); record++) {
-      if (batch.spans().useOf(record) != SpanIds.Use.DETAIL) {
-        out.raw(batch.spans().bytes(), record * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
-      }
-    }
-    return batch.withSpans(new SpanIds(out.toBytes()));
   }
 
   long scannedEntries() {

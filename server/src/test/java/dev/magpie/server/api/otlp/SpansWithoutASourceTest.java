@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One busy group of sixteen. The heap and the rate are a tenth of the default's. */
 @Tag("slow")
@@ -63,8 +62,8 @@ class SpansWithoutASourceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void nestedSpansCountOnceInABusyGroup(boolean statesFlags) {
+  @CsvSource({"true, 1", "false, 2"})
+  void nestedSpansAreJudgedAloneInABusyGroup(boolean statesFlags, int eventsOfEachExport) {
     this.statesFlags = statesFlags;
     makeBusy();
     long one = nextTrace();
@@ -72,9 +71,10 @@ class SpansWithoutASourceTest {
     String first = span(one, Span.SERVER, 1, CALLER) + "," + span(other, Span.SERVER, 2, 1);
     String second = span(one, Span.SERVER, 2, 1) + "," + span(other, Span.SERVER, 1, CALLER);
 
-    assertThat(save(first)).isEqualTo(2);
+    assertThat(save(first)).isEqualTo(eventsOfEachExport);
     sealAndRestore();
-    assertThat(save(second) + save(first) + save(second)).isZero();
+    assertThat(save(second)).isEqualTo(eventsOfEachExport);
+    assertThat(save(first) + save(second)).isZero();
   }
 
   @Test
@@ -134,10 +134,6 @@ class SpansWithoutASourceTest {
         log.add(group, added, open);
         counted += added.size();
       }
-    }
-    for (Batch held : group.spans().heldBelow(Long.MAX_VALUE, open)) {
-      log.add(group, held, open);
-      counted += held.size();
     }
     return counted;
   }

@@ -29,7 +29,8 @@ class GroupStateTest {
   @SuppressWarnings("NullAway")
   void aBurstOfSealsDoesNotMakeAnExportOld(long windowMs) {
     Layout layout = Layout.of(windowMs, 16, 16);
-    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000);
+    ClusterSettings settings =
+        new ClusterSettings(layout, "auto", "auto", 0, 8000, Fingerprints.REMEMBERED_MS);
     Context context =
         new Context(
             "n",
@@ -103,7 +104,8 @@ class GroupStateTest {
   @SuppressWarnings("NullAway")
   void sealsThatFollowThePublisherAheadOfTimeDoNotMakeAnExportOld() {
     Layout layout = Layout.of(10_000, 16, 16);
-    ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 0, 8000, 3_600_000);
+    ClusterSettings settings =
+        new ClusterSettings(layout, "auto", "auto", 0, 8000, Fingerprints.REMEMBERED_MS);
     Context context =
         new Context(
             "n",

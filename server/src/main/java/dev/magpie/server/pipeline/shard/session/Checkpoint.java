@@ -26,7 +26,7 @@ final class Checkpoint {
     SHARE_OF_GENERATION,
     ATTRIBUTES,
     SPAN_FILTER,
-    /** The items about fingerprints that follow it are about brief marks. */
+    /** The items about fingerprints that follow it are no longer needed. */
     BRIEF_MARKS,
     WINNER,
     FORGOTTEN_WINNERS,
@@ -35,8 +35,7 @@ final class Checkpoint {
     STRANDED,
     /** The items about fingerprints that follow it are about traces. */
     TRACES,
-    // Each of these three names the EntryIndex that the next pages and buffer belong to.
-    // Only 0.4 writes the first two.
+    // The next five held indexes for the pairing of nested spans, and are no longer written.
     OUTER_MARKS,
     INNER_MARKS,
     TRACE_ENTRIES,
@@ -49,9 +48,6 @@ final class Checkpoint {
 
   private static final List<Item> ITEMS = List.of(Item.values());
 
-  /** A finished item of this size is worth an entry of its own. */
-  private static final int OWN_PART_BYTES = 64 << 10;
-
   private final List<byte[]> parts = new ArrayList<>();
   private final ByteSink part = new ByteSink(1024);
 
@@ -61,28 +57,6 @@ final class Checkpoint {
       endPart();
     }
     return part.unsigned(item.ordinal());
-  }
-
-  /** A finished item with one field, for a table that keeps its data in this form. */
-  static byte[] itemOf(Item item, byte[] field) {
-    return new ByteSink(field.length + 16).unsigned(item.ordinal()).sized(field).toBytes();
-  }
-
-  /** Takes what {@link #itemOf} made, which must not change afterwards. */
-  void add(byte[] item) {
-    boolean copied = copiedBytesOf(item) > 0;
-    if (part.size() >= (copied ? GroupEntry.FULL_BYTES : 1)) {
-      endPart();
-    }
-    if (copied) {
-      part.raw(item, 0, item.length);
-    } else {
-      parts.add(item);
-    }
-  }
-
-  static int copiedBytesOf(byte[] item) {
-    return item.length < OWN_PART_BYTES ? item.length : 0;
   }
 
   private void endPart() {

@@ -164,11 +164,6 @@ public final class Fingerprints {
         .anyMatch(minute -> minute.spans.contains(fingerprint));
   }
 
-  /** Looks only among those that are not dated ahead. */
-  boolean contains(byte[] key) {
-    return saved.contains(key);
-  }
-
   /** Those in this range that are not dated ahead. */
   List<byte[]> between(byte[] from, byte[] to) {
     return saved.between(from, to);

@@ -3,19 +3,19 @@ package dev.magpie.server.pipeline.shard.session;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.SpanIds.Use;
 import java.security.SecureRandom;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
 /**
- * Looks for one batch's spans, and for the others of their traces, in what its source has in the
- * log. {@link SpanJudge#direct} names the entries, and the caller brings each to {@link #scan}. The
- * batch can be judged once none is missing. Not thread-safe.
+ * Looks for one batch's spans in what its source has in the log. {@link SpanJudge#direct} names the
+ * entries, and the caller brings each to {@link #scan}. The batch can be judged once none is
+ * missing. Not thread-safe.
  */
 public final class SpanSearch {
   /** Secret, so that no choice of spans can crowd the table. No outcome depends on it. */
@@ -27,6 +27,8 @@ public final class SpanSearch {
   // A hash set of 1 + the prefix of each key that is sought. Few other keys get past it.
   private final long[] sought;
   private final int shift;
+  // Those of the keys, in order.
+  private final long[] timesMs;
   // By the batch's records.
   private final BitSet found = new BitSet();
   // Each with the latest time that the source may have in it.
@@ -34,12 +36,7 @@ public final class SpanSearch {
   private long directedBelow;
   private boolean mayRepeatItself;
   private long lostBelowMs;
-  private final Pairing pairing = new Pairing();
-  private final List<Lineage> requests = new ArrayList<>();
-  // By the batch's records.
-  private final @Nullable Lineage[] lineages;
-  private boolean seeksOuter;
-  private boolean lacksTraces;
+  private final PairedSpans paired;
 
   public SpanSearch(String sourceName, SpanIds spans) {
     this.sourceName = sourceName;
@@ -47,22 +44,16 @@ public final class SpanSearch {
     this.source = ForgottenTimes.hashOf(sourceName);
     this.sought = new long[4 * Integer.highestOneBit(spans.records() + 1)];
     this.shift = Long.numberOfLeadingZeros(sought.length - 1);
-    this.lineages = new Lineage[spans.records()];
+    this.paired = new PairedSpans(spans);
+    LongStream.Builder times = LongStream.builder();
     for (int record = 0; record < spans.records(); record++) {
       Use use = spans.useOf(record);
       if (use == null || use == Use.ALIAS) {
         mayRepeatItself |= !seek(spans.prefixOf(record));
+        times.add(spans.timeOf(record));
       }
-      seeksOuter |= use == Use.SEEK_OUTER;
     }
-    if (spans.size() > 0 || spans.beginsWith(Use.NAMELESS)) {
-      Lineage.forEachIn(spans, requests::add);
-    }
-    for (Lineage span : requests) {
-      lineages[span.from()] = span;
-      lacksTraces |= span.trace() == 0;
-      seek(span.trace() >>> Short.SIZE);
-    }
+    this.timesMs = times.build().sorted().toArray();
   }
 
   /** False if it is sought already. */
@@ -109,7 +100,7 @@ public final class SpanSearch {
           hits.add(some.keyOf(record), (byte) 0);
         }
       }
-      Lineage.forEachIn(some, this::noteLogged);
+      paired.scan(some);
     }
     for (int record = 0; hits.size() > 0 && record < spans.records(); record++) {
       if (hits.contains(spans.keyOf(record))) {
@@ -118,23 +109,9 @@ public final class SpanSearch {
     }
   }
 
-  private void noteLogged(Lineage span) {
-    if (span.trace() == 0) {
-      // It may be of any trace.
-      pairing.noteHidden(span.times().endUs() / 1000, !span.is(Lineage.ROOT));
-    }
-    if (lacksTraces || span.trace() == 0 || sought[slotOf(span.trace() >>> Short.SIZE)] != 0) {
-      pairing.addMarks(span);
-      if (!span.is(Lineage.LINK)) {
-        pairing.note(span.trace(), span.traits());
-      }
-    }
-  }
-
   /** The entry can never be read, so the spans that it may have held are too old to tell. */
   public void skipLost(long entry) {
     lostBelowMs = Math.max(lostBelowMs, finish(entry) + 1);
-    pairing.noteHidden(Long.MAX_VALUE, true);
   }
 
   private long finish(long entry) {
@@ -146,27 +123,14 @@ public final class SpanSearch {
   }
 
   /** It has what was scanned so far. */
-  Pairing pairing() {
-    return pairing;
+  PairedSpans paired() {
+    return paired;
   }
 
-  /** Those of the batch's spans that have ids. */
-  List<Lineage> requests() {
-    return requests;
-  }
-
-  @Nullable Lineage lineageOf(int span) {
-    return lineages[spans.recordOf(span)];
-  }
-
-  /** If not, all its spans are roots, and only a loose span can be the partner of one. */
-  boolean seeksOuter() {
-    return seeksOuter;
-  }
-
-  /** Whether a node of 0.4 has read the export. */
-  boolean lacksTraces() {
-    return lacksTraces;
+  /** Whether a span ends in this range. One late span must not cost a read of all that followed. */
+  boolean hasTimeIn(long fromMs, long toMs) {
+    int at = Arrays.binarySearch(timesMs, fromMs);
+    return at >= 0 || (~at < timesMs.length && timesMs[~at] <= toMs);
   }
 
   void require(long entry, long toMs) {
@@ -175,9 +139,9 @@ public final class SpanSearch {
     }
   }
 
-  /** Whether the log has the fingerprint that is this record of the batch. */
+  /** Whether the log has the span that this record of the batch names. */
   boolean hasFound(int record) {
-    return found.get(record);
+    return found.get(record) || paired.hasCounted(record);
   }
 
   /** False proves that no span is in the batch twice. */

@@ -10,9 +10,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Says in which entries of the log the spans of a trace lie, for spans without a source. A span's
- * retry and the spans nested with it are all of its trace, so one key stands for its fingerprint
- * and for any number of marks. Traces that share a key cost only a read. See
+ * Says in which entries of the log the spans of a trace lie, for spans without a source. One key
+ * stands for all that the trace has in an entry. Traces that share a key cost only a read. See
  * journal/decisions/spans/trace-index.md. Not thread-safe.
  */
 final class TraceIndex {

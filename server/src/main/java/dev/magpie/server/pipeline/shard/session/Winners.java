@@ -1,19 +1,26 @@
 package dev.magpie.server.pipeline.shard.session;
 
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.EventFlags;
+import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.pipeline.shard.session.Account.Exporter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The spans that an arbiter has judged, each with the encoded span that stands for its request. See
- * {@link Arbitration}. It stays empty in the default layout. Not thread-safe.
+ * Where a source's row of shards lies in several groups, release 0.5 had one of them, the arbiter,
+ * pick one event for the nested spans of a request. These are the spans that it judged, each with
+ * that event. A retry is replaced by it, which is then either known as saved or is saved at last.
+ * This release picks no further ones. Not thread-safe.
  */
 final class Winners {
   static final Comparator<byte[]> KEY_ORDER =
@@ -39,17 +46,35 @@ final class Winners {
     lastingSeals = Fingerprints.sealsIn(Fingerprints.REMEMBERED_MS, windowMs);
   }
 
-  byte @Nullable [] find(byte[] key) {
-    Winner winner = byKey.get(key);
-    return winner == null ? null : winner.span;
+  /** Its own inverse. An arbiter's note of a span must not pass for that span's save. */
+  static byte[] disguised(byte[] fingerprint) {
+    byte[] key = fingerprint.clone();
+    key[0] ^= 1;
+    return key;
   }
 
-  /** For the log. Only 0.4 heeds the first two numbers, and the zero in a checkpoint. */
-  static void write(byte[] key, byte[] span, ByteSink out) {
-    out.unsigned(1).unsigned(0).sized(key).sized(span);
+  /** The batch with the winner in place of each span that has one. */
+  Batch replaceIn(Batch batch, PairedSpans paired) {
+    List<Event> events = batch.events();
+    BatchBuilder replaced = new BatchBuilder();
+    ByteSink ids = new ByteSink(batch.spans().bytes().length + 1);
+    for (int span = 0; span < batch.size(); span++) {
+      int record = batch.spans().recordOf(span);
+      Winner winner = byKey.get(paired.arbitratedAs(record));
+      if (winner == null) {
+        replaced.add(events.get(span));
+        replaced.flagLast(
+            batch.flagsOf(span) | (paired.isDoubtful(record) ? EventFlags.DOUBTFUL : 0));
+        batch.spans().copy(span, ids);
+      } else {
+        HeldSpans.decode(winner.span, replaced, ids);
+      }
+    }
+    return Batch.parsePiece(replaced.toBytes(batch.id(), 0), batch.label(), batch.limits())
+        .withSpans(new SpanIds(ids.toBytes()));
   }
 
-  /** Takes what {@link #write} wrote. */
+  /** Takes those of a log entry. The two numbers before each are unused. */
   void addAll(ByteSource in, long source, Account account) {
     while (in.hasMore()) {
       in.unsigned();

@@ -23,6 +23,7 @@ import dev.magpie.server.SpanLog;
 import dev.magpie.server.Spans;
 import dev.magpie.server.pipeline.shard.entry.Columns;
 import dev.magpie.server.pipeline.shard.entry.GroupEntry;
+import dev.magpie.server.pipeline.shard.session.SpanJudge.NewSpans;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,6 +58,7 @@ class SessionsTest {
   private static final Event ON_TIME = new Event(10 * WINDOW_MS, "m", "r", 1);
 
   private final SpanLog log = new SpanLog();
+  private ClusterSettings settings = SETTINGS;
   private long budgetBytes = BUDGET_BYTES;
   private Sessions sessions = new Sessions(SETTINGS, budgetBytes);
   private long oldestOpen = OPEN.oldest();
@@ -197,7 +199,7 @@ class SessionsTest {
   }
 
   @Test
-  void workersThatWereKilledMakeRoomAfterFifteenMinutesButNotBesideTheLastRelease() {
+  void workersThatWereKilledMakeRoomAfterFifteenMinutes() {
     sessions = new Sessions(SETTINGS, 100_000);
     fill(i -> ofWorker(id("stamped:" + i, 0), oldestOpen * WINDOW_MS, 0), Reason.SOURCE_LIMIT);
     pass(15);
@@ -205,8 +207,6 @@ class SessionsTest {
     assertRefused(() -> offer(next), Reason.SOURCE_LIMIT);
     pass(2);
 
-    OpenWindows open = new OpenWindows(oldestOpen, oldestOpen + 1);
-    assertRefused(() -> sessions.checkRoom(next, open, Sessions.FORMAT - 1), Reason.SOURCE_LIMIT);
     offer(next);
   }
 
@@ -848,6 +848,7 @@ class SessionsTest {
 
   @Test
   void aFingerprintIsRememberedForSixMinutesAndTakesNoSession() {
+    keepEventsForSixMinutes();
     Random random = new Random(11);
     List<Batch> early = Stream.generate(() -> export(random)).limit(3000).toList();
     early.forEach(batch -> log.add(sessions, batch, OPEN));
@@ -891,7 +892,8 @@ class SessionsTest {
   @ValueSource(longs = {1000, 3000, 7000})
   void withShortWindowsEverySpanIsKnownForSixMinutesAndLittleLonger(long windowMs) {
     ClusterSettings settings =
-        new ClusterSettings(Layout.of(windowMs, 16, 16), "auto", "auto", 500, 8000, 3_600_000);
+        new ClusterSettings(
+            Layout.of(windowMs, 16, 16), "auto", "auto", 500, 8000, Fingerprints.REMEMBERED_MS);
     Sessions table = new Sessions(settings, budgetBytes);
     List<Batch> sent = new ArrayList<>();
     for (int window = 0; window * windowMs < 3_700_000; window++) {
@@ -922,6 +924,37 @@ class SessionsTest {
   }
 
   @Test
+  void aLateSpanBesideANewOneNeedsOnlyTheEntryOfItsOwnTime() {
+    for (int minute = 0; minute < 40; minute++) {
+      offer(spans("api-1", minute, oldestOpen));
+      pass(1);
+    }
+    SpanSearch search = new SpanSearch("api-1", spans("api-1", 50, 12, oldestOpen).spans());
+
+    sessions.spans().direct(search);
+
+    assertThat(search.missing()).containsExactly(2L);
+  }
+
+  @Test
+  void oldSpansTakeAnEighthOfTheMemoryAtMostAndTheOldestAreForgottenFirst() {
+    budgetBytes = 1 << 20;
+    reload();
+    long afterSixMinutes = 0;
+    for (int minute = 0; minute < 50; minute++) {
+      for (int source = 0; source < 100; source++) {
+        offer(spans("api-" + source, minute, oldestOpen));
+      }
+      pass(1);
+      afterSixMinutes = minute == 7 ? sessions.heapBytes() : afterSixMinutes;
+    }
+
+    assertThat(sessions.heapBytes()).isLessThan(afterSixMinutes + budgetBytes / 8);
+    assertThat(datingOf(spans("api-0", 40, 50))).isNotNull();
+    assertRefused(() -> datingOf(spans("api-0", 20, 30)), Reason.TOO_OLD);
+  }
+
+  @Test
   void aSpanThatMayLieInALostEntryIsRejectedAndALaterOneIsSaved() {
     offer(spans("api-1", 0, 9));
     Batch retry = spans("api-1", 0, 9, 10);
@@ -937,6 +970,7 @@ class SessionsTest {
 
   @Test
   void spansAreKnownAgainWhileTwoTokensTakeTurns() {
+    keepEventsForSixMinutes();
     for (int i = 0; i < 300; i++) {
       offer(spans("api-1", i, 10).sentWith(i % 2 == 0 ? "old" : "new", TokenLimits.NONE));
       reload();
@@ -951,6 +985,7 @@ class SessionsTest {
 
   @Test
   void eachSpanOfABatchIsJudgedByItself() {
+    keepEventsForSixMinutes();
     offer(spans("api-1", 0, 9));
     age(8);
     offer(spans("api-1", 1, 18, 30));
@@ -1001,6 +1036,7 @@ class SessionsTest {
   /** The bytes that a thread allocates measure its work, and a busy machine adds none. */
   @Test
   void spansThatAreDatedAheadCostNoSealMuchWorkAndAreForgottenInTheirTurn() {
+    keepEventsForSixMinutes();
     for (int i = 0; i < 100; i++) {
       offer(thousandSpans("api-" + i % 10, i, oldestOpen + 5));
     }
@@ -1179,6 +1215,14 @@ class SessionsTest {
     return Spans.batchOf(source, 1000L * number, Collections.nCopies(1000, event));
   }
 
+  /** With a longer retention, spans are remembered for longer if there is room. */
+  private void keepEventsForSixMinutes() {
+    settings =
+        new ClusterSettings(
+            SETTINGS.layout(), "auto", "auto", 500, 8000, Fingerprints.REMEMBERED_MS);
+    reload();
+  }
+
   private NewSpans newSpansOf(Batch batch) {
     return log.newSpansOf(sessions, batch, new OpenWindows(oldestOpen, oldestOpen + 1));
   }
@@ -1259,7 +1303,7 @@ class SessionsTest {
   }
 
   private void reload() {
-    Sessions loaded = new Sessions(SETTINGS, budgetBytes);
+    Sessions loaded = new Sessions(settings, budgetBytes);
     sessions.checkpoint().forEach(loaded::load);
     sessions = loaded;
   }
