@@ -77,7 +77,7 @@ class Topic:
         """A long pause outlasts the bridge's session, so it wakes up replaced."""
         def launch():
             return self.run(*self.bridge, "--url", ",".join(n["url"] for n in self.cluster.nodes.values()),
-                            "--token-file", self.cluster.dir / "secrets/ingest.token", "--dead-letter-topic", "dead")
+                            "--token-file", self.cluster.dir / "secrets/ingest.token", "--dead-letter-topic", "dead", "--since", "earliest")
 
         bridges = [launch(), launch()]
         while not self.load.quiet.wait(rng.uniform(6, 14)):

@@ -32,5 +32,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- Kafka's OAuth login needs it, but kafka-clients does not declare it. -->
+    <dependency>
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <version>0.9.6</version>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -70,7 +70,8 @@ final class BridgeCommand {
         names = "--since",
         paramLabel = "TIME",
         description =
-            "Where a new group begins: now, or a time like 2030-01-31T09:00:00Z (the topic's start).")
+            "Where a new group begins: now, earliest, or a time like 2030-01-31T09:00:00Z. It is"
+                + " required at a group's first start, unless the topic has no history.")
     private @Nullable String since;
 
     @Option(
@@ -186,10 +187,14 @@ final class BridgeCommand {
 
     private static long parseTimeMs(String text) {
       try {
-        return text.equals("now") ? System.currentTimeMillis() : Instant.parse(text).toEpochMilli();
+        return switch (text) {
+          case "now" -> System.currentTimeMillis();
+          case "earliest" -> 0;
+          default -> Instant.parse(text).toEpochMilli();
+        };
       } catch (DateTimeParseException e) {
         throw new IllegalArgumentException(
-            "--since takes now, or a time like 2030-01-31T09:00:00Z", e);
+            "--since takes now, earliest, or a time like 2030-01-31T09:00:00Z", e);
       }
     }
 

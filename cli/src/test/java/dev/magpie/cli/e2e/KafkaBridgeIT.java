@@ -311,6 +311,10 @@ class KafkaBridgeIT {
     Cli refused = Cli.run(arguments("--dead-letter-topic", "missing"));
     assertThat(refused.exit()).as(refused.err()).isEqualTo(2);
     assertThat(refused.err()).contains("no topic named missing");
+    Cli undecided = Cli.run(arguments());
+    assertThat(undecided.exit()).as(undecided.err()).isEqualTo(2);
+    assertThat(undecided.err()).contains("--since now");
+    assertThat(marks()).isEmpty();
 
     Process bridge = bridge("--since", "now");
     eventually(() -> assertThat(mark().path("offset").asLong()).isEqualTo(100));
@@ -324,7 +328,7 @@ class KafkaBridgeIT {
 
     awaitMembers(0);
     broker.admin.deleteConsumerGroups(List.of(group)).all().get();
-    Cli withoutOffsets = Cli.run(arguments());
+    Cli withoutOffsets = Cli.run(arguments("--since", "earliest"));
     assertThat(withoutOffsets.exit()).as(withoutOffsets.err()).isOne();
     assertThat(withoutOffsets.err()).contains("its offset there was lost or has expired");
     assertSavedOnce();
@@ -333,6 +337,10 @@ class KafkaBridgeIT {
     group = "second";
     bridge("--group", group, "--since", Instant.ofEpochMilli(now));
     awaitCounts(new Counts(21, 0, 0));
+
+    group = "third";
+    bridge("--group", group, "--since", "earliest");
+    awaitCounts(new Counts(120, 0, 0));
   }
 
   @Test

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a bridge is told. docs/guide/kafka.md describes each value.
  *
- * @param sinceMs where a partition begins that the group has never read; null for its start
+ * @param sinceMs where a partition begins that the group has never read; 0 for its start. With null
+ *     it is the start too, but a new group refuses a topic that has a history
  * @param sinceNow whether that time is the start of this bridge
  * @param inDoubt for the partitions that have no decision of their own
  * @param properties for Kafka's clients

@@ -2,13 +2,7 @@ package dev.magpie.bridge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonParseException;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonPointer;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Refusal;
@@ -27,20 +21,19 @@ public final class EventFormat {
   private static final int REGISTRY_PREFIX_BYTES = 5;
 
   private static final String BYTE_ORDER_MARK = "\uFEFF";
-  private static final ObjectReader READER =
-      Json.MAPPER.reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-  private static final ObjectReader READER_OF_UNIQUE_KEYS =
-      READER.with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
 
   /** They lie in each {@link Mark}, whose size the brokers limit. */
   static final int MAX_POINTER_BYTES = 600;
 
+  private record Field(String path, int slot) {}
+
   private final Map<String, String> pointers;
-  private final JsonPointer time;
-  private final JsonPointer merchant;
-  private final JsonPointer region;
-  private final JsonPointer latency;
-  private final JsonPointer failed;
+  private final FieldFinder finder = new FieldFinder();
+  private final Field time;
+  private final Field merchant;
+  private final Field region;
+  private final Field latency;
+  private final Field failed;
 
   /** Takes a JSON pointer for each field that does not lie at the top under its own name. */
   public EventFormat(Map<String, String> pointers) {
@@ -58,19 +51,20 @@ public final class EventFormat {
               + " bytes together, as a JSON object");
     }
     this.pointers = Map.copyOf(pointers);
-    time = pointerTo("time_ms", pointers);
-    merchant = pointerTo("merchant", pointers);
-    region = pointerTo("region", pointers);
-    latency = pointerTo("latency_us", pointers);
-    failed = pointerTo("failed", pointers);
+    time = field("time_ms");
+    merchant = field("merchant");
+    region = field("region");
+    latency = field("latency_us");
+    failed = field("failed");
   }
 
   Map<String, String> pointers() {
     return pointers;
   }
 
-  private static JsonPointer pointerTo(String field, Map<String, String> pointers) {
-    return JsonPointer.compile(pointers.getOrDefault(field, "/" + field));
+  private Field field(String name) {
+    String path = pointers.getOrDefault(name, "/" + name);
+    return new Field(path, finder.add(path));
   }
 
   /** Throws a {@link Refusal} that says what is wrong. */
@@ -80,12 +74,12 @@ public final class EventFormat {
     }
     // No JSON begins with a zero.
     int from = value.length > REGISTRY_PREFIX_BYTES && value[0] == 0 ? REGISTRY_PREFIX_BYTES : 0;
-    JsonNode json;
+    @Nullable Object[] json;
     try {
       // Jackson's own decoder lets overlong forms through.
       String text =
           UTF_8.newDecoder().decode(ByteBuffer.wrap(value, from, value.length - from)).toString();
-      json = parse(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
+      json = finder.find(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
     } catch (IOException e) {
       throw Refusal.invalid(
           "the value",
@@ -101,64 +95,29 @@ public final class EventFormat {
         flag(json, failed));
   }
 
-  /** A key may repeat, unless it leads to one of the event's fields. Few records repeat any. */
-  private JsonNode parse(String text) throws IOException {
-    try {
-      return READER_OF_UNIQUE_KEYS.readTree(text);
-    } catch (MismatchedInputException perhapsRepeated) {
-      JsonNode json = READER.readTree(text);
-      for (JsonPointer field : List.of(time, merchant, region, latency, failed)) {
-        try (JsonParser parser = READER.createParser(text)) {
-          parser.nextToken();
-          requireUnique(parser, field);
-        }
-      }
-      return json;
+  private static long number(@Nullable Object[] json, Field field) {
+    if (json[field.slot] instanceof Long number) {
+      return number;
     }
-  }
-
-  /** Passes over the parser's current value, and throws if a key on this path into it repeats. */
-  private static void requireUnique(JsonParser parser, JsonPointer path) throws IOException {
-    if (path.matches() || !parser.currentToken().isStructStart()) {
-      parser.skipChildren();
-      return;
-    }
-    boolean seen = false;
-    for (int index = 0; !parser.nextValue().isStructEnd(); index++) {
-      String key = parser.currentName();
-      if (!(key == null ? path.matchesElement(index) : path.matchesProperty(key))) {
-        parser.skipChildren();
-      } else if (seen) {
-        throw new JsonParseException(parser, key + " is given twice");
-      } else {
-        seen = true;
-        requireUnique(parser, path.tail());
-      }
-    }
-  }
-
-  private static long number(JsonNode json, JsonPointer pointer) {
-    JsonNode value = json.at(pointer);
-    if (!value.isIntegralNumber() || !value.canConvertToLong()) {
-      throw Refusal.invalid(pointer.toString(), "is missing or not a whole number");
-    }
-    return value.longValue();
+    throw Refusal.invalid(field.path, "is missing or not a whole number");
   }
 
   /** False if it is missing or null. */
-  private static boolean flag(JsonNode json, JsonPointer pointer) {
-    JsonNode value = json.at(pointer);
-    if (!value.isBoolean() && !value.isMissingNode() && !value.isNull()) {
-      throw Refusal.invalid(pointer.toString(), "is not true or false");
+  private static boolean flag(@Nullable Object[] json, Field field) {
+    Object value = json[field.slot];
+    if (value == null || value == JsonToken.VALUE_NULL) {
+      return false;
     }
-    return value.booleanValue();
+    if (value instanceof Boolean flag) {
+      return flag;
+    }
+    throw Refusal.invalid(field.path, "is not true or false");
   }
 
-  private static String text(JsonNode json, JsonPointer pointer) {
-    JsonNode value = json.at(pointer);
-    if (!value.isTextual()) {
-      throw Refusal.invalid(pointer.toString(), "is missing or not a string");
+  private static String text(@Nullable Object[] json, Field field) {
+    if (json[field.slot] instanceof String text) {
+      return text;
     }
-    return value.textValue();
+    throw Refusal.invalid(field.path, "is missing or not a string");
   }
 }

@@ -45,8 +45,8 @@ public final class KafkaBridge {
   private static final class UnresolvedBrokers extends RetriableException {
     private static final long serialVersionUID = 1;
 
-    UnresolvedBrokers(String message, Throwable cause) {
-      super(message, cause);
+    UnresolvedBrokers(String message) {
+      super(message);
     }
   }
 
@@ -86,6 +86,9 @@ public final class KafkaBridge {
     try (TopicLookup topics = startClient(() -> new TopicLookup(settings))) {
       memory = settings.sinceNow() ? withEndOffsets(topics, all) : new TopicMemory();
       requireDeadLetterTopic(topics);
+      if (settings.sinceMs() == null) {
+        requireOffsetsOrNoHistory(topics, all);
+      }
     }
     reporter.report(counts());
     keepJoining(cluster.get(), memory, reporter);
@@ -102,6 +105,29 @@ public final class KafkaBridge {
     } catch (RetriableException passing) {
       LOG.warn("A new group begins by the records' times: {}", passing.getMessage());
       return new TopicMemory();
+    }
+  }
+
+  /** Old records would all count in the present window, so only the operator may ask for that. */
+  private void requireOffsetsOrNoHistory(TopicLookup topics, Set<TopicPartition> all)
+      throws InterruptedException {
+    if (askAtStart(consumer -> consumer.committed(all, FIRST_PATIENCE)).values().stream()
+        .anyMatch(Objects::nonNull)) {
+      return;
+    }
+    boolean hasHistory;
+    try {
+      hasHistory = topics.mayHaveHistory(all);
+    } catch (RetriableException unknown) {
+      throw new IllegalStateException(
+          "cannot tell whether the topic has a history, so give --since: " + unknown.getMessage(),
+          unknown);
+    }
+    if (hasHistory) {
+      throw new IllegalArgumentException(
+          ("the group %s has no offsets, and %s has old records, which would all count in the"
+                  + " present window. Say where to begin: --since now, a time, or earliest")
+              .formatted(settings.group(), settings.topic()));
     }
   }
 
@@ -125,7 +151,7 @@ public final class KafkaBridge {
   void keepJoining(ClusterApi cluster, TopicMemory memory, Reporter reporter)
       throws InterruptedException {
     ExecutorService senders = Executors.newCachedThreadPool();
-    try (DeadLetters deadLetters = new DeadLetters(settings)) {
+    try (DeadLetters deadLetters = startClient(() -> new DeadLetters(settings))) {
       senders.execute(() -> cluster.keepDiscovering(() -> {}));
       ClusterTime clock = new ClusterTime(cluster);
       Delivery delivery =
@@ -188,17 +214,19 @@ public final class KafkaBridge {
                 settings.forConsumer(), new ByteArrayDeserializer(), new ByteArrayDeserializer()));
   }
 
-  private static <T> T startClient(Supplier<T> constructor) {
+  private <T> T startClient(Supplier<T> constructor) {
     try {
       return constructor.get();
     } catch (KafkaException e) {
       Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
-      String message = "Kafka's client does not start: " + reason.getMessage();
+      // No exception gets the cause, which may quote a password.
+      String message =
+          "Kafka's client does not start: " + StartFailure.explain(reason, settings.properties());
       // Kafka has no exception of its own for names that do not resolve.
       if (reason instanceof ConfigException && message.contains("bootstrap.servers")) {
-        throw new UnresolvedBrokers(message, e);
+        throw new UnresolvedBrokers(message);
       }
-      throw new IllegalArgumentException(message, e);
+      throw new IllegalArgumentException(message);
     }
   }
 }

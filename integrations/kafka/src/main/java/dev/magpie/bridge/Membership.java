@@ -306,11 +306,11 @@ final class Membership implements AutoCloseable {
    * since, and must be read whole, or it may hold a history that the operator does not want.
    */
   private Beginning beginningAfterReset(List<Integer> unset) {
-    if (settings.sinceMs() != null) {
+    if (requireNonNullElse(settings.sinceMs(), 0L) != 0) {
       throw new IllegalArgumentException(
           ("the offsets of the group %s were set from outside, but not those of the partitions %s,"
-                  + " where --since could skip records. Set theirs too, or start once without"
-                  + " --since to read them from their start")
+                  + " where --since could skip records. Set theirs too, or start once with"
+                  + " --since earliest to read them from their start")
               .formatted(settings.group(), unset));
     }
     return Beginning.UNKNOWN;

@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds where a partition stood when its group began. Kafka tells an end only some time after that,
- * so new records can lie below it. See journal/bugs/open/bridge-since-now-gap.md.
+ * so new records can lie below it. Every record from the offset that this logs is read, whatever
+ * its date. Below that, only timestamps can tell.
  */
 record StartByTime(LogOffsets log, TopicPartition partition, Beginning beginning) {
   private static final Logger LOG = LoggerFactory.getLogger(StartByTime.class);
@@ -20,6 +21,23 @@ record StartByTime(LogOffsets log, TopicPartition partition, Beginning beginning
   /** With "now", Kafka told this bridge {@code endAtStart}, {@code delayMs} after its start. */
   Mark firstMark(@Nullable ListOffsetsResultInfo endAtStart, long startMs, long delayMs)
       throws InterruptedException {
+    Mark mark = find(endAtStart, startMs, delayMs);
+    LOG.info(
+        "{} is read whole from offset {}. Below that, only its timestamp tells if a record came after {}",
+        partition,
+        readsAllFrom(mark),
+        Instant.ofEpochMilli(beginning.timeMs()));
+    return mark;
+  }
+
+  /** The offset from which a partition with this first mark has no record passed over. */
+  static long readsAllFrom(Mark first) {
+    Beginning own = first.beginning();
+    return Math.max(first.offset(), own == null ? 0 : own.historyEnd());
+  }
+
+  private Mark find(@Nullable ListOffsetsResultInfo endAtStart, long startMs, long delayMs)
+      throws InterruptedException {
     if (endAtStart == null) {
       return byDatesBelow(log.endOf(partition), 0, 0);
     }
@@ -27,22 +45,13 @@ record StartByTime(LogOffsets log, TopicPartition partition, Beginning beginning
     long aheadMs = startMs + 2 * delayMs;
     boolean isFirstBridge = startMs == beginning.timeMs();
     long lowest = isFirstBridge ? endAtStart.offset() - MAX_RECORDS_PER_MS * delayMs : 0;
-    Mark mark;
     if (firstSince(aheadMs, endAtStart) == endAtStart.offset()) {
       // No clock is seen to be ahead. So what follows a new record is new, whatever its date.
-      mark = at(firstSince(beginning.timeMs(), endAtStart), lowest, endAtStart);
-    } else if (isFirstBridge) {
-      mark = byDatesBelow(endAtStart, lowest, aheadMs);
-    } else {
-      mark = byDatesBelow(log.endOf(partition), 0, 0);
+      return at(firstSince(beginning.timeMs(), endAtStart), lowest, endAtStart);
     }
-    Beginning own = mark.beginning();
-    LOG.info(
-        "{} is read whole from offset {}. Below that, only its timestamp tells if a record came after {}",
-        partition,
-        own == null ? mark.offset() : own.historyEnd(),
-        Instant.ofEpochMilli(beginning.timeMs()));
-    return mark;
+    return isFirstBridge
+        ? byDatesBelow(endAtStart, lowest, aheadMs)
+        : byDatesBelow(log.endOf(partition), 0, 0);
   }
 
   private Mark byDatesBelow(ListOffsetsResultInfo end, long lowest, long aheadMs)

@@ -72,6 +72,22 @@ final class TopicLookup implements LogOffsets, AutoCloseable {
     return requireNonNull(find(Set.of(partition), OffsetSpec.forTimestamp(timeMs)).get(partition));
   }
 
+  boolean mayHaveHistory(Set<TopicPartition> partitions) throws InterruptedException {
+    // The ends come first, so that a record that comes in between is not taken for an undated one.
+    Map<TopicPartition, ListOffsetsResultInfo> ends = find(partitions, OffsetSpec.latest());
+    Map<TopicPartition, ListOffsetsResultInfo> starts = find(partitions, OffsetSpec.earliest());
+    Map<TopicPartition, ListOffsetsResultInfo> firsts =
+        find(partitions, OffsetSpec.forTimestamp(0));
+    return partitions.stream()
+        .map(
+            each ->
+                new History(
+                    requireNonNull(starts.get(each)).offset(),
+                    requireNonNull(ends.get(each)).offset(),
+                    requireNonNull(firsts.get(each))))
+        .anyMatch(history -> history.mayExistAt(System.currentTimeMillis()));
+  }
+
   Map<TopicPartition, ListOffsetsResultInfo> find(Set<TopicPartition> partitions, OffsetSpec spec)
       throws InterruptedException {
     return await(

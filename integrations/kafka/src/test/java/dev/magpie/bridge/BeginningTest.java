@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where one bridge after another begins to read. The cluster is out of reach throughout. */
 class BeginningTest {
@@ -408,14 +407,29 @@ class BeginningTest {
     assertThat(List.of(dated(500, 99))).noneMatch(noted::passesOver);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Nothing tells it from the history's last record",
-      withExceptions = AssertionError.class)
-  void aRecordWithAnOldDateThatIsTheFirstAfterTheStartIsRead() throws Exception {
-    // The bridge started at offset 99.
+  /** Nothing tells an oddly dated record just after the start from one just before it. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, -5_000, 3_600_000})
+  void everyRecordFromTheLoggedOffsetOnIsReadWhateverItsDate(long aheadMs) throws Exception {
+    log = new TimedLog(aheadMs);
     memory = new TopicMemory("first", Map.of(FIRST, TimedLog.endAt(900)), 800);
-    assertThat(beginningOf(FIRST, 100L)).isEqualTo(99);
+    // The second partition is opened by a bridge that started later, and that Kafka told no end.
+    for (TopicPartition partition : List.of(FIRST, SECOND)) {
+      boolean isFirst = partition.equals(FIRST);
+      long position = beginningOf(partition, isFirst ? 100L : 500L);
+      Mark mark = Mark.of(requireNonNull(offsets.get(partition)));
+      long logged = StartByTime.readsAllFrom(mark);
+
+      assertThat(logged).isBetween(position, isFirst ? 900L : 1000L);
+      assertThat(List.of(dated(logged, 0), dated(logged, 99), dated(logged + 1, Long.MAX_VALUE)))
+          .noneMatch(requireNonNull(mark.beginning())::passesOver);
+    }
+  }
+
+  @Test
+  void sinceEarliestReadsAPartitionBesideAResetOffsetFromItsStart() throws Exception {
+    offsets.put(FIRST, new OffsetAndMetadata(70));
+    assertThat(beginningOf(SECOND, 0L)).isZero();
   }
 
   @Test

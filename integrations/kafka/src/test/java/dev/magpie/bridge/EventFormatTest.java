@@ -40,6 +40,7 @@ class EventFormatTest {
           """
           77     | 77.0                 | /latency_us
           77     | "77"                 | /latency_us
+          77     | NaN                  | /latency_us
           77     | -1                   | latency_us must lie
           77     | 18446744073709551693 | /latency_us
           "acct" | 7                    | /to/id
@@ -62,6 +63,29 @@ class EventFormatTest {
   void anIgnoredFieldMayRepeatAKey(String ignored) {
     assertThat(format.read(RECORD.replace("[]", ignored).getBytes(ISO_8859_1)))
         .isEqualTo(new Event(5, "acct", "eu", 77));
+  }
+
+  @Test
+  void anIgnoredFieldMayHoldWhatAProducersLibraryWrites() {
+    for (String ignored :
+        List.of(
+            "NaN",
+            "{\"y\":[Infinity,-Infinity]}",
+            "[".repeat(100_000) + "]".repeat(100_000),
+            "9".repeat(500_000),
+            "1e999999999999",
+            "{\"" + "k".repeat(100_000) + "\":1}")) {
+      assertThat(format.read(RECORD.replace("[]", ignored).getBytes(ISO_8859_1)))
+          .isEqualTo(new Event(5, "acct", "eu", 77));
+    }
+  }
+
+  @Test
+  void aRecordThatEndsTooSoonIsNoEvent() {
+    for (int length = 0; length < RECORD.length(); length++) {
+      byte[] start = RECORD.substring(0, length).getBytes(ISO_8859_1);
+      assertThatThrownBy(() -> format.read(start)).isInstanceOf(Refusal.class);
+    }
   }
 
   @ParameterizedTest

@@ -9,20 +9,29 @@ import static org.assertj.core.api.Assertions.fail;
 import com.sun.net.httpserver.HttpServer;
 import dev.magpie.bridge.BridgeSettings.InDoubt;
 import dev.magpie.client.http.ClusterApi;
+import dev.magpie.protocol.Json;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a bridge does when Kafka's clients cannot even be made. */
@@ -103,6 +112,99 @@ class KafkaBridgeTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> bridge.keepJoining(cluster, new TopicMemory(), counts -> {}))
         .withMessageContaining("retries");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          required username="u" password=open sesame;  | Value not specified for key
+          sesame username="u";                         | Invalid login module control flag
+          required username="u" password="sesame"      | not terminated by semi-colon
+          """)
+  void aMalformedLoginIsExplainedWithoutItsPassword(String login, String cause) {
+    Map<String, String> properties =
+        Map.of(
+            "bootstrap.servers", "127.0.0.1:1",
+            "security.protocol", "SASL_PLAINTEXT",
+            "sasl.mechanism", "PLAIN",
+            "sasl.jaas.config", PlainLoginModule.class.getName() + " " + login);
+    assertThatIllegalArgumentException()
+        .isThrownBy(bridgeWith(properties)::counts)
+        .withMessageContaining(cause)
+        .withMessageNotContaining("sesame")
+        .withNoCause();
+  }
+
+  @Test
+  void aMissingTrustStoreIsNamed() {
+    Map<String, String> properties =
+        Map.of(
+            "bootstrap.servers", "127.0.0.1:1",
+            "security.protocol", "SSL",
+            "ssl.truststore.location", "missing.jks");
+    assertThatIllegalArgumentException()
+        .isThrownBy(bridgeWith(properties)::counts)
+        .withMessageContaining("missing.jks (NoSuchFileException)");
+  }
+
+  @Test
+  void kafkasClientLogsInWithOAuth() throws Exception {
+    String claims = "{\"sub\":\"bridge\",\"iat\":1,\"exp\":%d}".formatted(Long.MAX_VALUE >> 30);
+    Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
+    String token = "e30." + base64.encodeToString(claims.getBytes(UTF_8)) + ".c2lnbmF0dXJl";
+    AtomicInteger logins = new AtomicInteger();
+    HttpServer issuer =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    issuer.createContext(
+        "/",
+        request -> {
+          logins.incrementAndGet();
+          request.sendResponseHeaders(200, 0);
+          request.getResponseBody().write(Json.toBytes(Map.of("access_token", token)));
+          request.close();
+        });
+    issuer.start();
+    String url = "http://127.0.0.1:" + issuer.getAddress().getPort() + "/token";
+    String allowed = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
+    System.setProperty(allowed, url);
+    try {
+      Map<String, Object> settings =
+          Map.of(
+              "bootstrap.servers",
+              "127.0.0.1:1",
+              "security.protocol",
+              "SASL_PLAINTEXT",
+              "sasl.mechanism",
+              "OAUTHBEARER",
+              "sasl.login.callback.handler.class",
+              OAuthBearerLoginCallbackHandler.class.getName(),
+              "sasl.oauthbearer.token.endpoint.url",
+              url,
+              "sasl.jaas.config",
+              OAuthBearerLoginModule.class.getName() + " required clientId=a clientSecret=b;");
+      new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())
+          .close();
+      assertThat(logins).hasPositiveValue();
+    } finally {
+      System.clearProperty(allowed);
+      issuer.stop(0);
+    }
+  }
+
+  @Test
+  void onlyAnEmptyOrYoungPartitionIsKnownToHaveNoHistory() {
+    long nowMs = 1_000_000;
+    ListOffsetsResultInfo none = new ListOffsetsResultInfo(-1, -1, Optional.empty());
+    assertThat(new History(7, 7, none).mayExistAt(nowMs)).isFalse();
+    assertThat(new History(7, 9, none).mayExistAt(nowMs)).isTrue();
+    Map.of(5_000L, false, 61_000L, true, -3_600_000L, true)
+        .forEach(
+            (ageMs, isHistory) -> {
+              var first = new ListOffsetsResultInfo(7, nowMs - ageMs, Optional.empty());
+              assertThat(new History(7, 9, first).mayExistAt(nowMs)).isEqualTo(isHistory);
+            });
   }
 
   @ParameterizedTest
