@@ -1,6 +1,7 @@
 // The public client, which index.d.ts documents.
 import { nowMs } from "./clock.js";
 import { leavers, TIMEOUT_MS } from "./exit.js";
+import { ownCopy } from "./names.js";
 import { Outbox } from "./outbox.js";
 import { Sender } from "./sender.js";
 import { checkName, checkNumber, settingsOf } from "./settings.js";
@@ -45,8 +46,8 @@ export class MagpieClient {
         recordedMs: nowMs(),
         systemMs: Date.now(),
         timeMs: timeMs === undefined ? undefined : checkNumber("timeMs", timeMs, Number.MIN_SAFE_INTEGER, 2 ** 53),
-        merchant: checkName("merchant", merchant),
-        region: checkName("region", region),
+        merchant: ownCopy(checkName("merchant", merchant)),
+        region: ownCopy(checkName("region", region)),
         latencyUs: checkNumber("latencyUs", latencyUs, 0, LATENCY_LIMIT_US),
         failed: Boolean(failed),
       };
