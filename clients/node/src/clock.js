@@ -39,7 +39,10 @@ export class ClusterClock {
     const [leastMs, mostMs] = [timeMs - heardAtMs, timeMs - askedAtMs];
     const guessesMs = former ? [former.offsetMs, former.offsetMs + this.#systemOffsetMs - former.#systemOffsetMs] : [];
     guessesMs.push(this.#systemOffsetMs);
-    const bestMs = guessesMs.find((guess) => fits(guess, leastMs, mostMs)) ?? Math.floor((leastMs + mostMs) / 2);
+    const fittingMs = guessesMs.find((guess) => fits(guess, leastMs, mostMs));
+    const bestMs = fittingMs ?? Math.floor((leastMs + mostMs) / 2);
+    /** @type {boolean} the middle of a slow round trip, which a busy node may have answered only at its end */
+    this.isVague = fittingMs === undefined && mostMs - leastMs > 2 * TOLERANCE_MS;
     /** @type {number} */
     this.offsetMs = Math.min(Math.max(bestMs, leastMs), mostMs);
     const rough = Math.abs(this.offsetMs - this.#systemOffsetMs) > TOLERANCE_MS && mostMs - leastMs > TOLERANCE_MS;

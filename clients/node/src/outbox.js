@@ -10,6 +10,7 @@
  * @property {number} offsetMs
  * @property {number} position how many events were recorded before the first that it may hold
  * @property {number} [partOf] the number under which its events were first sent, and refused
+ * @property {boolean} [followsDrop] events were dropped just before its first
  */
 /** @typedef {Batch & {frame: Buffer, attempts: number, sentAtMs: number, inFlight: boolean}} SentBatch */
 
@@ -26,6 +27,9 @@ export class Outbox {
   sent = new Map();
   closed = false;
   accepted = 0;
+  #seen = 0;
+  /** @type {number[]} where events were dropped: how many had been accepted before, for each place that no batch has passed */
+  #drops = [];
   #settings;
   #counts = { saved: 0, pending: 0, dropped: 0, invalid: 0, refused: 0, unknown: 0, redated: 0 };
 
@@ -39,6 +43,7 @@ export class Outbox {
   add(event) {
     if (this.closed || this.#counts.pending >= this.#settings.maxPending) {
       this.#counts.dropped++;
+      if (!this.closed && this.#drops.at(-1) !== this.accepted) this.#drops.push(this.accepted);
       this.#settings.warn("drops events", this.closed ? "it is closed" : "its buffer is full");
       return false;
     }
@@ -54,15 +59,34 @@ export class Outbox {
     this.#settings.warn("drops an event", fault);
   }
 
-  /** @param {number} offsetMs */
+  /** Whether events were dropped just after the last batch. */
+  isAtDrop() {
+    return this.#drops[0] === this.accepted - this.buffer.length;
+  }
+
+  /** The events since the last call, which must come before they are cut. */
+  takeUnseen() {
+    const events = this.buffer.slice(this.buffer.length - (this.accepted - this.#seen));
+    this.#seen = this.accepted;
+    return events;
+  }
+
+  /**
+   * A batch ends where events were dropped, so that each loss lies between two batches.
+   * @param {number} offsetMs
+   */
   cut(offsetMs, mostEvents = this.batchEvents) {
-    const batch = { position: this.accepted - this.buffer.length, events: this.buffer.splice(0, mostEvents), offsetMs };
+    const position = this.accepted - this.buffer.length;
+    const followsDrop = this.isAtDrop();
+    if (followsDrop) this.#drops.shift();
+    const events = this.buffer.splice(0, Math.min(mostEvents, (this.#drops[0] ?? Infinity) - position));
+    const batch = { position, events, offsetMs, followsDrop };
     this.ready.push(batch);
     return batch;
   }
 
   /**
-   * Takes a final answer.
+   * Takes a final answer. Returns whether it leaves the fate of some events unknown.
    * @param {SentBatch} batch
    * @param {Answer} answer
    */
@@ -77,6 +101,7 @@ export class Outbox {
     this.#counts[fate] += lost;
     this.#counts.pending -= answer.saved + lost;
     if (lost > 0) this.#settings.warn(`counts events as ${fate}`, `${lost} of them, since ${answer.detail}`);
+    return lost > 0 && fate === "unknown";
   }
 
   /** How many events were accepted before the first that is pending. */

@@ -3,6 +3,7 @@ import { randomBytes, randomInt } from "node:crypto";
 import { nowMs } from "./clock.js";
 import { connect } from "./link.js";
 import { Nodes } from "./nodes.js";
+import { Gaps, Watermark } from "./watermark.js";
 import { encodeBatch, LAST_WATERMARK, NO_SEQUENCE, NO_WATERMARK } from "./wire.js";
 
 /** @import { ClusterClock } from "./clock.js" */
@@ -23,8 +24,9 @@ const MIN_OVERLOAD_PAUSE_MS = 400;
 const MAX_PAUSE_MS = 2_000;
 // A takeover passes without a warning.
 const QUIET_MS = 3_000;
-// Within the default grace, after which a window waits for nobody.
-const MAX_LAG_MS = 400;
+// Trouble that lasts longer than a takeover. A closing client then gives up on its last watermark.
+const OUTAGE_MS = 2_000;
+const MOST_VAGUE_GREETINGS = 2;
 
 export class Sender {
   #settings;
@@ -33,6 +35,7 @@ export class Sender {
   #nodes;
   #session = `stamped:raw:${randomBytes(8).toString("hex")}`;
   #sequence = 0;
+  #vagueGreetings = 0;
   #leaving = false;
   #stopped = false;
   #woken = false;
@@ -52,7 +55,8 @@ export class Sender {
   #cutAtMs = 0;
   #cutDue = false;
   #watermarkDue = false;
-  #lagMs = 0;
+  #watermark = new Watermark();
+  #gaps = new Gaps();
   #sentWatermarkMs = NO_WATERMARK;
 
   #connectTimeoutMs = MIN_TIMEOUT_MS;
@@ -113,10 +117,10 @@ export class Sender {
     this.sendNow();
   }
 
-  /** The last watermark is worth waiting for on a link that works, but not worth a search for one. */
+  /** Without the last watermark, the cluster takes the client for one that was killed, and marks windows. */
   isDone() {
     const hasLeft = this.#sequence === 0 || (this.#sentWatermarkMs === LAST_WATERMARK && this.#outbox.sent.size === 0);
-    return (hasLeft || this.#troubleSinceMs !== undefined) && this.#outbox.stats().pending === 0;
+    return (hasLeft || nowMs() - (this.#troubleSinceMs ?? Infinity) >= OUTAGE_MS) && this.#outbox.stats().pending === 0;
   }
 
   stop() {
@@ -164,6 +168,14 @@ export class Sender {
     this.#nodes.greeted(greeting);
     this.#heard();
     if (this.#link) return;
+    if (link.clock.isVague && this.#vagueGreetings < MOST_VAGUE_GREETINGS) {
+      // An event that has been sent keeps its date, so a quicker greeting is worth another try.
+      this.#vagueGreetings++;
+      this.#nodes.reconnect();
+      this.#disconnect();
+      return;
+    }
+    this.#vagueGreetings = 0;
     this.#link = link;
     const doubtMs = link.clock.adopt(this.#outbox.buffer, this.#lastClock);
     if (doubtMs > 0) this.#settings.warn("may have dated events too early", `by up to ${doubtMs} ms, since the host's clock stood still or was set`);
@@ -228,7 +240,7 @@ export class Sender {
    */
   #nextCutMs({ windowMs, clock }, now) {
     const intervalMs = this.#settings.batchIntervalMs;
-    const windowEndsInMs = windowMs - ((now + clock.offsetMs - this.#lagMs - this.#afterWindowMs) % windowMs);
+    const windowEndsInMs = windowMs - ((now + clock.offsetMs - this.#watermark.trailsMs - this.#afterWindowMs) % windowMs + windowMs) % windowMs;
     return now + Math.min(intervalMs - (Math.floor(now + this.#phase * intervalMs) % intervalMs), windowEndsInMs);
   }
 
@@ -243,7 +255,9 @@ export class Sender {
     }
     const batch = this.#maySend() && this.#sequence - this.#oldestUnanswered() < MAX_UNSETTLED && (outbox.ready[0] ?? this.#cut(link));
     if (!batch) return;
-    const watermarkMs = outbox.ready.length === 1 ? this.#watermarkMs(link) : NO_WATERMARK;
+    if (batch.followsDrop) this.#gaps.add(this.#sequence++);
+    // No watermark may pass events that are yet to be sent, or dropped ones that are yet to be left a gap.
+    const watermarkMs = outbox.ready.length > 1 || outbox.isAtDrop() ? NO_WATERMARK : this.#watermarkMs(link);
     const stampMs = nowMs() + link.clock.offsetMs;
     const head = { source: this.#settings.source, session: this.#session, sequence: this.#sequence, settledBelow: this.#settledBelow(), stampMs, watermarkMs };
     const sent = { ...batch, frame: encodeBatch(head, batch.events, batch.offsetMs), attempts: 0, sentAtMs: 0, inFlight: false };
@@ -267,30 +281,31 @@ export class Sender {
       // Without events, or each refusal would bring about the next.
       if (!this.#cutDue) return this.#watermarkDue ? outbox.cut(link.clock.offsetMs, 0) : undefined;
       this.#cutDue = false;
-      this.#lagMs = (this.#lagMs * 7) >> 3;
       const endsWindow = Math.floor(this.#watermarkMs(link) / link.windowMs) > Math.floor(this.#sentWatermarkMs / link.windowMs);
       if (outbox.buffer.length === 0 && !endsWindow) return undefined;
     }
+    this.#watermark.note(outbox.takeUnseen(), link.clock.offsetMs);
     const batch = outbox.cut(link.clock.offsetMs);
-    for (const { recordedMs, timeMs } of batch.events) {
-      if (timeMs !== undefined) this.#lagMs = Math.min(Math.max(this.#lagMs, recordedMs + batch.offsetMs - timeMs), MAX_LAG_MS);
-    }
+    if (outbox.isAtDrop()) this.#cutDue = true;
     return batch;
   }
 
   /**
-   * It trails by as much as the caller's own times have lately. The last one says that no window need wait again.
+   * The last one says that no window need wait again.
    * @param {Link} link
    */
   #watermarkMs(link) {
     const [oldest] = this.#outbox.buffer;
-    return this.#leaving && !oldest ? LAST_WATERMARK : (oldest?.recordedMs ?? nowMs()) + link.clock.offsetMs - this.#lagMs;
+    const { offsetMs } = link.clock;
+    if (this.#leaving && !oldest) return LAST_WATERMARK;
+    this.#watermark.note(this.#outbox.takeUnseen(), offsetMs);
+    return oldest ? this.#watermark.before(oldest.recordedMs, offsetMs) : this.#watermark.afterAll(nowMs(), offsetMs);
   }
 
   /** A refused batch is not settled before its parts are, or a later watermark would close the window on them. */
   #settledBelow() {
     const batches = [...this.#outbox.ready, ...this.#outbox.sent.values()];
-    return batches.reduce((least, batch) => Math.min(least, batch.partOf ?? least), this.#oldestUnanswered());
+    return batches.reduce((least, batch) => Math.min(least, batch.partOf ?? least), this.#gaps.limit(this.#oldestUnanswered(), this.#sequence, nowMs()));
   }
 
   #oldestUnanswered() {
@@ -326,7 +341,7 @@ export class Sender {
       return;
     }
     if (answer.sequence === this.#oldestUnanswered()) this.#advancedAtMs = nowMs();
-    this.#outbox.settle(batch, answer);
+    if (this.#outbox.settle(batch, answer)) this.#gaps.add(answer.sequence);
     this.#troubleSinceMs = undefined;
     this.#connectTimeoutMs = MIN_TIMEOUT_MS;
     this.#silenceMs = Math.max((this.#silenceMs * 3) >> 2, MIN_TIMEOUT_MS);

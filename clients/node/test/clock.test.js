@@ -18,6 +18,20 @@ test("a slow first greeting gives its middle", () => {
   assert.equal(new ClusterClock(41_300, 0, 2600).offsetMs, 40_000);
 });
 
+test("the offset is wrong by a round trip at most, and a quick receipt has it renewed", () => {
+  for (const trueOffsetMs of [-40_000, -2000, 0, 300, 2000, 40_000]) {
+    for (const readAtMs of [0, 1300, 2600]) {
+      const clock = new ClusterClock(trueOffsetMs + readAtMs, 0, 2600);
+      const errorMs = Math.abs(clock.offsetMs - trueOffsetMs);
+      assert.ok(errorMs <= (clock.isVague ? 1300 : 2600));
+      clock.check(trueOffsetMs + 3000, 3000, 3000);
+      hostMs = 4600;
+      assert.equal(clock.isStale(), errorMs > 100);
+    }
+  }
+  hostMs = 0;
+});
+
 test("a wrong clock that is slewed is not followed", () => {
   let clock = new ClusterClock(20_000, 0, 0);
   for (let second = 0; second < 120; second++) {
@@ -45,6 +59,11 @@ test("events after a receipt are dated by it though both clocks stood still", ()
 
 test("the doubt about earlier ones is stated", () => {
   assert.deepEqual(datesAroundASuspend([50]), [[50], 60_000]);
+});
+
+test("an event between the resume and that receipt is early by no more than the stated doubt", () => {
+  const [[dateMs], doubtMs] = datesAroundASuspend([150]);
+  assert.ok(dateMs <= 60_150 && dateMs + doubtMs >= 60_150);
 });
 
 test("a step before the first greeting is stated as doubt", () => {

@@ -35,8 +35,6 @@ class SenderTest(unittest.TestCase):
     def test_it_is_not_called_settled_before_they_are_saved(self):
         self.assertEqual(self.settled_below_after_a_split(), [0, 0, 0])
 
-    # journal/bugs/open/troubled-close-omits-watermark.md
-    @unittest.expectedFailure
     def test_a_close_just_after_a_refusal_sends_the_last_watermark_on_the_open_link(self):
         with mock.patch.object(_sender.Sender, "_wake"):
             client = Client("api-17", "http://127.0.0.1:1")

@@ -6,6 +6,7 @@ import time
 import uuid
 from collections.abc import Callable, Iterable
 
+from . import _uwsgi
 from ._exit import at_exit
 from ._nodes import ClusterPin
 from ._outbox import Stats
@@ -82,7 +83,7 @@ class Client:
         return _unpickle, (self._key, self._settings, self._pin, self._closed)
 
     def record(self, merchant: str, region: str, latency_us: float, failed: bool = False, *, time_ms: float | None = None) -> bool:
-        """Buffers a request that ended just now, or at `time_ms` since 1970. It never waits for the network or for room, and never raises.
+        """Buffers a request that ended just now, or at `time_ms` since 1970. It never raises, and never waits for a receipt or for room.
 
         Returns False if the event will not be sent: it is invalid, the buffer is full, or the client is closed.
         """
@@ -197,5 +198,7 @@ def _forget_inherited_senders() -> None:
 at_exit(_flush_all)
 before_own_signal(_close_all)
 let_idle_workers_exit(_TIMEOUT + 1)
+if _uwsgi.STOPS_THREADS:
+    _uwsgi.after_each_request(lambda: [client._sender() for client in list(_open_clients.values())])
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_forget_inherited_senders)

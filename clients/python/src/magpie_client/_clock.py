@@ -34,7 +34,10 @@ class ClusterClock:
         least_ms, most_ms = time_ms - heard_at_ms, time_ms - asked_at_ms
         guesses_ms = [former.offset_ms, former.offset_ms + self._system_offset_ms - former._system_offset_ms] if former else []
         guesses_ms.append(self._system_offset_ms)
-        best_ms = next((guess for guess in guesses_ms if _fits(guess, least_ms, most_ms)), (least_ms + most_ms) // 2)
+        fitting_ms = [guess for guess in guesses_ms if _fits(guess, least_ms, most_ms)]
+        best_ms = fitting_ms[0] if fitting_ms else (least_ms + most_ms) // 2
+        # The middle of a slow round trip, which a busy node may have answered only at its end.
+        self.is_vague = not fitting_ms and most_ms - least_ms > 2 * _TOLERANCE_MS
         self.offset_ms: int = min(max(best_ms, least_ms), most_ms)
         rough = abs(self.offset_ms - self._system_offset_ms) > _TOLERANCE_MS and most_ms - least_ms > _TOLERANCE_MS
         self._heard_at_ms = heard_at_ms

@@ -42,6 +42,7 @@ class Batch:
     offset_ms: int
     position: int  # how many events were recorded before the first that it may hold
     part_of: int | None = None  # the number under which its events were first sent, and refused
+    follows_drop: bool = False  # events were dropped just before its first
     frame: bytes = b""
     attempts: int = 0
     sent_at_ms: int = 0
@@ -66,26 +67,61 @@ class Outbox:
         self._max_pending = max_pending
         self._log = log
         self._cut_events = 0
+        self._seen_in_buffer = 0
+        self._unseen_in_batches: list[Event] = []
         self._batched_events = 0
+        # Where events were dropped: how many had been taken before, for each place that no batch has passed.
+        self._drops: deque[int] = deque()
         self._counts: Counter[str] = Counter()
         self._changed = threading.Condition()
 
     def add(self, event: Event) -> bool:
         if self.closed or len(self.buffer) + self._batched_events >= self._max_pending:
-            self.count("dropped")
+            self._drop()
             self._log.warn("drops events: %s", "it is closed" if self.closed else "its buffer is full")
             return False
         self.buffer.append(event)
         return True
+
+    def _drop(self) -> None:
+        with self._changed:
+            self._counts["dropped"] += 1
+            position = self._cut_events + len(self.buffer)
+            if not self.closed and (not self._drops or self._drops[-1] < position):
+                self._drops.append(position)
+
+    def is_at_drop(self) -> bool:
+        """Whether events were dropped just after the last batch."""
+        with self._changed:
+            return bool(self._drops) and self._drops[0] == self._cut_events
+
+    def is_all_in_flight(self) -> bool:
+        with self._changed:
+            return not self.buffer and not self.ready and all(batch.in_flight for batch in self.sent.values())
+
+    def take_unseen(self) -> list[Event]:
+        """The events since the last call, also those that have been cut meanwhile."""
+        buffered = self.buffer[self._seen_in_buffer:]
+        events, self._unseen_in_batches = self._unseen_in_batches + buffered, []
+        self._seen_in_buffer += len(buffered)
+        return events
 
     def count(self, fate: str) -> None:
         with self._changed:
             self._counts[fate] += 1
 
     def cut(self, offset_ms: int, most_events: int = _BATCH_EVENTS) -> Batch:
+        """A batch ends where events were dropped, so that each loss lies between two batches."""
         with self._changed:
-            batch = Batch(self.buffer[:min(most_events, self.batch_events)], offset_ms, self._cut_events)
+            follows_drop = self.is_at_drop()
+            if follows_drop:
+                self._drops.popleft()
+            if self._drops:
+                most_events = min(most_events, self._drops[0] - self._cut_events)
+            batch = Batch(self.buffer[:min(most_events, self.batch_events)], offset_ms, self._cut_events, follows_drop=follows_drop)
             size = len(batch.events)
+            self._unseen_in_batches += batch.events[self._seen_in_buffer:]
+            self._seen_in_buffer = max(0, self._seen_in_buffer - size)
             self.ready.append(batch)
             del self.buffer[:size]
             self._batched_events += size
@@ -99,14 +135,14 @@ class Outbox:
                 self.sent[sequence] = self.ready.popleft()
             return not self.abandoned
 
-    def settle(self, answer: Answer) -> None:
-        """Takes a final answer."""
+    def settle(self, answer: Answer) -> bool:
+        """Takes a final answer. Returns whether it leaves the fate of some events unknown."""
         batch = self.sent[answer.sequence]
         parts, fate = _remainder(batch, answer)
         lost = len(batch.events) - answer.saved - sum(map(len, parts))
         with self._changed:
             if self.abandoned:
-                return
+                return False
             part_of = answer.sequence if batch.part_of is None else batch.part_of
             self.ready.extend([Batch(part, batch.offset_ms, batch.position, part_of) for part in parts])
             del self.sent[answer.sequence]
@@ -115,6 +151,7 @@ class Outbox:
             self._changed.notify_all()
         if lost:
             self._log.warn("counts %d events as %s: %s", lost, fate, answer.detail)
+        return lost > 0 and fate == "unknown"
 
     def await_settled(self, timeout: float | None) -> None:
         """Waits for the events that are here now."""

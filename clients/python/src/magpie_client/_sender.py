@@ -6,13 +6,14 @@ import random
 import secrets
 import threading
 
-from . import _wire
+from . import _uwsgi, _wire
 from ._clock import ClusterClock, now_ms
 from ._link import Link, Waiter
 from ._log import SENDING_THREAD, Log
 from ._nodes import ClusterPin, Nodes
 from ._outbox import Batch, Outbox
 from ._settings import Settings
+from ._watermark import Gaps, Watermark
 
 _MAX_UNSETTLED = 16
 # A node that holds a batch says so five times a second. Each timeout doubles the next.
@@ -26,8 +27,9 @@ _MIN_OVERLOAD_PAUSE_MS = 400
 _MAX_PAUSE_MS = 2_000
 # A takeover passes without a warning.
 _QUIET_MS = 3_000
-# Within the default grace, after which a window waits for nobody.
-_MAX_LAG_MS = 400
+# Trouble that lasts longer than a takeover. A closing client then gives up on its last watermark.
+_OUTAGE_MS = 2_000
+_MOST_VAGUE_GREETINGS = 2
 
 # The application may seed the shared generator, and forked workers would draw alike.
 _RANDOM = random.SystemRandom()
@@ -47,6 +49,7 @@ class Sender:
         self._waiter: Waiter | None = None
         self._link: Link | None = None
         self._last_clock: ClusterClock | None = None
+        self._vague_greetings = 0
         self._sequence = 0
         self._end_at_ms = math.inf
 
@@ -55,7 +58,8 @@ class Sender:
         self._after_window_ms = _RANDOM.randint(10, 30)
         self._cut_at_ms = 0
         self._cut_due = self._watermark_due = False
-        self._lag_ms = 0
+        self._watermark = Watermark()
+        self._gaps = Gaps()
         self._sent_watermark_ms = _wire.NO_WATERMARK
 
         self._connect_timeout_ms = self._silence_ms = _MIN_TIMEOUT_MS
@@ -68,6 +72,8 @@ class Sender:
             return False
         if self._waiter is None or len(outbox.buffer) == outbox.batch_events:
             self._wake()
+        if _uwsgi.STOPS_THREADS:
+            _uwsgi.after_record(self)
         return True
 
     def send_now(self) -> None:
@@ -77,6 +83,20 @@ class Sender:
 
     def has_thread(self) -> bool:
         return self._starting.locked()
+
+    def has_pending(self) -> bool:
+        return self.outbox.stats().pending > 0
+
+    def has_written_all(self) -> bool:
+        link = self._link
+        return link is not None and not link.unwritten and self.outbox.is_all_in_flight()
+
+    def is_in_trouble(self) -> bool:
+        return self._trouble_since_ms is not None
+
+    def is_in_outage(self) -> bool:
+        since_ms = self._trouble_since_ms
+        return since_ms is not None and now_ms() - since_ms >= _OUTAGE_MS
 
     def begin_close(self) -> None:
         self.outbox.closed = True
@@ -127,10 +147,10 @@ class Sender:
             self.outbox.note_senders_end()
 
     def _is_done(self) -> bool:
-        """The last watermark is worth waiting for on a link that works, but not worth a search for one."""
+        """Without the last watermark, the cluster takes the client for one that was killed, and marks windows."""
         outbox = self.outbox
         has_left = self._sent_watermark_ms == _wire.LAST_WATERMARK and not outbox.sent
-        return outbox.abandoned or (outbox.closed and (has_left or self._trouble_since_ms is not None) and not outbox.stats().pending)
+        return outbox.abandoned or (outbox.closed and (has_left or self.is_in_outage()) and not self.has_pending())
 
     def _connect(self) -> None:
         try:
@@ -139,6 +159,13 @@ class Sender:
             self._connect_timeout_ms = min(2 * self._connect_timeout_ms, _MAX_CONNECT_TIMEOUT_MS)
             raise
         self._pin.check(self._link.greeting)
+        if self._link.clock.is_vague and self._vague_greetings < _MOST_VAGUE_GREETINGS:
+            # An event that has been sent keeps its date, so a quicker greeting is worth another try.
+            self._vague_greetings += 1
+            self._nodes.reconnect()
+            self._disconnect()
+            return
+        self._vague_greetings = 0
         if doubt_ms := self._link.clock.adopt(self.outbox.buffer, self._last_clock):
             self.log.warn("may have dated events too early: by up to %d ms, since the host's clock stood still or was set", doubt_ms)
         self._last_clock = self._link.clock
@@ -202,7 +229,7 @@ class Sender:
     def _next_cut_ms(self, link: Link, now: int) -> int:
         """At the interval, or as soon as the watermark can end a window."""
         interval_ms, window_ms = self._settings.batch_interval_ms, link.greeting.window_ms
-        window_ends_in_ms = window_ms - (now + link.clock.offset_ms - self._lag_ms - self._after_window_ms) % window_ms
+        window_ends_in_ms = window_ms - (now + link.clock.offset_ms - self._watermark.trails_ms - self._after_window_ms) % window_ms
         return now + min(interval_ms - (now - self._phase_ms) % interval_ms, window_ends_in_ms)
 
     def _send(self, link: Link) -> None:
@@ -212,7 +239,13 @@ class Sender:
                 self._transmit(link, unanswered)
         while self._may_send() and self._sequence - self._oldest_unanswered() < _MAX_UNSETTLED and (batch := self._next_batch(link)):
             rows = _wire.encode_rows(batch.events, batch.offset_ms)
-            watermark_ms = self._watermark_ms(link) if len(outbox.ready) == 1 else _wire.NO_WATERMARK
+            if batch.follows_drop:
+                self._gaps.add(self._sequence)
+                self._sequence += 1
+            watermark_ms = self._watermark_ms(link)
+            # No watermark may pass events that are yet to be sent, or dropped ones that are yet to be left a gap.
+            if len(outbox.ready) > 1 or outbox.is_at_drop():
+                watermark_ms = _wire.NO_WATERMARK
             batch.frame = _wire.encode_batch(
                 self._settings.source.encode(), self._session, self._sequence, self._settled_below(), now_ms() + link.clock.offset_ms, watermark_ms, rows)
             if not outbox.number(self._sequence):
@@ -236,26 +269,28 @@ class Sender:
                 # Without events, or each refusal would bring about the next.
                 return outbox.cut(link.clock.offset_ms, 0) if self._watermark_due else None
             self._cut_due = False
-            self._lag_ms = self._lag_ms * 7 // 8
             window_ms = link.greeting.window_ms
             if not outbox.buffer and self._watermark_ms(link) // window_ms <= self._sent_watermark_ms // window_ms:
                 return None
         batch = outbox.cut(link.clock.offset_ms)
-        lags_ms = [event[0] + batch.offset_ms - event[1] for event in batch.events if event[1] is not None]
-        self._lag_ms = min(max([self._lag_ms, *lags_ms]), _MAX_LAG_MS)
+        if batch.events and outbox.is_at_drop():
+            self._cut_due = True
         return batch
 
     def _watermark_ms(self, link: Link) -> int:
-        """It trails by as much as the caller's own times have lately. The last one says that no window need wait again."""
-        now, closed, buffer = now_ms(), self.outbox.closed, self.outbox.buffer
+        """The last one says that no window need wait again. A thread that stands still between requests cannot end windows, so it sends no other."""
+        now, closed, buffer, offset_ms = now_ms(), self.outbox.closed, self.outbox.buffer, link.clock.offset_ms
+        self._watermark.note(self.outbox.take_unseen(), offset_ms)
         if closed and not buffer:
             return _wire.LAST_WATERMARK
-        return (buffer[0][0] if buffer else now) + link.clock.offset_ms - self._lag_ms
+        if _uwsgi.STOPS_THREADS:
+            return _wire.NO_WATERMARK
+        return self._watermark.before(buffer[0][0], offset_ms) if buffer else self._watermark.after_all(now, offset_ms)
 
     def _settled_below(self) -> int:
         """A refused batch is not settled before its parts are, or a later watermark would close the window on them."""
         batches = (*self.outbox.ready, *self.outbox.sent.values())
-        return min([self._oldest_unanswered(), *(batch.part_of for batch in batches if batch.part_of is not None)])
+        return min([self._gaps.limit(self._oldest_unanswered(), self._sequence, now_ms()), *(batch.part_of for batch in batches if batch.part_of is not None)])
 
     def _oldest_unanswered(self) -> int:
         return next(iter(self.outbox.sent), self._sequence)
@@ -290,7 +325,8 @@ class Sender:
             return
         if answer.sequence == self._oldest_unanswered():
             self._advanced_at_ms = now_ms()
-        self.outbox.settle(answer)
+        if self.outbox.settle(answer):
+            self._gaps.add(answer.sequence)
         self._trouble_since_ms = None
         self._connect_timeout_ms = _MIN_TIMEOUT_MS
         self._silence_ms = max(self._silence_ms * 3 // 4, _MIN_TIMEOUT_MS)

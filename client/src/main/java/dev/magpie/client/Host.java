@@ -30,6 +30,11 @@ interface Host {
 
   long wallClockMs();
 
+  /** The time before which the application says that it has recorded all its events. */
+  default long recordedUntilMs() {
+    return Long.MAX_VALUE;
+  }
+
   /** Asks for one {@link Guest#wake}, in place of any that was asked for before. */
   void wakeAt(long timeMs, Guest guest);
 

@@ -33,7 +33,7 @@ class SenderTest {
     final Node a = host.node("a");
     final Node b = host.node("b");
     final Node c = host.node("c");
-    final Outbox outbox = new Outbox(1 << 20);
+    final Outbox outbox;
     final List<Outcome> outcomes = new ArrayList<>();
     final Sender sender;
     long recorded;
@@ -43,6 +43,11 @@ class SenderTest {
     }
 
     World(long seed, long intervalMs, List<String> urls, @Nullable String clusterId) {
+      this(seed, intervalMs, urls, clusterId, 1 << 20);
+    }
+
+    World(long seed, long intervalMs, List<String> urls, @Nullable String clusterId, long buffer) {
+      outbox = new Outbox(buffer);
       BatchListener listener = (batch, outcome) -> outcomes.add(outcome);
       Settings settings =
           new Settings("s", "stamped:x", urls, clusterId, true, intervalMs, 600, listener);
@@ -59,7 +64,8 @@ class SenderTest {
     }
 
     void record(long timeMs, String region) {
-      if (outbox.add(timeMs, "m", region, recorded++, false) == Outbox.Admission.STRAGGLER) {
+      if (outbox.add(host.nowMs(), timeMs, "m", region, recorded++, false)
+          == Outbox.Admission.STRAGGLER) {
         sender.straggled();
       }
     }
@@ -301,6 +307,110 @@ class SenderTest {
     }
     world.assertWatermarksHoldFor(10_000);
     assertThat(world.doneAtMs(10_000)).isLessThan(10_150);
+  }
+
+  @Test
+  void theWatermarkTrailsAnApplicationThatRecordsSecondsLate() {
+    for (long everyMs : List.of(10L, 700L, 3_100L)) {
+      for (long intervalMs : List.of(500L, 60_000L)) {
+        World world = new World(everyMs, intervalMs);
+        world.host.run(3_000);
+        while (world.host.nowMs() < 45_000) {
+          world.record(world.host.nowMs() - 2_500, "r");
+          world.host.run(everyMs);
+        }
+        for (long endMs = 10_000; endMs <= 40_000; endMs += 10_000) {
+          world.assertWatermarksHoldFor(endMs);
+          assertThat(world.doneAtMs(endMs) - endMs).isBetween(2_500L, 2_750L);
+        }
+      }
+    }
+  }
+
+  @Test
+  void theWatermarkTrailsTheLateEventsAmongPunctualOnes() {
+    World world = new World(1, 500);
+    world.host.run(3_000);
+    while (world.host.nowMs() < 45_000) {
+      world.record(world.host.nowMs() - 2_500, "r");
+      world.load(900);
+    }
+    LongStream.of(10_000, 20_000, 30_000, 40_000).forEach(world::assertWatermarksHoldFor);
+  }
+
+  @Test
+  void theWatermarkTrailsAnApplicationThatRecordsSevenSecondsOfEventsAtATime() {
+    World world = new World(1, 500);
+    for (long timeMs = 0; timeMs < 49_000; timeMs += 100) {
+      world.host.run(timeMs % 7_000 == 0 ? 7_000 : 0);
+      world.record(timeMs, "r");
+    }
+    world.host.run(1_000);
+    LongStream.of(10_000, 20_000, 30_000, 40_000).forEach(world::assertWatermarksHoldFor);
+  }
+
+  @Test
+  void theWatermarkWaitsForTheEventsThatFellDueWhileTheProcessStoodStill() {
+    World world = new World(1, 500);
+    world.load(8_000);
+    world.host.freeze(4_000);
+    // The client's thread is the first to run again.
+    world.host.run(20);
+    LongStream.range(800, 1_202).forEach(tick -> world.record(10 * tick, "r"));
+    world.load(1_000);
+    world.assertWatermarksHoldFor(10_000);
+  }
+
+  @Test
+  void theWatermarkDoesNotPassWhatTheApplicationSaysItHasRecorded() {
+    World world = new World(1, 500);
+    world.load(8_000);
+    world.host.recordedUntilMs = 8_000;
+    world.host.run(5_000);
+    LongStream.range(800, 1_300).forEach(tick -> world.record(10 * tick, "r"));
+    world.host.recordedUntilMs = 13_000;
+    world.host.run(1_000);
+    world.assertWatermarksHoldFor(10_000);
+  }
+
+  @Test
+  void oneVeryOldEventHoldsTheWatermarkBackForAMinuteAtMost() {
+    World world = new World(1, 500);
+    world.load(1_000);
+    world.record(-86_400_000, "r");
+    world.load(70_000);
+    assertThat(world.doneAtMs(70_000)).isLessThanOrEqualTo(70_031);
+  }
+
+  @Test
+  void droppedEventsLeaveAGapThatStaysOpenForAMinute() {
+    World world = new World(1, 500, List.of("a"), null, 2_000);
+    world.load(1_000);
+    world.refuseAll(Refusal.overloaded("busy"));
+    while (world.sender.stats().dropped() == 0) {
+      world.load(10);
+    }
+    long firstDroppedMs = world.host.nowMs() - 10;
+    world.load(20_000);
+    world.heal();
+    long healedMs = world.host.nowMs();
+    world.load(70_000);
+
+    long gap =
+        LongStream.iterate(0, next -> next + 1)
+            .filter(sequence -> !world.host.stored.containsKey(sequence))
+            .findFirst()
+            .orElseThrow();
+    assertThat(world.host.stored).containsKey(gap + 1);
+    for (SimulatedHost.Stored stored : world.host.stored.values()) {
+      Batch batch = stored.batch();
+      if (batch.id().sequence() < gap) {
+        assertThat(batch.label().watermarkMs()).isLessThanOrEqualTo(firstDroppedMs);
+      } else if (stored.atMs() < healedMs + Gaps.OPEN_MS) {
+        assertThat(batch.settledBelow()).isLessThanOrEqualTo(gap);
+      }
+    }
+    assertThat(world.host.stored.values()).anyMatch(one -> one.batch().settledBelow() > gap);
   }
 
   @Test

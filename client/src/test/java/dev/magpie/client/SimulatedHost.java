@@ -48,6 +48,7 @@ final class SimulatedHost implements Host {
   final Map<String, Node> nodes = new TreeMap<>();
   final Map<Long, Stored> stored = new TreeMap<>();
   long clusterAheadMs = 1L << 40;
+  long recordedUntilMs = Long.MAX_VALUE;
   private final Map<Long, byte[]> sent = new HashMap<>();
   private final List<Pipe> pipes = new ArrayList<>();
   private final PriorityQueue<Task> tasks =
@@ -100,6 +101,11 @@ final class SimulatedHost implements Host {
   @Override
   public long wallClockMs() {
     return nowMs;
+  }
+
+  @Override
+  public long recordedUntilMs() {
+    return recordedUntilMs;
   }
 
   @Override

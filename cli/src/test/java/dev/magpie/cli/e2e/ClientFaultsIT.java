@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * The half of the conformance suite in which all clients send to one real, secured cluster while
+ * The part of the conformance suite in which all clients send to one real, secured cluster while
  * its nodes fail. An event's latency is its number.
  */
 @EndToEnd

@@ -32,8 +32,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The half of the conformance suite that holds each client to the rules of the binary protocol,
- * answer by answer. {@link ClientFaultsIT} is the other half.
+ * The part of the conformance suite that holds each client to the rules of the binary protocol,
+ * answer by answer. {@link ClientWatermarksIT} and {@link ClientFaultsIT} are the other parts.
  */
 class ClientRulesIT {
   private static final long HOUR_MS = 3_600_000;
@@ -364,6 +364,28 @@ class ClientRulesIT {
     for (Event event : node.saved()) {
       assertThat(Math.abs(event.timeMs() - nowMs))
           .isCloseTo(language == Language.JAVA ? HOUR_MS : 0, within(HOUR_MS / 6));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PYTHON", "NODE"})
+  void onAWrongClockNoEventIsDatedByOneSlowGreeting(Language language) throws Exception {
+    AtomicBoolean warm = new AtomicBoolean();
+    try (ClientProcess client =
+        new ClientProcess(ClientProcess.command(language, node.url(), "", USUAL_BUFFER, HOUR_MS))) {
+      client.record("acct", "eu", 1, false);
+      long recordedByMs = System.currentTimeMillis();
+      node.serve(
+          () -> {
+            if (!warm.getAndSet(true)) {
+              // The client waits 400 ms.
+              LockSupport.parkNanos(330_000_000);
+            }
+            return greeting("ours", 0);
+          },
+          node::save);
+      client.flush();
+      assertThat(node.saved().get(0).timeMs()).isLessThanOrEqualTo(recordedByMs + 105);
     }
   }
 

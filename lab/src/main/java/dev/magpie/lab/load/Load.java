@@ -3,6 +3,7 @@ package dev.magpie.lab.load;
 import dev.magpie.client.ClientStats;
 import dev.magpie.client.MagpieClient;
 import dev.magpie.lab.csv.EventCsv.Row;
+import dev.magpie.lab.load.Punctuality.SenderClock;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,16 +73,24 @@ public final class Load {
       Load load = new Load(target, file.shares().size(), batchInterval, progress);
       try (SourceClients fleet = load.fleet) {
         Map<String, MagpieClient> clients = new HashMap<>();
+        AtomicLong recordedUntilMs = new AtomicLong(Long.MAX_VALUE);
         for (Map.Entry<String, Double> source : file.shares().entrySet()) {
-          clients.put(source.getKey(), fleet.add(source.getKey(), source.getValue()));
+          clients.put(
+              source.getKey(),
+              fleet.add(
+                  source.getKey(),
+                  source.getValue(),
+                  new SenderClock(0, 0, 0),
+                  recordedUntilMs::get));
         }
         fleet.awaitConnected();
-        return load.play(file, clients);
+        return load.play(file, clients, recordedUntilMs);
       }
     }
   }
 
-  private LoadReport play(EventFile file, Map<String, MagpieClient> clients)
+  private LoadReport play(
+      EventFile file, Map<String, MagpieClient> clients, AtomicLong recordedUntilMs)
       throws InterruptedException {
     long behindMs = System.currentTimeMillis() + LEAD_MS - file.earliestMs();
     long shiftMs = layout.endOf(layout.windowOf(behindMs - 1));
@@ -90,11 +100,13 @@ public final class Load {
     for (Row row = file.next(); row != null; row = file.next(), events++) {
       Event event = row.event();
       long timeMs = event.timeMs() + shiftMs;
+      recordedUntilMs.set(timeMs);
       lagMs = Math.max(lagMs, WallClock.sleepUntil(timeMs));
       Objects.requireNonNull(clients.get(row.source()), "the file changed while it was sent")
           .record(timeMs, event.merchant(), event.region(), event.latencyUs(), event.failed());
       reportIfDue();
     }
+    recordedUntilMs.set(Long.MAX_VALUE);
     return finish(null, shiftMs, file.latestMs() - file.earliestMs() + 1, events, lagMs);
   }
 

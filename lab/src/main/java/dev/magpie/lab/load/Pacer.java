@@ -35,6 +35,8 @@ public final class Pacer implements AutoCloseable {
     final int index;
     final MagpieClient client;
     final SenderClock clock;
+    // By its own clock. Its client reads this, so as to affirm no time that is yet to be recorded.
+    final AtomicLong recordedUntilMs;
     final Traffic.Generator events;
     final SplittableRandom luck;
     final double eventsPerTick;
@@ -44,7 +46,14 @@ public final class Pacer implements AutoCloseable {
     // How many ticks a stall has kept it from recording.
     int stalledTicks;
 
-    Source(int index, MagpieClient client, SenderClock clock, Traffic traffic, long rate) {
+    Source(
+        int index,
+        MagpieClient client,
+        SenderClock clock,
+        AtomicLong recordedUntilMs,
+        Traffic traffic,
+        long rate) {
+      this.recordedUntilMs = recordedUntilMs;
       this.clock = clock;
       this.index = index;
       this.client = client;
@@ -71,7 +80,9 @@ public final class Pacer implements AutoCloseable {
       for (; stalledTicks > 0; stalledTicks--) {
         count += record(startMs - (long) stalledTicks * TICK_MS, share, newcomer, incidents);
       }
-      return count + record(startMs, share, newcomer, incidents);
+      count += record(startMs, share, newcomer, incidents);
+      recordedUntilMs.setRelease(startMs + TICK_MS + clock.errorMs());
+      return count;
     }
 
     private int record(
@@ -129,8 +140,11 @@ public final class Pacer implements AutoCloseable {
     double share = IntStream.of(mine).mapToDouble(traffic::sourceShare).sum();
     for (int i : mine) {
       SenderClock clock = plan.punctuality().clockOf(i, plan.seed(), windowMs);
-      MagpieClient client = fleet.add(traffic.sourceName(i), traffic.sourceShare(i) / share, clock);
-      sources.add(new Source(i, client, clock, traffic, plan.rate()));
+      AtomicLong recordedUntilMs = new AtomicLong(Long.MAX_VALUE);
+      MagpieClient client =
+          fleet.add(
+              traffic.sourceName(i), traffic.sourceShare(i) / share, clock, recordedUntilMs::get);
+      sources.add(new Source(i, client, clock, recordedUntilMs, traffic, plan.rate()));
     }
     long peakRate = plan.rate() * (surges.equals(Surges.NONE) ? 1 : Surges.FACTOR);
     int most = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
@@ -145,6 +159,7 @@ public final class Pacer implements AutoCloseable {
 
   /** Likewise, with the share of the plan's rate that is due at each time. */
   public void start(long startMs, long endMs, LongToDoubleFunction share) {
+    sources.forEach(source -> source.recordedUntilMs.set(startMs + source.clock.errorMs()));
     for (int i = 0; i < threadCount; i++) {
       List<Source> slice =
           sources.subList(sources.size() * i / threadCount, sources.size() * (i + 1) / threadCount);
@@ -216,6 +231,8 @@ public final class Pacer implements AutoCloseable {
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
+    } finally {
+      slice.forEach(source -> source.recordedUntilMs.set(Long.MAX_VALUE));
     }
   }
 }

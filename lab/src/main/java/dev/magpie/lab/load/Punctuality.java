@@ -16,7 +16,10 @@ public record Punctuality(long clockErrorMs, int stallingOneIn, long stallMs) {
   /** A stall begins this long before the window's end. */
   private static final long LEAD_MS = 10;
 
-  /** One sender's clock. Whoever reads it during a stall is held up until the stall is over. */
+  /**
+   * One sender's clock. A client's thread that reads it during a stall is held up until the stall
+   * is over. The pacer's threads are not, since each records for many senders.
+   */
   record SenderClock(long errorMs, long stallMs, long windowMs) implements InstantSource {
     /** For how long the sender still stalls, at this true time. */
     long stalledForMs(long timeMs) {
@@ -26,7 +29,8 @@ public record Punctuality(long clockErrorMs, int stallingOneIn, long stallMs) {
     @Override
     public long millis() {
       long nowMs = System.currentTimeMillis();
-      if (stalledForMs(nowMs) > 0) {
+      if (stalledForMs(nowMs) > 0
+          && !Thread.currentThread().getName().startsWith(Pacer.THREAD_NAME)) {
         try {
           WallClock.sleepUntil(nowMs + stalledForMs(nowMs));
         } catch (InterruptedException closed) {

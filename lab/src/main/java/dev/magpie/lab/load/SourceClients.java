@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A real client for each source, all on a few threads. */
@@ -70,11 +71,8 @@ public final class SourceClients implements AutoCloseable {
    * Adds a source with this share of the fleet's events. Together they may buffer a quarter of the
    * heap. They connect a few hundred at a time, to stay within a node's listen queue.
    */
-  MagpieClient add(String source, double share) throws InterruptedException {
-    return add(source, share, new SenderClock(0, 0, 0));
-  }
-
-  MagpieClient add(String source, double share, SenderClock clock) throws InterruptedException {
+  MagpieClient add(String source, double share, SenderClock clock, LongSupplier recordedUntilMs)
+      throws InterruptedException {
     if (clients.size() >= CONNECTS_AT_ONCE) {
       awaitConnected(clients.get(clients.size() - CONNECTS_AT_ONCE));
     }
@@ -84,6 +82,7 @@ public final class SourceClients implements AutoCloseable {
             .cluster(clusterId)
             .threads(clock.stallMs() > 0 ? stallingThread() : threads)
             .clock(clock)
+            .recordedUntil(recordedUntilMs)
             .batchInterval(batchInterval)
             .listener(listener)
             .bufferBytes(Math.max(MIN_BUFFER_BYTES, bufferBytes))
