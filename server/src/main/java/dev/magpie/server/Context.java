@@ -1,8 +1,10 @@
 package dev.magpie.server;
 
 import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.contracts.cluster.ClusterView;
 import dev.magpie.server.contracts.cluster.Directory;
 import dev.magpie.server.contracts.cluster.Member;
@@ -123,13 +125,43 @@ public record Context(
 
   /** For how long a window waits for shards: the longest that any member has been told. */
   public long partialAfterMs() {
-    return SharedSettings.longest(
-        directory.view(), SharedSettings::partialAfterMs, settings.partialAfterMs());
+    ClusterView view = directory.view();
+    return partialAfterMs(view, exportWaitMs(view));
+  }
+
+  private long partialAfterMs(ClusterView view, long exportWaitMs) {
+    long toldMs =
+        SharedSettings.longest(view, SharedSettings::partialAfterMs, settings.partialAfterMs());
+    return Math.min(Durations.FOREVER_MS, toldMs + exportWaitMs);
   }
 
   /** For how long a window waits for late senders: the longest that any member has been told. */
   public long graceMs() {
-    return SharedSettings.longest(directory.view(), SharedSettings::graceMs, settings.graceMs());
+    ClusterView view = directory.view();
+    return toldGraceMs(view) + exportWaitMs(view);
+  }
+
+  private long toldGraceMs(ClusterView view) {
+    return SharedSettings.longest(view, SharedSettings::graceMs, settings.graceMs());
+  }
+
+  /** Whether the grace is prolonged for OpenTelemetry's exporters, which send no watermarks. */
+  public boolean awaitsExporters() {
+    return exportWaitMs(directory.view()) > 0;
+  }
+
+  /**
+   * What exporters add to the grace and to {@code partial_after}. The schedule of the spans'
+   * attributes reaches beyond the present exactly if the cluster has taken spans in the last few
+   * minutes. A publisher of 0.5.0 would not allow for this wait.
+   */
+  private long exportWaitMs(ClusterView view) {
+    long decidedBelowMs = view.guidance().spanAttributes().decidedBelowMs();
+    if (decidedBelowMs == 0 || decidedBelowMs <= timeMs() || format() < Version.FORMAT) {
+      return 0;
+    }
+    long spanGraceMs = SharedSettings.longest(view, SharedSettings::spanGraceMs, 0);
+    return Math.max(0, spanGraceMs - toldGraceMs(view));
   }
 
   /** For how long it may wait after an outage: the longest that any member has been told. */
@@ -141,6 +173,7 @@ public record Context(
   /** This node's settings, with those times as they count now. */
   public ClusterSettings settingsInForce() {
     ClusterView view = directory.view();
+    long exportWaitMs = exportWaitMs(view);
     return new ClusterSettings(
         settings.layout(),
         settings.counterTree(),
@@ -148,8 +181,8 @@ public record Context(
         settings.histogramOnly(),
         settings.secondRound(),
         // From one view, so that the grace is the shorter of these two.
-        SharedSettings.longest(view, SharedSettings::graceMs, settings.graceMs()),
-        SharedSettings.longest(view, SharedSettings::partialAfterMs, settings.partialAfterMs()),
+        toldGraceMs(view) + exportWaitMs,
+        partialAfterMs(view, exportWaitMs),
         maxWaitMs(),
         retentionMs(),
         settings.slowMs());

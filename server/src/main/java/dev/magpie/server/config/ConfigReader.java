@@ -44,6 +44,7 @@ final class ConfigReader {
     if (!file.has("voters")) {
       voters = List.of(self);
     }
+    TomlTable otlp = file.table("otlp");
     return new NodeConfig(
         self,
         file.has("machine") ? file.text("machine") : hostName(),
@@ -84,7 +85,8 @@ final class ConfigReader {
             "replace_after", Durations::parseLimitMs, NodeConfig.DEFAULT_REPLACE_AFTER_MS),
         storage.parsed("engine", ConfigReader::engine, StorageEngine.DIRECT),
         settings(cluster),
-        spanAttributes(file.table("otlp")),
+        spanAttributes(otlp),
+        otlp.parsed("grace", Durations::parseMs, NodeConfig.DEFAULT_SPAN_GRACE_MS),
         cluster.parsed(
             "results_retention", Durations::parseLimitMs, NodeConfig.DEFAULT_RESULTS_RETENTION_MS),
         cluster.number("region_limit", NodeConfig.DEFAULT_REGION_LIMIT),
@@ -185,7 +187,7 @@ final class ConfigReader {
   }
 
   private static SpanAttributes spanAttributes(TomlTable otlp) {
-    otlp.only("merchant_attribute region_attribute source_attribute");
+    otlp.only("merchant_attribute region_attribute source_attribute grace");
     return new SpanAttributes(
         otlp.text("merchant_attribute", SpanAttributes.DEFAULT.merchant()),
         otlp.text("region_attribute", SpanAttributes.DEFAULT.region()),

@@ -32,7 +32,7 @@ final class ConfigWriter {
     }
     out.storage(config);
     out.cluster(config);
-    out.otlp(config.otlp());
+    out.otlp(config.otlp(), config.spanGraceMs());
     for (Endpoint voter : config.voters()) {
       out.line("\n[[voters]]");
       out.endpoint(voter);
@@ -89,11 +89,14 @@ final class ConfigWriter {
     settings.slowMs().forEach((region, ms) -> text("slow." + quote(region), Durations.format(ms)));
   }
 
-  private void otlp(SpanAttributes keys) {
+  private void otlp(SpanAttributes keys, long graceMs) {
     line("\n[otlp]");
     text("merchant_attribute", keys.merchant());
     text("region_attribute", keys.region());
     text("source_attribute", keys.source());
+    if (graceMs != NodeConfig.DEFAULT_SPAN_GRACE_MS) {
+      text("grace", Durations.format(graceMs));
+    }
   }
 
   private void endpoint(Endpoint endpoint) {

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Version;
+import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.Member;
@@ -134,6 +135,7 @@ final class Host {
             plan.resultsRetentionMs(),
             1024,
             spanAttributes.keys(),
+            NodeConfig.DEFAULT_SPAN_GRACE_MS,
             3);
     member =
         new Member(

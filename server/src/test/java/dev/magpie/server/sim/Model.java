@@ -341,6 +341,9 @@ final class Model {
     }
     skipStamp(in);
     long ownersTimeMs = in.signed();
+    if (version >= 7) {
+      in.unsigned(); // For how long senders may still catch up, which only guides the next owner.
+    }
     skipShortfalls(in);
     for (long numbers = kind == 0 ? 3 * in.unsigned() : 0; numbers > 0; numbers--) {
       in.unsigned(); // Limits for slow events. A result is judged by those that it states itself.

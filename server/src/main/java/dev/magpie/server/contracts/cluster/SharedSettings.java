@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
  * file alone where that cannot be undone.
  *
  * @param spanAttributes the keys of a span's merchant, region and source
+ * @param spanGraceMs the least grace while the cluster takes spans. A node of 0.5.0 leaves it 0
  * @param copies as in {@link Copies}
  */
 public record SharedSettings(
@@ -29,6 +30,7 @@ public record SharedSettings(
     long resultsRetentionMs,
     int regionLimit,
     List<String> spanAttributes,
+    long spanGraceMs,
     int copies) {
   private static final int NODES_NAMED = 3;
 
@@ -103,22 +105,28 @@ public record SharedSettings(
   }
 
   private Map<String, String> byKey() {
-    return Map.of(
-        "cluster.grace",
-        Durations.format(graceMs),
-        "cluster.partial_after",
-        Durations.format(partialAfterMs),
-        "cluster.max_wait",
-        Durations.format(maxWaitMs),
-        "cluster.retention",
-        Durations.format(retentionMs),
-        "cluster.results_retention",
-        Durations.format(resultsRetentionMs),
-        "cluster.region_limit",
-        String.valueOf(regionLimit),
-        "storage.copies",
-        Copies.format(copies),
-        "otlp",
-        spanAttributes.toString());
+    Map<String, String> values =
+        new TreeMap<>(
+            Map.of(
+                "cluster.grace",
+                Durations.format(graceMs),
+                "cluster.partial_after",
+                Durations.format(partialAfterMs),
+                "cluster.max_wait",
+                Durations.format(maxWaitMs),
+                "cluster.retention",
+                Durations.format(retentionMs),
+                "cluster.results_retention",
+                Durations.format(resultsRetentionMs),
+                "cluster.region_limit",
+                String.valueOf(regionLimit),
+                "storage.copies",
+                Copies.format(copies),
+                "otlp",
+                spanAttributes.toString()));
+    if (spanGraceMs > 0) {
+      values.put("otlp.grace", Durations.format(spanGraceMs));
+    }
+    return values;
   }
 }

@@ -6,6 +6,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.pipeline.shard.ClosingRule.State;
 import dev.magpie.server.pipeline.shard.session.Awaited;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,15 @@ class ClosingRuleTest {
     rule.setWaits(5000, 360_000, 8000);
     outage(5000, 8800);
     assertThat(closeAt(UNMARKED, 8800, nowMs -> {})).isEqualTo(8800 + 1900);
+  }
+
+  /** The last owner had held the window for 40 s, and was then silent for 200 ms. */
+  @ParameterizedTest
+  @CsvSource({"60000, 61000", "0, 41000"})
+  void aNewOwnerAddsOnlyItsOwnOutageToWhatTheLastOneAllowed(long allowedMs, long closesMs) {
+    rule.noteTakeover(
+        WINDOW, END_MS + 40_000, OptionalLong.of(END_MS + allowedMs), END_MS + 40_200);
+    assertThat(closeAt(HELD_UP, 40_200, this::arrive)).isEqualTo(closesMs);
   }
 
   /** A sender can cause these at will, by keeping the thread or the disks busy. */
@@ -115,7 +125,7 @@ class ClosingRuleTest {
 
   @Test
   void outagesDoNotAddUp() {
-    LongConsumer outage = nowMs -> rule.noteOutage(nowMs - 1000, nowMs - 1000, nowMs);
+    LongConsumer outage = nowMs -> rule.noteOutage(nowMs - 1000, nowMs);
     assertThat(closeAt(HELD_UP, -2500, outage.andThen(this::arrive))).isEqualTo(500 + 5 * 1000);
   }
 
@@ -225,7 +235,7 @@ class ClosingRuleTest {
   }
 
   private void outage(long fromMs, long toMs) {
-    rule.noteOutage(END_MS + fromMs, END_MS + fromMs, END_MS + toMs);
+    rule.noteOutage(END_MS + fromMs, END_MS + toMs);
   }
 
   private void arrive(long nowMs) {

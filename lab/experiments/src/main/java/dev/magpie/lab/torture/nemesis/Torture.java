@@ -189,6 +189,7 @@ public record Torture(
               StorageEngine.DIRECT,
               settings,
               SpanAttributes.DEFAULT,
+              NodeConfig.DEFAULT_SPAN_GRACE_MS,
               NodeConfig.DEFAULT_RESULTS_RETENTION_MS,
               NodeConfig.DEFAULT_REGION_LIMIT,
               null);

@@ -23,6 +23,8 @@ import java.util.List;
  * @param checkpoint where the latest checkpoint begins that is whole by the end of this entry
  * @param stamp decides when the events expire
  * @param timeMs the cluster's time when the entry was made
+ * @param catchUpMs for how much longer the owner allowed senders to catch up with outages. The
+ *     previous format does not state it
  * @param behind if this is the entry that seals some windows, what they still lacked
  * @param items the {@link Columns} of some batches, which stay packed, or one part of a checkpoint
  */
@@ -34,6 +36,7 @@ public record GroupEntry(
     long checkpoint,
     Stamp stamp,
     long timeMs,
+    long catchUpMs,
     SourcesBehind behind,
     NewLimits limits,
     List<byte[]> items) {
@@ -55,6 +58,7 @@ public record GroupEntry(
         checkpoint,
         stamp,
         timeMs,
+        0,
         behind,
         NewLimits.NONE,
         items);
@@ -96,7 +100,11 @@ public record GroupEntry(
     out.unsigned(format == Version.FORMAT ? VERSION : PREVIOUS_VERSION).unsigned(kind.ordinal());
     out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
     stamp.writeTo(out);
-    behind.writeTo(out.signed(timeMs));
+    out.signed(timeMs);
+    if (format == Version.FORMAT) {
+      out.unsigned(catchUpMs);
+    }
+    behind.writeTo(out);
     if (kind == Kind.BATCHES) {
       limits.writeTo(out, open.oldest());
     }
@@ -120,6 +128,7 @@ public record GroupEntry(
         head.checkpoint,
         head.stamp,
         head.timeMs,
+        head.catchUpMs,
         head.behind,
         head.limits,
         items);
@@ -146,6 +155,7 @@ public record GroupEntry(
         in.signed(),
         Stamp.readFrom(in),
         in.signed(),
+        version == VERSION ? in.unsigned() : 0,
         SourcesBehind.readFrom(in, version == OLDEST_VERSION),
         version == OLDEST_VERSION || kind != Kind.BATCHES
             ? NewLimits.NONE
@@ -155,7 +165,7 @@ public record GroupEntry(
 
   public GroupEntry stating(NewLimits stated) {
     return new GroupEntry(
-        format, kind, open, reached, checkpoint, stamp, timeMs, behind, stated, items);
+        format, kind, open, reached, checkpoint, stamp, timeMs, catchUpMs, behind, stated, items);
   }
 
   /** Their size when they are unpacked. */

@@ -87,6 +87,7 @@ class GroupEntryTest {
         3,
         new Stamp(9, 5),
         11,
+        0,
         SourcesBehind.of(
             new TreeMap<>(Map.of(6L, new Totals(2, 9, 4))),
             List.of(new SourcesBehind.Named(new Shortfall.Source("a", true, 9), 6)),
