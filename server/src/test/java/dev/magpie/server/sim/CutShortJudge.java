@@ -10,8 +10,11 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Holds {@code cut_short} against what the senders really had. Its only excuses come from the
@@ -23,11 +26,20 @@ final class CutShortJudge {
     SHORT_AND_MARKED,
     /** It lacks so nearly 1% that either answer will do. */
     BORDERLINE,
-    /** A fault was going on, in which senders without watermarks cannot show that they are done. */
+    /**
+     * It follows a fault, after which senders without watermarks cannot show that they are done.
+     */
     WHOLE_BUT_IN_DOUBT,
+    /**
+     * It closed while a batch from just before or after it was missing, as the watermarks showed.
+     */
+    WHOLE_BUT_NEXT_TO_A_MISSING_BATCH,
     MISSED,
     FALSE_MARK
   }
+
+  /** For so long after a fault, senders without watermarks affirm nothing. */
+  static final long BACK_OFF_MS = 60_000;
 
   private static final double SHORT = 0.02;
   private static final double WHOLE = 0.0025;
@@ -37,6 +49,7 @@ final class CutShortJudge {
   private final Map<String, List<Event>> recorded;
   private final int first;
   private final RangeSet<Long> excused = TreeRangeSet.create();
+  private final Set<Long> nextToAMissingBatch = new HashSet<>();
 
   /** For the windows from now on. The senders go on adding to their lists, by source. */
   CutShortJudge(Simulation world, Map<String, List<Event>> recorded) {
@@ -44,6 +57,15 @@ final class CutShortJudge {
     this.layout = world.plan.layout();
     this.recorded = recorded;
     this.first = world.model.published().size();
+    world.model.onSeal = (from, below) -> LongStream.range(from, below).forEach(this::noteSeal);
+  }
+
+  private void noteSeal(long window) {
+    long marginMs = SteadySender.FLUSH_MS;
+    if (world.model.lacksBatchMarkedIn(
+        layout.startOf(window) - marginMs, layout.endOf(window) + marginMs)) {
+      nextToAMissingBatch.add(window);
+    }
   }
 
   /** Whole windows that are open in the coming time may be marked. */
@@ -79,6 +101,9 @@ final class CutShortJudge {
     }
     if (!result.cutShort()) {
       return Verdict.WHOLE;
+    }
+    if (nextToAMissingBatch.contains(result.window())) {
+      return Verdict.WHOLE_BUT_NEXT_TO_A_MISSING_BATCH;
     }
     long publishedMs = layout.endOf(result.window()) + published.lateMs();
     return excused.intersects(Range.closed(result.startMs(), publishedMs))

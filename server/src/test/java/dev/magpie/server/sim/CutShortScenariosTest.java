@@ -14,6 +14,7 @@ import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Series;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.Spans;
@@ -27,7 +28,6 @@ import dev.magpie.server.sim.Model.Published;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -85,13 +85,33 @@ class CutShortScenariosTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, true, 0", "6, true, 0", "6, true, 1", "6, true, 2", "6, false, 0", "6, false, 1"})
-  void aTakeoverWhoseBacklogArrivesMarksNothing(int senders, boolean watermarks, int fault) {
-    addSenders(senders, watermarks);
+  @CsvSource({"0, 0", "6, 0", "6, 1", "6, 2"})
+  void aTakeoverWhoseBacklogArrivesMarksNothingWithWatermarks(int senders, int fault) {
+    addSenders(senders, true);
     world.scheduler.runFor(2 * WINDOW_MS);
     runUntilWindowEnd(-200);
     Scenario.crashPauseOrCutOff(world, world.ownerOf(Context.groupLog(0)), fault);
     assertNoneIsCutShort(3 * WINDOW_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFaultMarksAMinuteForSendersWithoutWatermarks(boolean crashes) {
+    addSenders(6, false);
+    world.scheduler.runFor(2 * WINDOW_MS);
+    runUntilWindowEnd(-200);
+    Host owner = world.ownerOf(Context.groupLog(0));
+    if (crashes) {
+      owner.crash();
+      world.scheduler.after(3000, () -> world.start(owner));
+    } else {
+      owner.paused.lastFor(3000);
+    }
+
+    List<WindowResult> results = results(11 * WINDOW_MS + 3000);
+
+    assertThat(results.subList(0, 8)).allMatch(WindowResult::cutShort);
+    assertThat(results.subList(10, 12)).noneMatch(WindowResult::cutShort);
   }
 
   @ParameterizedTest
@@ -124,29 +144,28 @@ class CutShortScenariosTest {
     assertThat(results.subList(1, 6))
         .allMatch(result -> result.complete() && result.events() == 0 && result.cutShort());
     assertThat(results.get(0).cutShort()).isTrue();
-    // Those within max_wait got their events. Without senders, nothing shows that.
+    // Those within max_wait got their events. Only watermarks show that.
     assertThat(results.subList(7, 12))
         .extracting(WindowResult::cutShort)
-        .containsOnly(senders == 0);
+        .containsOnly(senders == 0 || !watermarks);
     assertRangesList(results);
+    world.scheduler.runFor(watermarks ? 0 : 6 * WINDOW_MS);
     assertNoneIsCutShort(2 * WINDOW_MS);
   }
 
-  /** Its buffer has overflowed, and its watermarks pass over what it dropped. */
+  /** Its buffer has overflowed, so it leaves a number unused, and no watermark until then. */
   @Test
   void theWindowsOfAnOutageAreMarkedIfASenderComesBackWithoutItsEvents() {
     addSenders(8, true);
     Source large = new Source(world, "large", "s", 0);
     large.retryWithin(200);
     large.endEachWindow();
-    AtomicBoolean drops = new AtomicBoolean();
-    world.scheduler.every(100, () -> large.send(drops.get() ? 0 : 20, 20));
+    world.scheduler.every(100, () -> large.send(20, 20));
     world.scheduler.runFor(3 * WINDOW_MS);
     runUntilWindowEnd(2000);
-    drops.set(true);
+    large.dropFor(26_000);
     world.hosts.forEach(Host::crash);
     world.scheduler.after(26_000, () -> world.hosts.forEach(world::start));
-    world.scheduler.after(26_000, () -> drops.set(false));
 
     assertThat(results(5 * WINDOW_MS))
         .extracting(WindowResult::cutShort)
@@ -169,7 +188,7 @@ class CutShortScenariosTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {9, 10})
+  @ValueSource(ints = {Version.PREVIOUS_FORMAT, Version.FORMAT})
   void theNextOwnersStillMarkWindowsForSendersThatBackOffAfterAnOutage(int format) {
     world.hosts.forEach(host -> host.format = format);
     addSenders(1, false);
@@ -368,7 +387,7 @@ class CutShortScenariosTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aRefusedExportMarksItsWindowUnlessItIsRetriedInTime(boolean retried) {
+  void aRefusedExportMarksItsWindowSinceNothingShowsWhetherItWasRetried(boolean retried) {
     for (int i = 0; i < 140; i++) {
       boolean refused = i == 110;
       long first = 10L * i;
@@ -390,8 +409,7 @@ class CutShortScenariosTest {
       }
     }
 
-    assertThat(world.model.published().stream().anyMatch(one -> one.result().cutShort()))
-        .isEqualTo(!retried);
+    assertThat(world.model.published().stream().anyMatch(one -> one.result().cutShort())).isTrue();
   }
 
   @Test
@@ -407,12 +425,14 @@ class CutShortScenariosTest {
   }
 
   @Test
-  void aSenderThatIsAlwaysRefusedMarksWindowsOnlyForTenMinutes() {
+  void aSenderThatIsRefusedAgainAndAgainMarksWindowsUntilAMinuteAfterTheLastTime() {
     addSenders(1, false);
     runUntilWindowEnd(1000);
-    world.scheduler.every(3000, () -> refuse("flood", world.scheduler.nowMs(), 500));
+    for (long ms = 3000; ms < 65 * WINDOW_MS; ms += 3000) {
+      world.scheduler.after(ms, () -> refuse("flood", world.scheduler.nowMs(), 500));
+    }
 
-    assertThat(results(59 * WINDOW_MS)).allMatch(WindowResult::cutShort);
+    assertThat(results(70 * WINDOW_MS)).allMatch(WindowResult::cutShort);
     world.scheduler.runFor(2 * WINDOW_MS);
     assertNoneIsCutShort(2 * WINDOW_MS);
   }
@@ -461,16 +481,17 @@ class CutShortScenariosTest {
   }
 
   @Test
-  void largeSendersThatFallSilentMarkEachWindowThatAwaitsThemAndTheTenLargestAreNamed() {
+  void largeSendersThatFallSilentMarkAMinuteAndTheTenLargestAreNamed() {
     addSenders(14, true);
     world.scheduler.runFor(2 * WINDOW_MS);
     runUntilWindowEnd(600);
     fleet.senders.subList(1, 13).forEach(sender -> sender.dead = true);
 
-    List<WindowResult> results = results(3 * WINDOW_MS + 500);
+    List<WindowResult> results = results(8 * WINDOW_MS + 500);
 
-    assertThat(results).extracting(WindowResult::cutShort).containsExactly(true, true, false);
-    for (WindowResult result : results.subList(0, 2)) {
+    assertThat(results.subList(0, 7)).allMatch(WindowResult::cutShort);
+    assertThat(results.get(7).cutShort()).isFalse();
+    for (WindowResult result : results.subList(0, 7)) {
       WindowResult.Sources sources = requireNonNull(result.sources());
       assertThat(sources.behind()).isEqualTo(12);
       assertThat(sources.behindNames()).hasSize(10).doesNotContain("fleet-0", "fleet-13");

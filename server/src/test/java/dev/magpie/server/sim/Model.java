@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -93,6 +94,9 @@ final class Model {
   private final Set<BatchId> neverSaved = new HashSet<>();
   boolean lackedRoom;
 
+  /** Is told the first window that each seal of any group closes, and the first that it leaves. */
+  BiConsumer<Long, Long> onSeal = (first, below) -> {};
+
   /** If so, the windows just before the first count as lost. */
   boolean restoresAnOldBackup;
 
@@ -149,6 +153,13 @@ final class Model {
       spanFlags.put(span, batch.flagsOf(i) & ~EventFlags.FAILED);
     }
     return List.copyOf(spans);
+  }
+
+  /** Whether some batch with a watermark between these times has yet to be saved. */
+  boolean lacksBatchMarkedIn(long fromMs, long toMs) {
+    return sent.values().stream()
+        .anyMatch(
+            one -> fromMs <= one.watermarkMs() && one.watermarkMs() <= toMs && !one.isSaved());
   }
 
   List<Saved> savedIn(long window) {
@@ -362,6 +373,9 @@ final class Model {
     }
     if (oldest > Math.max(firstWindow, group.sealedBelow)) {
       judgeSeal(number, oldest - 1, ownersTimeMs);
+    }
+    if (oldest > group.sealedBelow) {
+      onSeal.accept(Math.max(firstWindow, group.sealedBelow), oldest);
     }
     group.sealedBelow = oldest;
     group.inCheckpoint = kind == 1;

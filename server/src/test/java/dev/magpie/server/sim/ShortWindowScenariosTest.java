@@ -118,10 +118,14 @@ class ShortWindowScenariosTest {
     scheduler.runFor(2 * run.windowMs);
     scheduler.runFor(Math.floorMod(-run.leadMs - scheduler.timeOfDayMs(), run.windowMs));
     strike(world, run.fault, run.faultMs);
-    if (run.fault == Fault.DISKS_FULL || (run.fault != Fault.NONE && !run.habits.watermarks())) {
-      judge.excuseFor(run.faultMs + RECOVERY_MS);
+    boolean mayBackOff = run.fault != Fault.NONE && !run.habits.watermarks();
+    // A batch that is repeated after the back-off is the last fault that the cluster records.
+    long doubtMs = mayBackOff ? run.habits.backOffMs() * 6 / 5 + CutShortJudge.BACK_OFF_MS : 0;
+    if (run.fault == Fault.DISKS_FULL || mayBackOff) {
+      judge.excuseFor(run.faultMs + RECOVERY_MS + doubtMs);
     }
     scheduler.runFor(run.faultMs + run.habits.backOffMs() + 2 * RECOVERY_MS + 3 * run.windowMs);
+    scheduler.runFor(doubtMs);
 
     return judge.demandTrueMarks(run);
   }

@@ -52,6 +52,7 @@ final class Source {
   private Host node;
   private long strandedUntilMs;
   private long nextDelayMs;
+  private long dropsUntilMs;
   private BooleanSupplier hasEnded = () -> false;
   private Runnable lastAgain = () -> {};
   private LongSupplier watermark = () -> Batch.NO_WATERMARK;
@@ -76,6 +77,12 @@ final class Source {
   /** Leaves sequences out, as a group sees it when most batches have nothing for it. */
   void skip(long sequences) {
     nextSequence += sequences;
+  }
+
+  /** As a client with a full buffer, it makes no batch meanwhile, and leaves a number unused. */
+  void dropFor(long ms) {
+    dropsUntilMs = scheduler.nowMs() + ms;
+    skip(1);
   }
 
   void neverSaysWhatIsSettled() {
@@ -185,7 +192,7 @@ final class Source {
   }
 
   void send(List<Event> events) {
-    if (unanswered.size() >= buffered) {
+    if (unanswered.size() >= buffered || scheduler.nowMs() < dropsUntilMs) {
       return;
     }
     unanswered.put(nextSequence, scheduler.nowMs());

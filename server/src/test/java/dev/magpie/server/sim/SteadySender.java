@@ -18,7 +18,7 @@ final class SteadySender {
   record Habits(
       boolean watermarks, boolean inOrder, boolean oneAddress, long backOffMs, boolean poisson) {}
 
-  private static final long FLUSH_MS = 250;
+  static final long FLUSH_MS = 250;
   private static final long GAP_MS = 20;
 
   final String name;

@@ -23,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The {@link CutShortJudge} looks at senders that are sparse, come in bursts or drop events. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -38,32 +37,15 @@ class UnevenSendersScenariosTest {
 
   static LongStream seeds() {
     long first = Long.getLong("seed", 0);
-    return LongStream.range(first, first + Long.getLong("seeds", 10));
+    // In these, sparse senders pause by chance across a fault.
+    LongStream finds = LongStream.of(14016, 14022, 14026, 14056, 14066, 14076);
+    return LongStream.concat(LongStream.range(first, first + Long.getLong("seeds", 10)), finds);
   }
 
-  /** This bounds the bug that the next test shows: it may mark two more windows, and no third. */
+  /** Once both nodes are back, the marks must end within a minute. */
   @ParameterizedTest
   @MethodSource("seeds")
   void aNodeThatNobodyUsesIsLostAndThenAnotherFails(long seed) {
-    judgeTwoFaults(seed, 2 * WINDOW_MS);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A sparse sender's pause across a fault cannot be told from a batch that it retries",
-      withExceptions = AssertionError.class)
-  void sparseSendersMarkNoWholeWindowAfterAFault() {
-    LongStream.of(14016, 14022, 14026, 14056, 14066, 14076)
-        .forEach(seed -> judgeTwoFaults(seed, 0));
-  }
-
-  /**
-   * A node that stays down excuses no mark once its logs have moved.
-   *
-   * @param sparseMs for how much longer a fault excuses the marks of sparse and ticking senders
-   */
-  private void judgeTwoFaults(long seed, long sparseMs) {
-    recorded.clear();
     Simulation world = cluster(seed, WINDOW_MS);
     Scheduler scheduler = world.scheduler;
     Pace pace = List.of(Pace.values()).get((int) (seed % Pace.values().length));
@@ -75,8 +57,7 @@ class UnevenSendersScenariosTest {
     }
     scheduler.runFor((pace == Pace.JOB ? 90_000 : 30_000) + scheduler.between(0, WINDOW_MS));
     world.hosts.get(3).crash();
-    long unheardMs = pace == Pace.SPARSE || pace == Pace.TICKING ? sparseMs : 0;
-    judge.excuseFor(WINDOW_MS + unheardMs);
+    judge.excuseFor(70_000 + WINDOW_MS);
     scheduler.runFor(70_000 + scheduler.between(0, WINDOW_MS));
     long faultMs = scheduler.pick(List.of(8000L, 45_000L));
     Host used = world.hosts.get(1);
@@ -86,8 +67,11 @@ class UnevenSendersScenariosTest {
       used.crash();
       scheduler.after(faultMs, () -> world.start(used));
     }
-    judge.excuseFor(faultMs + RECOVERY_MS + unheardMs);
+    judge.excuseFor(faultMs + 4 * WINDOW_MS);
     scheduler.runFor(faultMs + 4 * WINDOW_MS);
+    world.start(world.hosts.get(3));
+    judge.excuseFor(RECOVERY_MS + CutShortJudge.BACK_OFF_MS);
+    scheduler.runFor(RECOVERY_MS + CutShortJudge.BACK_OFF_MS + 3 * WINDOW_MS);
 
     String run = pace + (exports ? " exporters" : " sessions");
     System.out.println("seed " + seed + ", " + run + ": " + judge.demandTrueMarks(run));
@@ -109,7 +93,9 @@ class UnevenSendersScenariosTest {
     assertThat(judge.demandTrueMarks("overflow")).containsKey(Verdict.SHORT_AND_MARKED);
   }
 
-  /** It keeps the events of its last second, and sends one batch at a time. */
+  /**
+   * It sends one batch at a time, keeps its last second, and leaves numbers unused for the rest.
+   */
   private void addClient(Simulation world, String name, Host node) {
     Source source = new Source(world, name, "s", 0);
     source.waitWhileHeldAt(node);
@@ -124,7 +110,9 @@ class UnevenSendersScenariosTest {
           List<Event> events = eventsAt(source.clockMs() - 1, 20);
           all.addAll(events);
           buffer.addAll(events);
-          buffer.removeIf(event -> event.timeMs() < source.clockMs() - 1000);
+          if (buffer.removeIf(event -> event.timeMs() < source.clockMs() - 1000)) {
+            source.skip(1);
+          }
           if (source.isAnsweredUpTo(world.scheduler.nowMs())) {
             source.send(List.copyOf(buffer));
             buffer.clear();
@@ -154,9 +142,6 @@ class UnevenSendersScenariosTest {
 
   /** It hears nothing, and tries again only when its request has timed out. */
   @Test
-  @ExpectedToFail(
-      value = "A silent sender is taken to have died after two windows",
-      withExceptions = AssertionError.class)
   void shortWindowsAreMarkedUntilASenderWhoseAnswerWasLostTriesAgain() {
     Simulation world = cluster(1, 2000);
     Fleet fleet = new Fleet(world);
@@ -190,7 +175,7 @@ class UnevenSendersScenariosTest {
     return Collections.nCopies(count, new Event(timeMs, "m", "eu", 1));
   }
 
-  /** So far into a window, once senders have shown their habits. */
+  /** So far into a window, once the senders have been through some. */
   private static void runIntoWindow(Simulation world, long offsetMs) {
     world.scheduler.runFor(
         4 * WINDOW_MS + Math.floorMod(offsetMs - world.scheduler.timeOfDayMs(), WINDOW_MS));

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Version;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Logs move while senders are missing, and no checkpoint holds the roster yet. */
+/** Logs move while senders are missing, and checkpoints have the format of 0.5.0. */
 @Tag("slow")
 class UnfinalizedMarksScenariosTest {
   private static final long WINDOW_MS = 10_000;
@@ -23,10 +23,7 @@ class UnfinalizedMarksScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the first of a source's groups names it in its seals",
-      withExceptions = AssertionError.class)
-  void soTheyDoIfASourceHasSeveralGroups() {
+  void theNextOwnersMarkWindowsOnlyUntilSendersWithSeveralGroupsAreBack() {
     judge(new Layout(WINDOW_MS, 8, 2, 4), 1);
   }
 
@@ -36,7 +33,7 @@ class UnfinalizedMarksScenariosTest {
         new ClusterSettings(layout, "auto", "auto", 500, 8000, Scenario.HOUR_MS);
     Scheduler scheduler = new Scheduler(1, line -> {});
     Simulation world = new Simulation(scheduler, new Plan(3, 3, settings, Scenario.HOUR_MS));
-    world.hosts.forEach(host -> host.format = 9);
+    world.hosts.forEach(host -> host.format = Version.PREVIOUS_FORMAT);
     world.hosts.forEach(world::start);
     world.demandRecovery();
     Fleet fleet = new Fleet(world);

@@ -39,14 +39,9 @@ final class Interruptions {
     beganMs = fromMs <= endedMs + JOIN_MS ? Math.min(beganMs, fromMs) : fromMs;
     endedMs = Math.max(endedMs, toMs);
     if (endedMs - beganMs > UNNOTICED_MS) {
-      suspect(endedMs);
+      noticedMs = endedMs;
     }
     addIfLong(outages, beganMs, endedMs);
-  }
-
-  /** Senders may have met one, though this group has not. */
-  void suspect(long nowMs) {
-    noticedMs = Math.max(noticedMs, nowMs);
   }
 
   /**

@@ -41,9 +41,11 @@ final class Checkpoint {
     TRACE_ENTRIES,
     KEY_PAGE,
     KEY_BUFFER,
-    ROSTER,
+    /** Only format 10 has it. */
+    FORMAT_10_SENDER,
     HELD_SPAN,
-    RETIRED_NAMES
+    RETIRED_NAMES,
+    SENDER
   }
 
   private static final List<Item> ITEMS = List.of(Item.values());

@@ -1,6 +1,7 @@
 package dev.magpie.server.pipeline.shard.session;
 
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import java.util.Collection;
@@ -14,12 +15,16 @@ final class LiveSessions {
 
   private static final double SHARE_OF_BUDGET = 0.08;
 
+  /** One session's. It allows one within each open window, and one across each end. */
+  private static final int MAX_GAPS = 2 * (ClusterSettings.MAX_OVERDUE_WINDOWS + 3);
+
   private final Layout layout;
   // A view of all sessions, be they live or not.
   private final Collection<Session> sessions;
   private final Datings datings;
-  // Invariant: the number of those that have a progress.
+  // Invariant: the number of those that have a progress, and of all their gaps.
   private long tracked;
+  private long gaps;
   // The last window in which a live sender was heard whose progress is not known: an exporter, or a
   // session for whose progress there was no room.
   private long untrackedWindow = NOT_LIVE;
@@ -41,18 +46,16 @@ final class LiveSessions {
         session.untrackedWindow = window;
         return;
       }
-      tracked++;
-      session.progress = new Progress();
+      session.progress = new Progress(session, batch.id().sequence());
       session.untrackedWindow = NOT_LIVE;
+      count(session, 1);
     }
-    session.progress.add(batch, redatedOf(batch, open), window, session, datings, layout);
-  }
-
-  /** As far as the head shows. If one end of the batch is in time, the other may be a straggler. */
-  private int redatedOf(BatchHead batch, OpenWindows open) {
-    boolean first = open.contains(layout.windowOf(batch.earliestMs()));
-    boolean last = open.contains(layout.windowOf(batch.latestMs()));
-    return first && last ? 0 : first || last ? 1 : batch.size();
+    int before = session.progress.gaps();
+    session.progress.add(batch, open, session, datings, layout);
+    // Without room it still gets one, which shortens the histories.
+    boolean hasRoom = bytes() + 2 * Gap.BYTES <= SHARE_OF_BUDGET * budgetBytes;
+    session.progress.limitGapsTo(hasRoom ? MAX_GAPS : Math.max(1, before));
+    gaps += session.progress.gaps() - before;
   }
 
   void noteUntracked(long window) {
@@ -61,7 +64,10 @@ final class LiveSessions {
 
   /** Counts a session that was loaded, or with -1 one that expires. */
   void count(Session session, int change) {
-    tracked += session.progress == null ? 0 : change;
+    if (session.progress != null) {
+      tracked += change;
+      gaps += (long) change * session.progress.gaps();
+    }
   }
 
   boolean isEmpty() {
@@ -72,8 +78,7 @@ final class LiveSessions {
   boolean lackNoBatch() {
     return untrackedWindow == NOT_LIVE
         && sessions.stream()
-            .noneMatch(
-                session -> session.progress != null && session.progress.lacksBatchOf(session));
+            .noneMatch(session -> session.progress != null && session.progress.lacksBatch());
   }
 
   boolean hasHeard(String source, long window) {
@@ -102,10 +107,10 @@ final class LiveSessions {
             !progress.sendsWatermarks()
                 && progress.wasPunctual()
                 && progress.heardWindow() <= window;
-        if (progress.sendsWatermarks() && !progress.isDoneWith(window)) {
+        if (progress.sendsWatermarks() && !progress.isDoneWith(window, layout)) {
           late = true;
-          overtaken |= progress.lacksBatchOf(session);
-          stuck |= progress.wasPunctual() && progress.awaitsBatchOf(session);
+          overtaken |= progress.lacksBatch();
+          stuck |= progress.wasPunctual() && progress.awaitsBatch();
           heldUp |= progress.wasPunctual() && !progress.hasMarked(layout.endOf(window));
         }
       }
@@ -118,7 +123,7 @@ final class LiveSessions {
       Progress progress = session.progress;
       if (progress != null
           && progress.sendsWatermarks()
-          && !progress.isDoneWith(window)
+          && !progress.isDoneWith(window, layout)
           && progress.heardWindow() <= window) {
         progress.giveUp();
       }
@@ -139,12 +144,13 @@ final class LiveSessions {
     sealedWindow = window;
     untrackedWindow = untrackedWindow < liveFrom ? NOT_LIVE : untrackedWindow;
     for (Session session : sessions) {
+      count(session, -1);
       if (session.progress != null && session.progress.heardWindow() >= liveFrom) {
-        session.progress.noteSeal(window, inStep, session, layout);
-      } else if (session.progress != null) {
-        tracked--;
+        session.progress.noteSeal(window, inStep, layout);
+      } else {
         session.progress = null;
       }
+      count(session, 1);
       session.untrackedWindow =
           session.untrackedWindow < liveFrom ? NOT_LIVE : session.untrackedWindow;
     }
@@ -158,11 +164,11 @@ final class LiveSessions {
   }
 
   long bytes() {
-    return tracked * Progress.BYTES;
+    return tracked * Progress.BYTES + gaps * Gap.BYTES;
   }
 
   /** Beyond its share, if the log came from a node with a larger budget. */
   long excessBytes(long budgetBytes) {
-    return Math.max(0, bytes() - (long) (SHARE_OF_BUDGET * budgetBytes));
+    return Math.max(0, tracked * Progress.BYTES - (long) (SHARE_OF_BUDGET * budgetBytes));
   }
 }

@@ -19,6 +19,7 @@ import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.Spans;
 import dev.magpie.server.pipeline.shard.entry.Columns;
@@ -614,9 +615,12 @@ class SessionsTest {
     assertThat(hexOf(Columns.of(entry).items()))
         .isEqualTo(
             "18056170692d310173056170692d310173056170692d310173 28050301c0fc150000a88415be0000060600021f70d9b2c0a23300070501c0a23300001f70d9b20000 020172 03010001 016d  010102030000000000000000 0100c0fc150001000000010100809f490001000000010000000000000000");
-    assertThat(hexOf(sessions.checkpoint()))
+    assertThat(hexOf(sessions.checkpoint(Version.PREVIOUS_FORMAT)))
         .isEqualTo(
             "001416050000060000010080080200056170692d310173020006c0cf24000303a88415be02011f70d9b201011f70d9b20001140201010a10");
+    assertThat(hexOf(sessions.checkpoint()))
+        .isEqualTo(
+            "001416050000060000010080080200056170692d310173020006c0cf24000303a88415be02011f70d9b201011f70d9b20003140201010a100000010204000600");
   }
 
   @Test
