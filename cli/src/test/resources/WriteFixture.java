@@ -18,23 +18,25 @@ import java.util.stream.Stream;
 import java.util.zip.*;
 
 /**
- * Wrote each cluster.zip that UpgradeIT starts from. It needs a build of that release, 3c945623 for
- * 0.3.0 and 8b2b0f91 for 0.4.0:
+ * Wrote the folders of 0.5.0 that UpgradeIT starts from, with a build of commit 4b89ff56. As it
+ * stood at that commit, it wrote those of 0.3.0 (3c945623) and 0.4.0 (8b2b0f91).
  *
- * <pre>java -cp "$OLD/cli/target/lib/*" WriteFixture.java EMPTY_FOLDER cluster.zip</pre>
+ * <pre>java -cp "$OLD/cli/target/lib/*" WriteFixture.java EMPTY_FOLDER cluster.zip ENGINE</pre>
  *
- * Three nodes with TLS and tokens take events for over a minute, and a node restarts meanwhile.
- * Then two crash and one is stopped, with a window open. Their clocks show 2020, so that the data is
- * old from the start. The storage's ballast, 32 MB of noise, is left out.
- * The tokens are those of this cluster alone.
+ * Three nodes with TLS and tokens take events and spans, and a node restarts meanwhile. An hour
+ * ends, so the history gets an entry, and a backup is taken. Then two nodes crash and one is
+ * stopped, with a window open and a span held. Their clocks show 2020, so that the data is old from
+ * the start. The storage's ballast, 32 MB of noise, is left out. The tokens are those of this
+ * cluster alone.
  */
 public class WriteFixture {
   record Saved(byte[] batch, Receipt receipt) {}
 
   static final long OFFSET_MS =
-      Instant.parse("2020-01-01T00:00:00Z").toEpochMilli() - System.currentTimeMillis();
+      Instant.parse("2020-01-01T00:59:30Z").toEpochMilli() - System.currentTimeMillis();
   static final Layout LAYOUT = Layout.of(1000, 8, 2);
   static final Queue<Saved> SAVED = new ConcurrentLinkedQueue<>();
+  static final List<String> EXPORTS = new ArrayList<>();
   static volatile byte[] lastSent;
 
   static long now() {
@@ -48,6 +50,11 @@ public class WriteFixture {
     try {
       cluster.secure();
       for (LocalNode node : cluster.nodes()) {
+        String toml = Files.readString(node.configFile()).replaceAll("(?m)^engine = .*\n", "");
+        String engine = "[storage]\nengine = \"" + args[2] + "\"\n";
+        Files.writeString(
+            node.configFile(),
+            toml.contains("[storage]\n") ? toml.replace("[storage]\n", engine) : toml + engine);
         ClockedNode.setClock(node, OFFSET_MS);
         node.launchWith(List.of(), List.of(ClockedNode.class.getName()));
       }
@@ -58,7 +65,7 @@ public class WriteFixture {
         zip.setLevel(Deflater.BEST_COMPRESSION);
         for (Path file : files.sorted().toList()) {
           String name = cluster.dir().relativize(file).toString();
-          if (name.matches("n\\d/(data.*|node.toml)|secrets/.*token.*") && !name.endsWith("/ballast")) {
+          if (name.matches("n\\d/(data.*|node.toml)|secrets/.*token.*|backup.*") && !name.endsWith("/ballast")) {
             zip.putNextEntry(new ZipEntry(Files.isDirectory(file) ? name + "/" : name));
             zip.write(Files.isDirectory(file) ? new byte[0] : Files.readAllBytes(file));
           }
@@ -86,7 +93,7 @@ public class WriteFixture {
     }
     Random random = new Random(1);
     long first = LAYOUT.windowOf(now());
-    for (int tick = 0; tick < 700; tick++) {
+    for (int tick = 0; tick < 450; tick++) {
       long lateMs = tick % 50 == 49 ? 3000 : 0;
       clients
           .get(tick % 3)
@@ -95,6 +102,9 @@ public class WriteFixture {
               "acct_" + random.nextInt(1 + random.nextInt(20)),
               random.nextBoolean() ? "eu" : "us",
               random.nextInt(100_000));
+      if (tick == 50) {
+        exportNestedSpans(api);
+      }
       if (tick == 200) {
         cluster.node("n3").kill();
         cluster.start();
@@ -131,12 +141,16 @@ public class WriteFixture {
           first,
           last,
           saved -> {
-            if (saved.batch().id().source().equals("traced") && saved.batch().size() == 1) {
-              long own = LAYOUT.windowOf(saved.batch().earliestMs());
-              long place = saved.open().place(own);
-              Receipt.Redated moved = new Receipt.Redated(0, place);
-              Receipt receipt = new Receipt(1, place == own ? List.of() : List.of(moved));
-              SAVED.add(new Saved(saved.batch().bytes(), receipt));
+            if (saved.batch().id().source().equals("traced") && saved.batch().size() > 0) {
+              List<Event> events = saved.batch().events();
+              List<Receipt.Redated> moved = new ArrayList<>();
+              for (int i = 0; i < events.size(); i++) {
+                long own = LAYOUT.windowOf(events.get(i).timeMs());
+                if (saved.open().place(own) != own) {
+                  moved.add(new Receipt.Redated(i, saved.open().place(own)));
+                }
+              }
+              SAVED.add(new Saved(saved.batch().bytes(), new Receipt(events.size(), moved)));
             }
           });
     }
@@ -144,6 +158,10 @@ public class WriteFixture {
     facts.put("rollup", Json.MAPPER.readTree(api.get("/v1/rollup?from=" + first + "&to=" + last)));
     facts.put("regions", Json.MAPPER.readTree(api.get("/v1/regions")));
     facts.put("trace", trace);
+    long founded = Json.read(api.get("/v1/restore"), Restore.class).firstWindow();
+    String hour = "/v1/rollup?from=" + founded + "&to=" + (founded - founded % 3600 + 3599);
+    facts.put("answers", Map.of(hour, Json.MAPPER.readTree(api.get(hour))));
+    backUp(cluster);
     facts.put("opening", Frames.opening(Files.readString(token).strip()));
 
     // One batch is saved in a window that stays open, and the next is sent to no avail.
@@ -151,6 +169,11 @@ public class WriteFixture {
     clients.get(0).record(now(), "acct_last", "eu", 1);
     clients.get(0).flush().get();
     facts.put("answered", lastSent);
+    long heldMs = now();
+    export(api, span(5, 2, 1, "acct_held", heldMs, 5));
+    Event held = new Event(heldMs, "acct_held", "eu", 5000);
+    facts.put("held", held);
+    facts.put("exports", EXPORTS);
     for (LocalNode node : cluster.nodes()) {
       node.pauseAndWait();
     }
@@ -166,6 +189,63 @@ public class WriteFixture {
     cluster.node("n3").resume();
     cluster.node("n3").stop();
     return facts;
+  }
+
+  static void exportNestedSpans(NodeApi api) throws Exception {
+    Thread.sleep(1050 - Math.floorMod(now(), 1000));
+    long end = now();
+    // Only the outer span names the merchant, as the guide says.
+    export(api, span(1, 1, 0, "acct_outer", end, 9), span(1, 2, 1, null, end - 1, 5));
+    // Both do, and only the outer one counts.
+    export(api, span(2, 1, 0, "acct_both", end, 9), span(2, 2, 1, "acct_both", end - 1, 5));
+    // The inner span comes first and is held, and the outer one takes its place.
+    export(api, span(3, 2, 1, "acct_apart", end - 1, 5));
+    export(api, span(3, 1, 0, "acct_apart", end, 9));
+    // The span between these two is missing, so one is doubtful.
+    export(api, span(4, 1, 0, "acct_doubt", end, 9), span(4, 3, 2, "acct_doubt", end - 1, 5));
+  }
+
+  /** A server span. Its flags say that it is sampled, and that its parent, if any, is local. */
+  static String span(int trace, int id, int parent, String merchant, long endMs, int tookMs) {
+    return """
+        {"kind": 2, "name": "pay", "traceId": "%032x", "spanId": "%016x", "parentSpanId": "%s",
+          "flags": 257, "startTimeUnixNano": "%d", "endTimeUnixNano": "%d", "attributes": [%s]}"""
+        .formatted(
+            trace,
+            id,
+            parent == 0 ? "" : "%016x".formatted(parent),
+            (endMs - tookMs) * 1_000_000,
+            endMs * 1_000_000,
+            merchant == null
+                ? ""
+                : "{\"key\": \"merchant.id\", \"value\": {\"stringValue\": \"" + merchant + "\"}}");
+  }
+
+  static void export(NodeApi api, String... spans) throws Exception {
+    String export =
+        """
+        {"resourceSpans": [{"resource": {"attributes": [
+          {"key": "service.instance.id", "value": {"stringValue": "traced"}},
+          {"key": "cloud.region", "value": {"stringValue": "eu"}}]},
+          "scopeSpans": [{"spans": [%s]}]}]}
+        """
+            .formatted(String.join(",", spans));
+    api.send("POST", "/v1/traces", export.getBytes(UTF_8));
+    EXPORTS.add(export);
+  }
+
+  static void backUp(LocalCluster cluster) throws Exception {
+    String command =
+        "java -cp %s dev.magpie.cli.Magpie backup --to %s --url %s --ca %s --token-file %s"
+            .formatted(
+                System.getProperty("java.class.path"),
+                cluster.dir().resolve("backup"),
+                cluster.urls().get(0),
+                cluster.secrets().ca(),
+                cluster.secrets().token(Scope.ADMIN));
+    if (new ProcessBuilder(command.split(" ")).inheritIO().start().waitFor() != 0) {
+      throw new IllegalStateException("the backup failed");
+    }
   }
 
   static class Recorder implements BatchListener {

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** The directions in which code may depend on other code. */
 class ArchitectureTest {
   // It reads an external BookKeeper, with the ZooKeeper of that.
-  private static final String MIGRATION = "dev.magpie.server.node.migrate..";
   static final JavaClasses MAGPIE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -103,13 +102,13 @@ class ArchitectureTest {
 
   @Test
   void bookKeeperStaysInsideTheStorage() {
-    onlyInside("org.apache.bookkeeper..", "dev.magpie.server.engine.storage..", MIGRATION);
+    onlyInside("org.apache.bookkeeper..", "dev.magpie.server.engine.storage..");
   }
 
   @Test
   void zooKeeperStaysInsideTheMetadata() {
     onlyInside("org.apache.curator..", "dev.magpie.server.engine.metadata..");
-    onlyInside("org.apache.zookeeper..", "dev.magpie.server.engine.metadata..", MIGRATION);
+    onlyInside("org.apache.zookeeper..", "dev.magpie.server.engine.metadata..");
   }
 
   @Test

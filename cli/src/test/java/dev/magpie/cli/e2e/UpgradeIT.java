@@ -2,17 +2,18 @@ package dev.magpie.cli.e2e;
 
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.client.http.NodeApi;
 import dev.magpie.lab.local.LocalNode;
-import dev.magpie.lab.torture.nemesis.ClockedNode;
 import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Pem;
@@ -28,27 +29,30 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Starts on the data folders that clusters of earlier releases left behind. {@code
- * WriteFixture.java}, beside them in the resources, tells how they were made. Never make them again
- * to pass this test: users have such folders.
+ * WriteFixture.java}, beside them in the resources, tells how they were made.
  */
 @EndToEnd
 class UpgradeIT {
   private static final int FIXTURES_FIRST_PORT = 7401;
   private static final Pattern FIXTURES_PORT = Pattern.compile("\\b74[01]\\d\\b");
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings(
+          Layout.of(1000, 8, 2), "auto", "auto", 300, Durations.FOREVER_MS, Durations.FOREVER_MS);
 
   record Saved(byte[] batch, Receipt receipt) {}
 
@@ -57,6 +61,9 @@ class UpgradeIT {
    *
    * @param answered the client's last batch with a receipt, whose window was left open
    * @param unanswered its next, which no node read
+   * @param answers by path, to questions that the history answers. Since 0.5.0, like the next two
+   * @param exports of nested spans, each of which has been answered
+   * @param held the event of a span that was acknowledged, but still held for its outer span
    */
   record Facts(
       List<Saved> saved,
@@ -67,32 +74,44 @@ class UpgradeIT {
       byte[] opening,
       byte[] answered,
       byte[] unanswered,
-      long stoppedMs) {}
+      long stoppedMs,
+      @Nullable Map<String, JsonNode> answers,
+      @Nullable List<String> exports,
+      @Nullable Event held) {}
 
   @ParameterizedTest
-  @CsvSource({"0.3.0, 8, false", "0.3.0, 8, true", "0.4.0, 9, false", "0.4.0, 9, true"})
-  void everyEventResultSummarySessionAndTokenIsKept(String release, int format, boolean finalized)
+  @CsvSource({
+    "0.3.0/cluster, 8, false",
+    "0.3.0/cluster, 8, true",
+    "0.4.0/cluster, 9, false",
+    "0.4.0/cluster, 9, true",
+    "0.5.0/direct, 10, false",
+    "0.5.0/direct, 10, true",
+    "0.5.0/bookkeeper, 10, true"
+  })
+  void everyEventResultSummarySessionAndTokenIsKept(String fixture, int format, boolean finalized)
       throws Exception {
-    long forever = Durations.FOREVER_MS;
-    Layout layout = Layout.of(1000, 8, 2);
-    try (Rig rig = new Rig(3, new ClusterSettings(layout, "auto", "auto", 300, forever, forever))) {
-      Facts facts = unpackInto(rig, release);
+    try (Rig rig = new Rig(3, SETTINGS)) {
+      Facts facts = unpackInto(rig, fixture);
       for (Saved saved : facts.saved()) {
         Batch batch = Batch.parse(saved.batch());
         rig.receipts.add(batch.id(), batch.events(), saved.receipt());
       }
       for (LocalNode node : rig.cluster.nodes()) {
         assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(format);
-        ClockedNode.setClock(node, facts.stoppedMs() + 1000 - System.currentTimeMillis());
-        node.launchWith(List.of(), List.of(ClockedNode.class.getName()));
       }
+      if (facts.held() != null) {
+        rig.receipts.add(
+            new BatchId("traced", "held", 0), List.of(facts.held()), new Receipt(1, List.of()));
+      }
+      Fixtures.setClocks(rig, facts.stoppedMs() + 1000);
 
       rig.cluster.start();
 
       NodeApi api = rig.node(1).api();
       for (LocalNode node : rig.cluster.nodes()) {
-        assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(9);
-        assertThat(node.api().status().format()).isEqualTo(9);
+        assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(10);
+        assertThat(node.api().status().format()).isEqualTo(10);
       }
       // A node that answers the survey late is listed without its release.
       eventually(
@@ -111,35 +130,50 @@ class UpgradeIT {
             "--token-file",
             rig.cluster.secrets().token(Scope.ADMIN));
         for (LocalNode node : rig.cluster.nodes()) {
-          eventually(() -> assertThat(node.api().status().format()).isEqualTo(10));
+          eventually(() -> assertThat(node.api().status().format()).isEqualTo(Version.FORMAT));
         }
       }
       sendAsTheOldClient(rig, facts);
       eventually(() -> api.send("POST", "/v1/traces", facts.trace().getBytes(UTF_8)));
-      long last = Math.max(rig.receipts.lastWindow(), layout.windowOf(api.timeMs()) + 1);
+      for (String export : requireNonNullElse(facts.exports(), List.<String>of())) {
+        eventually(() -> api.send("POST", "/v1/traces", export.getBytes(UTF_8)));
+      }
+      long last = Math.max(rig.receipts.lastWindow(), rig.layout.windowOf(api.timeMs()) + 1);
       rig.awaitPublished(last);
 
-      for (Map.Entry<Long, String> result : facts.results().entrySet()) {
-        assertThat(new String(api.get("/v1/windows/" + result.getKey()), UTF_8))
-            .isEqualTo(result.getValue());
-      }
+      assertServesItsPast(rig, facts);
       for (long window = facts.results().firstKey(); window <= last; window++) {
         rig.auditReplay(window);
         rig.auditResult(window);
       }
-      String range = "?from=" + facts.results().firstKey() + "&to=" + facts.results().lastKey();
-      byte[] rollup = rig.readers().read(node -> node.get("/v1/rollup" + range));
-      assertHasAllOf("rollup", Json.MAPPER.readTree(rollup), facts.rollup());
       new QueryAudit(rig, facts.results().firstKey(), last).checkFilters();
       assertHasAllOf("regions", Json.MAPPER.readTree(api.get("/v1/regions")), facts.regions());
     }
   }
 
+  @Test
+  void aBackupOf050Restores(@TempDir Path old) throws Exception {
+    Fixtures.unzip("0.5.0/direct", old);
+    Facts facts = Json.read(Files.readAllBytes(old.resolve("facts.json")), Facts.class);
+    try (Rig rig = new Rig(1, SETTINGS)) {
+      rig.cluster.start();
+
+      Cli.ok("restore", "--from", old.resolve("backup"), "--url", rig.node(1).url());
+
+      assertServesItsPast(rig, facts);
+    }
+  }
+
   @ParameterizedTest
-  @CsvSource({"window, 2s, window", "id, n9, holds the data of n1"})
-  void aVoterThatIsRefusedKeepsItsFormat(String key, String value, String reason) throws Exception {
+  @CsvSource({
+    "0.3.0/cluster, 8, window, 2s, window",
+    "0.3.0/cluster, 8, id, n9, holds the data of n1",
+    "0.4.0/cluster, 9, window, 2s, window"
+  })
+  void aVoterThatIsRefusedKeepsItsFormat(
+      String fixture, int format, String key, String value, String reason) throws Exception {
     try (Rig rig = new Rig(3, 16)) {
-      unpackInto(rig, "0.3.0");
+      unpackInto(rig, fixture);
       LocalNode node = rig.node(1);
       String old = key.equals("id") ? "n1" : "1s";
       Rig.edit(node, toml -> toml.replace(key + " = \"" + old, key + " = \"" + value));
@@ -148,13 +182,13 @@ class UpgradeIT {
 
       eventually(() -> assertThat(node.isRunning()).isFalse());
       assertThat(node.logTail(20)).contains(reason);
-      assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(8);
+      assertThat(Identity.of(node.dataDir()).orElseThrow().format()).isEqualTo(format);
     }
   }
 
   /** The folders of 0.3.0 are all voters', so this node gets only the mark of that release. */
   @Test
-  void soDoesANodeWithoutAVote() throws Exception {
+  void aNodeWithoutAVoteThatIsRefusedKeepsItsFormat() throws Exception {
     try (Rig rig = Rig.withOneVoter(2, 16)) {
       rig.cluster.start();
       LocalNode node = rig.node(2);
@@ -178,23 +212,26 @@ class UpgradeIT {
     }
   }
 
+  private static void assertServesItsPast(Rig rig, Facts facts) throws Exception {
+    for (Map.Entry<Long, String> result : facts.results().entrySet()) {
+      byte[] bytes = rig.readers().read(node -> node.get("/v1/windows/" + result.getKey()));
+      assertThat(new String(bytes, UTF_8)).isEqualTo(result.getValue());
+    }
+    Map<String, JsonNode> answers = new HashMap<>(requireNonNullElse(facts.answers(), Map.of()));
+    String range = "?from=" + facts.results().firstKey() + "&to=" + facts.results().lastKey();
+    answers.put("/v1/rollup" + range, facts.rollup());
+    for (Map.Entry<String, JsonNode> answer : answers.entrySet()) {
+      byte[] now = rig.readers().read(node -> node.get(answer.getKey()));
+      assertHasAllOf(answer.getKey(), Json.MAPPER.readTree(now), answer.getValue());
+    }
+  }
+
   /** The nodes keep their configurations, but for the ports, and get certificates of today. */
-  private static Facts unpackInto(Rig rig, String release) throws IOException {
+  private static Facts unpackInto(Rig rig, String fixture) throws IOException {
     rig.cluster.secure();
     int shift = rig.node(1).url().getPort() - FIXTURES_FIRST_PORT;
     Path dir = rig.cluster.dir();
-    try (ZipInputStream zip =
-        new ZipInputStream(
-            requireNonNull(
-                UpgradeIT.class.getResourceAsStream("/magpie-" + release + "/cluster.zip")))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        if (entry.isDirectory()) {
-          Files.createDirectories(dir.resolve(entry.getName()));
-        } else {
-          Files.write(dir.resolve(entry.getName()), zip.readAllBytes());
-        }
-      }
-    }
+    Fixtures.unzip(fixture, dir);
     for (LocalNode node : rig.cluster.nodes()) {
       Files.writeString(
           node.configFile(),

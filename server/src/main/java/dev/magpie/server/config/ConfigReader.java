@@ -103,11 +103,11 @@ final class ConfigReader {
     NodeConfig.require(
         !file.has("zookeeper"),
         "zookeeper is no longer supported. List voters in its place, and move the metadata of the"
-            + " stopped cluster to them with `magpie migrate`");
+            + " stopped cluster to them with `magpie migrate` of Magpie 0.5.0");
     NodeConfig.require(
         !file.table("storage").has("bookkeeper"),
         "storage.bookkeeper is no longer supported. Remove it, and move the logs of the stopped"
-            + " cluster to its own storage with `magpie migrate`");
+            + " cluster to its own storage with `magpie migrate` of Magpie 0.5.0");
   }
 
   private static Path path(TomlTable table, String key) {

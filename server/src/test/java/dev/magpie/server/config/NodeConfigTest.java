@@ -77,7 +77,7 @@ class NodeConfigTest {
   @Test
   void anExternalBookKeeperIsRefusedWithTheWayOut() {
     assertThatThrownBy(() -> parse("storage.bookkeeper = 'zk://a:1/ledgers'"))
-        .hasMessageContainingAll("storage.bookkeeper", "`magpie migrate`");
+        .hasMessageContainingAll("storage.bookkeeper", "`magpie migrate` of Magpie 0.5.0");
   }
 
   @Test
@@ -122,7 +122,7 @@ class NodeConfigTest {
           host = 'a:7401'                   | without a port
           host = 'magpie_1'; insecure = true | cannot be part of a URL
           host = '1:2:3'; insecure = true   | cannot be part of a URL
-          zookeeper = 'a:2181/x'            | `magpie migrate`
+          zookeeper = 'a:2181/x'            | `magpie migrate` of Magpie 0.5.0
           storage.copies = 5                | storage.copies must be "auto", 3 or 4
           storage.copies = 2; voters = [{id='a', host='a'}, {id='b', host='b'}, {id='c', host='c'}] | 2 for two nodes with one voter
           storage.max_bytes = 'lots'        | storage.max_bytes: 'lots' is not a size

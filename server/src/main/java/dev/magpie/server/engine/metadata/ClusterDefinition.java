@@ -55,6 +55,7 @@ record ClusterDefinition(
   }
 
   void admit(ClusterSettings node, StorageKind itsStorage) throws JoinRefused {
+    storage.requireEmbedded();
     FixedSettings own = new FixedSettings(layout, counterShape, latencyTree, histogramOnly);
     List<String> faults = new ArrayList<>(FixedSettings.of(node).differencesFrom(own));
     faults.addAll(itsStorage.differencesFrom(storage));

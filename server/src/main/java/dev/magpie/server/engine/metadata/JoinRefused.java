@@ -11,7 +11,7 @@ public final class JoinRefused extends Exception {
 
   static void unlessKnownFormat(Object holder, int format) throws JoinRefused {
     Release ours = Version.RELEASE;
-    if (!ours.knows(format) && !UpgradeFromFormat8.appliesTo(format)) {
+    if (!ours.knows(format) && !FullStopUpgrade.appliesTo(format)) {
       throw new JoinRefused(
           "%s has format %d, of %s, but Magpie %s needs %s. See Upgrading in docs/guide/operations.md"
               .formatted(

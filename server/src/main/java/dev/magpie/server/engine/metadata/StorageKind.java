@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param copies 1, or 3 for any greater number
  * @param bookkeeperRoot set in the definition of a cluster that Magpie 0.3 ran on an external
- *     BookKeeper, until {@code magpie migrate} has moved its logs
+ *     BookKeeper, until 0.5.0's {@code magpie migrate} has moved its logs
  */
 record StorageKind(int copies, @Nullable String bookkeeperRoot) {
   static StorageKind of(NodeConfig config) {
@@ -32,7 +32,7 @@ record StorageKind(int copies, @Nullable String bookkeeperRoot) {
     if (bookkeeperRoot != null) {
       throw new JoinRefused(
           "the cluster's logs are in an external BookKeeper, which is no longer supported; stop all"
-              + " nodes, and move the logs with `magpie migrate`");
+              + " nodes, and move the logs with `magpie migrate` of Magpie 0.5.0");
     }
   }
 }

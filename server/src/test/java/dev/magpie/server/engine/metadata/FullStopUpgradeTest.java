@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Release;
 import dev.magpie.protocol.Version;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
@@ -29,32 +31,64 @@ import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What happens while a node of 0.3.0 still runs. {@code UpgradeIT} has the upgrade itself. */
+/**
+ * What happens while a node of an earlier release still runs. {@code UpgradeIT} has the upgrade
+ * itself.
+ */
 @Timeout(120)
-class UpgradeFromFormat8Test {
+class FullStopUpgradeTest {
   @Test
   void aFolderStaysInFormat8WhileAVoterStillRunsVersion030(@TempDir Path dir) throws Exception {
-    assertRaisedAfterTheLastLook(dir, "oo-");
+    assertRaisedAfterTheLastLook(dir, 8, "oo-");
   }
 
   @Test
   void aVoterOfVersion030ThatFallsSilentHasNotStopped(@TempDir Path dir) throws Exception {
-    assertRaisedAfterTheLastLook(dir, "o---", "o-nn", "o??n");
+    assertRaisedAfterTheLastLook(dir, 8, "o---", "o-nn", "o??n");
   }
 
   @Test
   void votersThatWereNeverHeardMayHaveAQuorumOfVersion030(@TempDir Path dir) throws Exception {
-    assertRaisedAfterTheLastLook(dir, "nnn", "??-", "???");
+    assertRaisedAfterTheLastLook(dir, 8, "nnn", "??-", "???");
   }
 
   @Test
   void aVoterThatTheConfigurationDoesNotListIsAwaitedToo(@TempDir Path dir) throws Exception {
-    assertRaisedAfterTheLastLook(dir, "oo-", "nnn", "nnn");
+    assertRaisedAfterTheLastLook(dir, 8, "oo-", "nnn", "nnn");
   }
 
   @Test
-  void theClusterStaysInFormat8WhileAnOldNodeIsPresent(@TempDir Path dir) throws Exception {
+  void aFolderStaysInFormat9WhileAVoterStillRunsVersion040(@TempDir Path dir) throws Exception {
+    assertRaisedAfterTheLastLook(dir, 9, "44-", "nnn", "nnn");
+  }
+
+  @Test
+  void aFolderStaysInFormat9WhileAVoterRunsVersion050WithoutHavingFinalized(@TempDir Path dir)
+      throws Exception {
+    assertRaisedAfterTheLastLook(dir, 9, "55-", "nnn", "nnn");
+  }
+
+  @Test
+  void aClusterOnAnExternalBookKeeperIsRefusedWithTheCommandThatMovesIt(@TempDir Path dir)
+      throws Exception {
+    try (Rig rig = new Rig(dir, 1)) {
+      NodeConfig config = NodeConfig.local(Rig.endpoint("n"), dir, rig.voters, 3, Rig.SETTINGS);
+      byte[] definition =
+          Json.toBytes(ClusterDefinition.found(Rig.SETTINGS, new StorageKind(3, "/ledgers"), 0));
+
+      // A node makes this check before it marks its folder.
+      assertThatThrownBy(() -> Metadata.checkSettings(config, definition))
+          .hasMessageContaining("`magpie migrate` of Magpie 0.5.0");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9})
+  void theClusterKeepsItsFormatWhileAnOldNodeIsPresent(int format, @TempDir Path dir)
+      throws Exception {
     try (Rig rig = new Rig(dir, 1)) {
       TestNode voter = rig.startVoter(0);
       voter.join().close();
@@ -62,7 +96,7 @@ class UpgradeFromFormat8Test {
       try (ZooKeeper old = connectTo(voter)) {
         WriteAccess.claim(old);
         Document definition = new Document(old.getData(Metadata.DEFINITION_PATH, false, null), 0);
-        old.setData(Metadata.DEFINITION_PATH, ClusterDefinition.inFormat(8, definition), -1);
+        old.setData(Metadata.DEFINITION_PATH, ClusterDefinition.inFormat(format, definition), -1);
         old.create(
             "/magpie/view/present/old",
             new byte[0],
@@ -74,9 +108,9 @@ class UpgradeFromFormat8Test {
         assertThatThrownBy(() -> joining.get(1, TimeUnit.SECONDS))
             .isInstanceOf(TimeoutException.class);
         assertThat(ClusterDefinition.formatOf(old.getData(Metadata.DEFINITION_PATH, false, null)))
-            .isEqualTo(8);
+            .isEqualTo(format);
       }
-      assertThat(joining.get().format()).isEqualTo(9);
+      assertThat(joining.get().format()).isEqualTo(10);
     }
   }
 
@@ -104,15 +138,19 @@ class UpgradeFromFormat8Test {
     }
   }
 
-  /** Each voter has a letter for each look: old release, new release, closed port or silence. */
-  private static void assertRaisedAfterTheLastLook(Path dir, String... voters) throws Exception {
+  /**
+   * Each voter has a letter for each look: o for 0.3.0, 4 for 0.4.0, 5 for 0.5.0, n for this
+   * release, - for a closed port and ? for silence.
+   */
+  private static void assertRaisedAfterTheLastLook(Path dir, int format, String... voters)
+      throws Exception {
     try (Rig rig = new Rig(dir, voters.length)) {
       // Only the folder knows the others, as after `replace-voter`.
       List<Endpoint> listed = rig.voters.subList(voters.length - 1, voters.length);
       NodeConfig config =
           NodeConfig.local(Rig.endpoint("n"), dir.resolve("n"), listed, 3, Rig.SETTINGS);
       Path data = Files.createDirectories(config.dataDir());
-      new Identity("c", "n", 8).writeTo(Identity.fileIn(data));
+      new Identity("c", "n", format).writeTo(Identity.fileIn(data));
       List<String> addresses = rig.voters.stream().map(Endpoint::peerAddress).toList();
       List<Integer> formats = new ArrayList<>();
       Peers scripted =
@@ -125,6 +163,10 @@ class UpgradeFromFormat8Test {
                 case 'o' ->
                     failedFuture(
                         new NoAnswer(address, "it runs Magpie 0.3.0, which speaks only format 8"));
+                case '4' ->
+                    failedFuture(
+                        new NoAnswer(address, "it runs Magpie 0.4.0, which speaks only format 9"));
+                case '5' -> completedFuture(request.replyType().cast(new Release("0.5.0", 9, 10)));
                 case 'n' -> completedFuture(request.replyType().cast(Version.RELEASE));
                 case '-' -> failedFuture(new NoAnswer(address, "Connection refused", true));
                 default -> failedFuture(new NoAnswer(address, ms + " ms passed"));
@@ -136,10 +178,10 @@ class UpgradeFromFormat8Test {
                 Class<Q> type, Function<Q, CompletableFuture<R>> handler) {}
           };
 
-      new UpgradeFromFormat8(scripted).raiseFolder(config, rig.voters);
+      new FullStopUpgrade(scripted).raiseFolder(config, rig.voters);
 
-      assertThat(formats).containsOnly(8).hasSize(voters.length * voters[0].length());
-      assertThat(formatOf(data)).isEqualTo(9);
+      assertThat(formats).containsOnly(format).hasSize(voters.length * voters[0].length());
+      assertThat(formatOf(data)).isEqualTo(10);
     }
   }
 

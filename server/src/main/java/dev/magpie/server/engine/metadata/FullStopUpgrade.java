@@ -28,17 +28,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a data folder and a cluster of Magpie 0.3.0 into format 9, which reads all that it stored.
- * That release cannot run beside this one, so each step first waits for its nodes to stop.
+ * Takes a data folder and a cluster of format 8 or 9 into format 10, which reads all that they
+ * stored. This release cannot run in those formats, so each step first waits for the earlier
+ * release's nodes to stop.
  *
- * <p>Peers refuse the requests of a node of 0.3.0 that is left over, storage nodes its keys, and
- * voters its writes.
+ * <p>Peers refuse the requests of a node of 0.3.0 or 0.4.0 that is left over. Storage nodes and
+ * voters refuse the writes of 0.3.0, and 0.4.0 exits when it sees the new definition, which it must
+ * read for each session with the voters. A node of 0.5.0 goes on in format 10.
  */
-public final class UpgradeFromFormat8 {
-  private static final Logger LOG = LoggerFactory.getLogger(UpgradeFromFormat8.class);
-  private static final int FROM = 8;
-  private static final int TO = 9;
-  private static final String ANSWER_OF_OLD_NODE = "speaks only format " + FROM;
+public final class FullStopUpgrade {
+  private static final Logger LOG = LoggerFactory.getLogger(FullStopUpgrade.class);
+  private static final int OLDEST = 8;
+  private static final int TO = 10;
+  private static final String ANSWER_OF_OLD_NODE = "speaks only format ";
   private static final long ASK_MS = 1000;
   private static final long LOOK_MS = 250;
 
@@ -55,13 +57,13 @@ public final class UpgradeFromFormat8 {
   private final Peers peers;
   private String obstacle = "";
 
-  public UpgradeFromFormat8(Peers peers) {
+  public FullStopUpgrade(Peers peers) {
     this.peers = peers;
     peers.serve(ReleaseQuery.class, query -> completedFuture(Version.RELEASE));
   }
 
   public static boolean appliesTo(int format) {
-    return format == FROM && Version.RELEASE.knows(TO);
+    return format >= OLDEST && format < TO && Version.RELEASE.knows(TO);
   }
 
   /**
@@ -78,8 +80,9 @@ public final class UpgradeFromFormat8 {
   }
 
   /**
-   * Marks a folder of format 8 as one of 9, which 0.3.0 refuses. Call it with the folder locked,
-   * before anything else in it is written. While it waits, the node can still go back.
+   * Marks a folder of format 8 or 9 as one of 10, which 0.3.0 and 0.4.0 refuse. Call it with the
+   * folder locked, before anything else in it is written. While it waits, the node can still go
+   * back.
    *
    * <p>Silence shows nothing. A voter counts as it was last found, and those that were never found
    * must be too few for a quorum.
@@ -107,8 +110,8 @@ public final class UpgradeFromFormat8 {
       }
       waitFor(
           (running.isEmpty()
-                  ? silent + " to answer, since they may still run Magpie 0.3.0"
-                  : running + " to stop running Magpie 0.3.0")
+                  ? silent + " to answer, since they may still run an earlier release"
+                  : running + " to stop running an earlier release")
               + ". This node's data is still untouched");
     }
     new Identity(old.clusterId(), old.nodeId(), TO).writeTo(Identity.fileIn(config.dataDir()));
@@ -116,14 +119,14 @@ public final class UpgradeFromFormat8 {
   }
 
   /**
-   * Returns the definition once it is no longer of format 8. Any node may be the one to raise it.
+   * Returns the definition once it is of format 10 or later. Any node may be the one to raise it.
    */
   ClusterDefinition raiseCluster(
       Store store, ClusterDefinition known, Supplier<List<Endpoint>> voters)
       throws JoinRefused, ExecutionException, InterruptedException {
     ClusterDefinition definition = known;
     while (appliesTo(definition.format())) {
-      // A node of format 9 announces itself only afterwards, so these are all old.
+      // A node of this release announces itself only afterwards, so these are all old.
       List<String> present = store.children(StoredDirectory.PRESENT).get();
       Document stored = store.readLatest(Metadata.DEFINITION).get();
       definition = ClusterDefinition.read(stored.bytes());
@@ -133,7 +136,8 @@ public final class UpgradeFromFormat8 {
       List<Endpoint> all = voters.get();
       if (!present.isEmpty()) {
         waitFor(
-            present.stream().sorted().toList() + " to stop running Magpie 0.3.0, or to time out");
+            present.stream().sorted().toList()
+                + " to stop running an earlier release, or to time out");
       } else if (!mostAreUpgraded(all, lookAt(all))) {
         waitFor("most voters to be upgraded");
       } else if (store
@@ -167,16 +171,17 @@ public final class UpgradeFromFormat8 {
                     voter ->
                         peers
                             .ask(voter.peerAddress(), new ReleaseQuery(), ASK_MS)
-                            .handle((release, failure) -> meaningOf(failure))
+                            .handle(FullStopUpgrade::meaningOf)
                             .thenAccept(it -> it.ifPresent(what -> found.put(voter.id(), what))))
                 .toList())
         .join();
     return found;
   }
 
-  private static Optional<Found> meaningOf(@Nullable Throwable failure) {
-    if (failure == null) {
-      return Optional.of(Found.NEW_RELEASE);
+  private static Optional<Found> meaningOf(@Nullable Release release, Throwable failure) {
+    if (release != null) {
+      // 0.5.0 answers in format 10 even while its cluster is in format 9.
+      return Optional.of(release.oldestFormat() < TO ? Found.OLD_RELEASE : Found.NEW_RELEASE);
     }
     if (String.valueOf(failure.getMessage()).contains(ANSWER_OF_OLD_NODE)) {
       return Optional.of(Found.OLD_RELEASE);
