@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
+import dev.magpie.server.api.Quota.Caller;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.pipeline.credit.Capacity;
 import dev.magpie.server.pipeline.fold.FoldLimits;
@@ -53,11 +54,11 @@ class HeapSharesTest {
 
   @Test
   void oneTokenCannotTakeAllReplaysOfASmallNode() {
-    Budget replays = new Budget(Limits.of(new HeapShares(120 << 20)).replays());
+    Quota replays = Quota.perToken(Limits.of(new HeapShares(120 << 20)).replays());
     for (int tries = 0; tries < 100; tries++) {
-      replays.tryTake("flood", 1);
+      replays.tryTake(Caller.of("flood"), 1);
     }
-    assertThat(replays.tryTake("other", 1)).isTrue();
+    assertThat(replays.tryTake(Caller.of("other"), 1)).isTrue();
   }
 
   /** Without what the program itself needs. */

@@ -3,8 +3,8 @@ package dev.magpie.server.api.port;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import dev.magpie.server.api.FairBudget;
-import dev.magpie.server.api.FairBudget.Caller;
+import dev.magpie.server.api.Quota;
+import dev.magpie.server.api.Quota.Caller;
 import java.util.Optional;
 
 /**
@@ -27,7 +27,7 @@ final class ArrivingRequests {
     boolean tryRaiseTo(int total) {
       synchronized (ArrivingRequests.this) {
         while (!displaced) {
-          if (budget.tryTake(payer, bytes, total - bytes)) {
+          if (budget.tryGrow(payer, bytes, total - bytes)) {
             bytes = total;
             return true;
           }
@@ -76,12 +76,12 @@ final class ArrivingRequests {
     }
   }
 
-  private final FairBudget budget;
+  private final Quota budget;
   // Oldest first.
   private final ListMultimap<Caller, Charge> unfinished = ArrayListMultimap.create();
 
   ArrivingRequests(long bytes) {
-    budget = new FairBudget(bytes, 7);
+    budget = Quota.perHost(bytes, 7);
   }
 
   /** If the request is displaced, {@code dropBytes} runs on any thread. */

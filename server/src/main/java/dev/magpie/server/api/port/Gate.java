@@ -4,10 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.api.Budget;
-import dev.magpie.server.api.FairBudget;
-import dev.magpie.server.api.FairBudget.Caller;
 import dev.magpie.server.api.Limits;
+import dev.magpie.server.api.Quota;
+import dev.magpie.server.api.Quota.Caller;
 import dev.magpie.server.security.ApiSecurity;
 import dev.magpie.server.security.Grant;
 import dev.magpie.server.security.HandshakeLimiter;
@@ -44,9 +43,9 @@ final class Gate implements HeldBytes.Holder {
     private final HandshakeLimiter strangers;
     // No scope gets every connection, so that readers cannot shut out senders, nor either an admin.
     // Nor does one token get all of a scope's.
-    private final Map<Scope, FairBudget> shares = new EnumMap<>(Scope.class);
+    private final Map<Scope, Quota> shares = new EnumMap<>(Scope.class);
     // Nor does a token with several scopes get all of the port's.
-    private final Budget ofAllScopes;
+    private final Quota ofAllScopes;
     // Without tokens there are no shares. But a save waits for as long as an outage lasts, and
     // senders that give up and call again must not use up the slots.
     private final AtomicInteger abandonedSends = new AtomicInteger();
@@ -58,11 +57,11 @@ final class Gate implements HeldBytes.Holder {
       this.address = address;
       this.security = security;
       int quarter = limits.connections() / 4;
-      ofAllScopes = new Budget(limits.connections(), 4);
+      ofAllScopes = Quota.perToken(limits.connections(), 4);
       strangers = new HandshakeLimiter(quarter);
       mostAbandonedSends = Math.max(1, limits.connections() / 2);
       for (Scope scope : Scope.values()) {
-        shares.put(scope, new FairBudget(limits.connections() - quarter, 31));
+        shares.put(scope, Quota.perHost(limits.connections() - quarter, 31));
       }
     }
   }
@@ -142,8 +141,8 @@ final class Gate implements HeldBytes.Holder {
 
   private void takeShare(Scope scope, Caller caller) {
     if (!used.contains(scope)) {
-      FairBudget share = Objects.requireNonNull(port.shares.get(scope));
-      if (!share.tryTake(caller, 0, 1)) {
+      Quota share = Objects.requireNonNull(port.shares.get(scope));
+      if (!share.tryTake(caller, 1)) {
         throw Refusal.overloaded("this node has too many connections with the scope " + scope);
       }
       used.add(scope);
@@ -152,10 +151,10 @@ final class Gate implements HeldBytes.Holder {
   }
 
   private void takeShareOfPort(String token) {
-    if (!port.ofAllScopes.tryTake(token, 1)) {
+    if (!port.ofAllScopes.tryTake(Caller.of(token), 1)) {
       throw Refusal.overloaded("this node has too many connections with this token");
     }
-    ended.thenRun(() -> port.ofAllScopes.giveBack(token, 1));
+    ended.thenRun(() -> port.ofAllScopes.giveBack(Caller.of(token), 1));
   }
 
   /** A web page can point its own name at loopback, and is then no other site to the browser. */

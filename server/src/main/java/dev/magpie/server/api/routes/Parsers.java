@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.api.FairBudget;
-import dev.magpie.server.api.FairBudget.Caller;
 import dev.magpie.server.api.Limits;
+import dev.magpie.server.api.Quota;
+import dev.magpie.server.api.Quota.Caller;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.pipeline.credit.Claim;
@@ -45,7 +45,7 @@ final class Parsers {
   private static final int INLINE_BYTES = 64 << 10;
 
   private final ThreadPoolExecutor threads;
-  private final FairBudget places;
+  private final Quota places;
   private final Supplier<Credits> credits;
   private final long patienceMs;
   private final long patienceNanos;
@@ -54,7 +54,7 @@ final class Parsers {
     int count =
         Math.min(HeapShares.ofThisProcess().parsers(), Runtime.getRuntime().availableProcessors());
     int placeCount = count + Math.max(16, limits.connections() / 8);
-    places = new FairBudget(placeCount, 7);
+    places = Quota.perHost(placeCount, 7);
     this.credits = credits;
     threads =
         new ThreadPoolExecutor(
@@ -167,7 +167,7 @@ final class Parsers {
   }
 
   private <T> CompletableFuture<T> run(Caller caller, Supplier<T> parse) {
-    if (!places.tryTake(caller, 0, 1)) {
+    if (!places.tryTake(caller, 1)) {
       throw busy();
     }
     // Time is a part of the turn, so that no body is passed over for ever.

@@ -12,8 +12,9 @@ import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowName;
 import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.api.Backend;
-import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
+import dev.magpie.server.api.Quota;
+import dev.magpie.server.api.Quota.Caller;
 import dev.magpie.server.api.http.QueryParameters;
 import dev.magpie.server.api.http.Request;
 import dev.magpie.server.api.http.Response;
@@ -40,7 +41,7 @@ public final class Routes {
   private static final long REGIONS_PAUSE_MS = 50;
   private static final int DRAIN_READS_AT_ONCE = 4;
 
-  private final Budget drainReads = new Budget(DRAIN_READS_AT_ONCE);
+  private final Quota drainReads = Quota.perToken(DRAIN_READS_AT_ONCE);
   private final byte[] description = Dashboard.read("/dev/magpie/server/api/openapi.json");
   private final Backend backend;
   private final Executor workers;
@@ -90,7 +91,7 @@ public final class Routes {
   private void forReaders(Limits limits) {
     ResultReads results = new ResultReads(backend, workers, limits.keepAliveMs());
     RangeReads ranges = new RangeReads(backend);
-    Budget replays = new Budget(limits.replays());
+    Quota replays = Quota.perToken(limits.replays());
     router.read("/v1/windows/latest", (request, none) -> ranges.single(request, results::latest));
     router.read(
         "/v1/windows/*",
@@ -212,11 +213,11 @@ public final class Routes {
   }
 
   private CompletableFuture<Response> drainStatus(String token, String node) {
-    if (!drainReads.tryTake(token, 1)) {
+    if (!drainReads.tryTake(Caller.of(token), 1)) {
       throw Refusal.overloaded("this node is answering too many questions about drains");
     }
     return json(completedFuture(node).thenCompose(same -> backend.nodes().drainStatus(node)))
-        .whenComplete((answer, failure) -> drainReads.giveBack(token, 1));
+        .whenComplete((answer, failure) -> drainReads.giveBack(Caller.of(token), 1));
   }
 
   private CompletableFuture<Response> giveUpOn(String node) {

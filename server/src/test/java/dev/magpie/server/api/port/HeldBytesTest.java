@@ -2,8 +2,8 @@ package dev.magpie.server.api.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.api.Budget;
 import dev.magpie.server.api.Limits;
+import dev.magpie.server.api.Quota;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -58,8 +58,8 @@ class HeldBytesTest {
         ended,
         new Gate(channel, ended, port, new Handshakes(channel.eventLoop())),
         limits,
-        new Budget(LIMIT),
-        new Budget(LIMIT),
+        Quota.perToken(LIMIT),
+        Quota.perToken(LIMIT),
         held,
         new Turns(channel.eventLoop()),
         new DirectWriter(),

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.api.FairBudget.Caller;
+import dev.magpie.server.api.Quota.Caller;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
