@@ -82,6 +82,7 @@ final class OwnProcessors implements Processors {
     }
   }
 
+  private final WarmUp warmUp;
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final List<Thread> computeThreads = new CopyOnWriteArrayList<>();
@@ -98,7 +99,8 @@ final class OwnProcessors implements Processors {
   private long idledNanos = sampledNanos;
 
   /** With this many compute threads. */
-  OwnProcessors(int threads) {
+  OwnProcessors(int threads, WarmUp warmUp) {
+    this.warmUp = warmUp;
     ThreadFactory factory = new DefaultThreadFactory("compute", true);
     this.compute =
         Executors.newFixedThreadPool(
@@ -164,12 +166,12 @@ final class OwnProcessors implements Processors {
 
   @Override
   public boolean needsWarmUp() {
-    return WarmUp.hasBegun();
+    return warmUp.isUseful();
   }
 
   @Override
   public boolean isWarm() {
-    return !WarmUp.isUnderWay();
+    return !warmUp.isSampling();
   }
 
   @Override

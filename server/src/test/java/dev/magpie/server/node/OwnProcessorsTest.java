@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class OwnProcessorsTest {
   @Test
   void countsTheWorkOfItsComputeThreads() {
-    OwnProcessors processors = new OwnProcessors(2);
+    OwnProcessors processors = new OwnProcessors(2, new WarmUp(false));
     assertThat(processors.computedMs()).isZero();
     processors.trySpeed().join();
     assertThat(processors.computedMs()).isGreaterThanOrEqualTo(40);

@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
  * <p>The events are uneven on purpose. Compiled code is thrown away at the first branch that it has
  * not seen taken, and a late event or a new window is just when a node has no time for that.
  */
-public final class GroupWarmUp {
+public final class SampleWindow {
   public static final Layout LAYOUT = new Layout(10_000, 64, 4, 4);
 
   private static final FoldSettings FOLD = FoldSettings.of(LAYOUT.shards(), LAYOUT.spread());
@@ -58,7 +58,7 @@ public final class GroupWarmUp {
 
   private final BooleanSupplier needless;
 
-  private GroupWarmUp(BooleanSupplier needless) {
+  private SampleWindow(BooleanSupplier needless) {
     this.needless = needless;
   }
 
@@ -67,13 +67,13 @@ public final class GroupWarmUp {
    *
    * @throws CancellationException as soon as it is needless
    */
-  public static WindowPart run(BooleanSupplier needless) {
-    GroupWarmUp warmUp = new GroupWarmUp(needless);
+  public static WindowPart fold(BooleanSupplier needless) {
+    SampleWindow sample = new SampleWindow(needless);
     List<WindowPart> parts =
-        IntStream.range(0, LAYOUT.groups()).mapToObj(warmUp::playGroup).toList();
+        IntStream.range(0, LAYOUT.groups()).mapToObj(sample::playGroup).toList();
     WindowPart root = WindowPart.fold(parts, FOLD, Stage.ROOT, Runnable::run);
     for (int fold = 0; fold < FOLDS; fold++) {
-      warmUp.playSecondRound(root.summaries());
+      sample.playSecondRound(root.summaries());
     }
     return root;
   }

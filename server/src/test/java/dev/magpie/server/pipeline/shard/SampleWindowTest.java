@@ -7,18 +7,18 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-class GroupWarmUpTest {
+class SampleWindowTest {
   @Test
   void foldsEveryShardAndMeetsLateEvents() {
-    WindowPart root = GroupWarmUp.run(() -> false);
-    assertThat(root.summaries().shards().missing(GroupWarmUp.LAYOUT.shards())).isEmpty();
+    WindowPart root = SampleWindow.fold(() -> false);
+    assertThat(root.summaries().shards().missing(SampleWindow.LAYOUT.shards())).isEmpty();
     assertThat(root.counts().redated()).isPositive();
   }
 
   @Test
   void doesNothingMoreOnceItIsNeedless() {
     AtomicInteger asked = new AtomicInteger();
-    assertThatThrownBy(() -> GroupWarmUp.run(() -> asked.incrementAndGet() >= 3))
+    assertThatThrownBy(() -> SampleWindow.fold(() -> asked.incrementAndGet() >= 3))
         .isInstanceOf(CancellationException.class);
     assertThat(asked).hasValue(3);
   }
