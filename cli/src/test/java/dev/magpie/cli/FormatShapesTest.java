@@ -1,7 +1,9 @@
 package dev.magpie.cli;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.reflect.TypeToken;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -21,13 +23,18 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -62,12 +69,90 @@ class FormatShapesTest {
           "VoterRun",
           "WriteOffs$Listing");
 
+  /** Requests that the last release has, but that no serving node sends in its newest format. */
+  private static final Set<String> NEVER_SENT = Set.of("migration.how-far", "restore.notice");
+
+  private static final Pattern TOKEN = Pattern.compile("[\\w.$-]+(:|\\[])?|[{}<>\\[\\],]");
+
   private static final String RECORD =
       "mvn -q -Dquick test -pl cli -am -Dtest=FormatShapesTest"
           + " -Dsurefire.failIfNoSpecifiedTests=false -Drecord-format";
 
   @Test
   void whatNodesSendAndStoreChangesOnlyWithTheFormat() throws IOException {
+    assertIsRecorded(".txt", shapes());
+  }
+
+  @Test
+  void theSampleMessagesOfTheFormatAreStillWrittenAndRead() throws Exception {
+    List<String> samples = new ArrayList<>();
+    for (Map.Entry<String, Class<?>> request : requests().entrySet()) {
+      samples.add(request.getKey() + " asks " + MessageSamples.bytesOf(request.getValue()));
+      samples.add(
+          request.getKey() + " gets " + MessageSamples.bytesOf(replyTo(request.getValue())));
+    }
+
+    assertIsRecorded("-messages.txt", samples);
+  }
+
+  /** Fields and constants may be added, but none may go or change its type. */
+  @Test
+  void allThatTheLastReleaseSendsOrReadsIsKept() throws IOException {
+    Set<String> kept = new HashSet<>();
+    shapes().forEach(shape -> kept.addAll(partsOf(shape)));
+
+    assertThat(ofLastRelease(".txt").stream().flatMap(shape -> partsOf(shape).stream()))
+        .isNotEmpty()
+        .filteredOn(part -> !kept.contains(part))
+        .as("what the last release needs for as long as it may run beside this one")
+        .isEmpty();
+  }
+
+  @Test
+  void theSampleMessagesOfTheLastReleaseAreStillRead() throws IOException {
+    Map<String, Class<?>> requests = requests();
+    for (String sample : ofLastRelease("-messages.txt")) {
+      String[] words = sample.split(" ", 3);
+      Class<?> request = requireNonNull(requests.get(words[0]), words[0]);
+      Type type = words[1].equals("asks") ? request : replyTo(request);
+      assertThatCode(() -> MessageSamples.read(type, words[2]))
+          .as(sample)
+          .doesNotThrowAnyException();
+    }
+  }
+
+  private static List<String> ofLastRelease(String ending) throws IOException {
+    Path file = Path.of("src/test/resources", "format-" + Version.RELEASE.oldestFormat() + ending);
+    return Files.readAllLines(file).stream()
+        .filter(line -> !NEVER_SENT.contains(line.substring(0, line.indexOf(' '))))
+        .toList();
+  }
+
+  /** Each type and constant in a shape, with the fields that lead to it. */
+  private static List<String> partsOf(String shape) {
+    // Storage knows its constants by number, so each counts together with those before it.
+    boolean ordered = shape.startsWith("Storage ");
+    Deque<String> path = new ArrayDeque<>(List.of(shape.substring(0, shape.indexOf(' ')) + ":"));
+    List<String> parts = new ArrayList<>();
+    String here = "";
+    for (String token : TOKEN.matcher(shape).results().map(MatchResult::group).toList()) {
+      if ("{<[".contains(token)) {
+        path.addLast(here + " " + token);
+        here = "";
+      } else if ("}>]".contains(token)) {
+        path.removeLast();
+        here = "";
+      } else if (token.equals(",")) {
+        here = ordered ? here : "";
+      } else {
+        here += " " + token;
+        parts.add(String.join("", path) + here);
+      }
+    }
+    return parts;
+  }
+
+  private static List<String> shapes() {
     List<String> shapes = new ArrayList<>();
     for (JavaClass each : ServerLayoutTest.SERVER) {
       String name = each.getName().substring(each.getPackageName().length() + 1);
@@ -81,20 +166,7 @@ class FormatShapesTest {
                 shapes.add(name + " asks " + shapeOf(type) + " for " + shapeOf(replyTo(type))));
     shapes.addAll(framesOfStorage());
     shapes.sort(null);
-
-    assertIsRecorded(".txt", shapes);
-  }
-
-  @Test
-  void theSampleMessagesOfTheFormatAreStillWrittenAndRead() throws Exception {
-    List<String> samples = new ArrayList<>();
-    for (Map.Entry<String, Class<?>> request : requests().entrySet()) {
-      samples.add(request.getKey() + " asks " + MessageSamples.bytesOf(request.getValue()));
-      samples.add(
-          request.getKey() + " gets " + MessageSamples.bytesOf(replyTo(request.getValue())));
-    }
-
-    assertIsRecorded("-messages.txt", samples);
+    return shapes;
   }
 
   private static void assertIsRecorded(String ending, List<String> lines) throws IOException {

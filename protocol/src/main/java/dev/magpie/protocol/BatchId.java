@@ -1,6 +1,10 @@
 package dev.magpie.protocol;
 
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+
 /** Names a batch, so that a retry is recognised. A session numbers its batches from 0. */
+// Otherwise the JVM decides on the order of the last two, which Jackson takes from getters.
+@JsonPropertyOrder({"source", "session", "sequence", "timed", "stamped"})
 public record BatchId(String source, String session, long sequence) {
   /**
    * A session whose name begins so numbers its batches by the time in ms at which each was first

@@ -8,13 +8,18 @@ import dev.magpie.cli.Magpie;
 import dev.magpie.cli.e2e.ClientProcess.Counts;
 import dev.magpie.cli.e2e.ClientProcess.Language;
 import dev.magpie.lab.local.LocalNode;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Version;
+import dev.magpie.server.contracts.cluster.Role;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +62,79 @@ class RollingUpgradeIT {
         }
       }
     }
+  }
+
+  /** A killed node hands nothing over, so the other release recovers its logs and its sessions. */
+  @Test
+  void eachReleaseTakesOverFromTheOtherAndKnowsItsRetries() throws Exception {
+    assumeTrue(Files.exists(LAST.resolve("cli/target/lib")), "the last release is not built");
+    String last = LAST + "/cli/target/lib/*";
+    try (Rig rig = new Rig(3, 16)) {
+      rig.cluster.nodes().forEach(node -> choose(node, last));
+      rig.cluster.start();
+      try (Senders senders = new Senders(rig, 500)) {
+        Retries retries = new Retries(rig);
+        retries.sendOldAndNew();
+
+        restart(rig, 1, OURS);
+        killAnOwner(rig, 1, senders, retries);
+
+        restart(rig, 1, OURS);
+        restart(rig, 2, OURS);
+        killAnOwner(rig, 3, senders, retries);
+
+        restart(rig, 3, OURS);
+        retries.sendOldAndNew();
+        Cli.ok("upgrade", "--finalize", "--url", rig.node(1).url());
+        retries.sendOldAndNew();
+        killAnOwner(rig, 2, senders, retries);
+        assertThat(rig.status().format()).isEqualTo(FORMAT);
+        senders.finishAndAudit();
+      }
+    }
+  }
+
+  /** Batches of many sources, each of which must get the same receipt whenever it is sent again. */
+  private static final class Retries {
+    private static final int SOURCES = 32;
+
+    private final Rig rig;
+    private final Map<BatchId, List<Event>> sent = new LinkedHashMap<>();
+    private long sequence;
+
+    Retries(Rig rig) {
+      this.rig = rig;
+    }
+
+    void sendOldAndNew() throws Exception {
+      for (int source = 0; source < SOURCES; source++) {
+        long nowMs = System.currentTimeMillis();
+        // The second event is late, so that the receipt names a window.
+        sent.put(
+            new BatchId("retrying-" + source, "s", sequence),
+            List.of(new Event(nowMs, "m", "eu", 1), new Event(nowMs - 20_000, "late", "eu", 2)));
+      }
+      sequence++;
+      List<LocalNode> nodes = rig.awake(Role.INGEST);
+      int turn = 0;
+      for (Map.Entry<BatchId, List<Event>> batch : sent.entrySet()) {
+        rig.save(nodes.get(turn++ % nodes.size()), batch.getKey(), batch.getValue());
+      }
+    }
+  }
+
+  private static void killAnOwner(Rig rig, int number, Senders senders, Retries retries)
+      throws Exception {
+    LocalNode node = rig.node(number);
+    eventually(
+        () ->
+            assertThat(rig.status().groups())
+                .anyMatch(group -> group.serving() && node.id().equals(group.owner())));
+    senders.awaitProgress();
+    retries.sendOldAndNew();
+    node.kill();
+    retries.sendOldAndNew();
+    senders.awaitProgress();
   }
 
   /** The next release is this one with another {@link Version}, which knows one more format. */

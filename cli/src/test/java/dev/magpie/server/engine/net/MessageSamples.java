@@ -50,6 +50,12 @@ public final class MessageSamples {
     return Base64.getEncoder().encodeToString(bytes);
   }
 
+  /** Throws unless a node can read a sample that another release has written. */
+  public static void read(Type type, String base64) throws IOException {
+    byte[] bytes = Base64.getDecoder().decode(base64);
+    encode(PeerFrames.readBody(Unpooled.wrappedBuffer(bytes), TypeToken.of(type).getRawType()));
+  }
+
   private static byte[] encode(Object message) {
     ByteBuf frame = PeerFrames.answer(PeerFrames.REPLY, 0, message);
     try {
