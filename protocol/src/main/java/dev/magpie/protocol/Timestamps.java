@@ -8,11 +8,20 @@ import java.time.format.ResolverStyle;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** Times as RFC 3339 writes them, and as databases do: {@code 2027-01-08 09:30:00.5+01}. */
+/**
+ * Times as RFC 3339 writes them, as databases do ({@code 2027-01-08 09:30:00.5+01}), and as Go and
+ * Java do, which add the zone's name to its offset.
+ */
 public final class Timestamps {
   public static final String EXAMPLE = "2027-01-08T09:30:00Z";
 
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  // The offset says all. Go may also add a reading of its monotonic clock.
+  private static final Pattern ZONE_NAME =
+      Pattern.compile(
+          "(?<=[+-]\\d\\d:\\d\\d|Z)\\[[\\w/+:-]+]$"
+              + "|(?<= [+-]\\d{4}) ([A-Za-z]{3,5}|[+-]\\d{2,4})( m=[+-][\\d.]+)?$");
+  private static final int FRACTION_AT = 19;
   private static final int DATE_LENGTH = 10;
   private static final int SECONDS_AT = 16;
   private static final int NANOS_END = 29;
@@ -39,6 +48,12 @@ public final class Timestamps {
         text.startsWith(" ", DATE_LENGTH)
             ? text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1)
             : text;
+    if (strict.endsWith("]") || strict.indexOf(' ') != strict.lastIndexOf(' ')) {
+      strict = ZONE_NAME.matcher(strict).replaceFirst("");
+    }
+    if (strict.startsWith(",", FRACTION_AT)) {
+      strict = strict.replaceFirst(",", ".");
+    }
     // RFC 3339 allows a leap second, which Unix time lacks, and any number of decimals.
     if (strict.startsWith(":60", SECONDS_AT) || strict.length() > NANOS_END) {
       strict =

@@ -215,7 +215,8 @@ public final class EventCsv {
 
     private static String inPlainWords(String reason) {
       if (reason.contains("closing quote")) {
-        return "text follows a closing quote. Close each quoted field, and double any quote within it";
+        return "text follows a closing quote. Close each quoted field. "
+            + FieldPositions.DOUBLE_QUOTES;
       }
       return reason.contains("quot") ? "a quote is not closed" : reason;
     }

@@ -19,6 +19,9 @@ final class FieldPositions {
    */
   static final FieldPositions WITHOUT_HEADER = new FieldPositions(COLUMNS);
 
+  static final String DOUBLE_QUOTES =
+      "Write a quote within a field as \"\", not as \\\". In Spark, set the option escape to \"";
+
   private static final Pattern WHOLE = Pattern.compile("-?\\d+");
   private static final Pattern THOUSANDS = Pattern.compile("[1-9]\\d{0,2}(,\\d{3})+");
 
@@ -62,18 +65,23 @@ final class FieldPositions {
     if (!fits(fields)) {
       throw new IllegalArgumentException(
           "expected %d fields, found %d. %s"
-              .formatted(
-                  header.size(),
-                  fields.size(),
-                  fields.size() > header.size()
-                      ? "A name that holds the separator must be in double quotes, and joined files need a line end between them"
-                      : "The row begins with " + FieldParsers.shown(fields.get(0))));
+              .formatted(header.size(), fields.size(), remedyForWidth(fields)));
     }
     long timeMs = FieldParsers.timeMs(fields.get(positions[0]));
     String source = Names.check("source", name(fields, 1));
     long latencyUs = FieldParsers.number("latency_us", latency(fields));
     return new Row(
         source, new Event(timeMs, name(fields, 2), name(fields, 3), latencyUs, failed(fields)));
+  }
+
+  private String remedyForWidth(List<String> fields) {
+    if (fields.size() <= header.size()) {
+      return "The row begins with " + FieldParsers.shown(fields.get(0));
+    }
+    // An escaped quote before a separator has ended the field.
+    return fields.stream().anyMatch(field -> field.endsWith("\\"))
+        ? DOUBLE_QUOTES
+        : "A name that holds the separator must be in double quotes, and joined files need a line end between them";
   }
 
   /** Without a header, the thousands of 1,234,567 could pass for the columns that a replay adds. */

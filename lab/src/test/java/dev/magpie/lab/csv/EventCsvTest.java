@@ -113,6 +113,8 @@ class EventCsvTest {
         "1,s,m,r,7,8 | expected 5 fields, found 6",
         "1,s,\"m,r,7 | a quote is not closed",
         "1,s,\"m\"x,r,7 | closing quote",
+        "1,s,\"the \\\"m\\\"\",r,7 | In Spark, set the option escape",
+        "1,s,\"12\\\", large\",r,7 | In Spark, set the option escape",
         "1.5,s,m,r,7 | time_ms must be a whole number",
         "1,s,m,r,8.000 | thousands separators",
         "1.799E+12,s,m,r,7 | spreadsheet",
