@@ -46,6 +46,7 @@ let stream;
 
 const cluster = {
   nowMs: 0,
+  firstWindow: 0,
   latestWindow: 100,
   /** The roles of n1, which has served the page. */
   roles: ["api"],
@@ -106,7 +107,7 @@ window.fetch = async (address, { signal } = {}) => {
   if (pathname === "/v1/regions") return Response.json({ regions: ["eu", "sa"] });
   if (pathname === "/v1/windows") {
     const [from, to] = ["from", "to"].map((name) => Number(searchParams.get(name)));
-    const lines = stepsOf(from, to, 1).map((at) => JSON.stringify(resultOf(at.from)));
+    const lines = stepsOf(Math.max(from, cluster.firstWindow), to, 1).map((at) => JSON.stringify(resultOf(at.from)));
     return Object.defineProperty(new Response(lines.join("\n")), "url", { value: address });
   }
   if (pathname === "/v1/rollup") {
@@ -164,9 +165,9 @@ function drawUnlistedMerchant(step) {
   });
 }
 
-/** Runs the whole page, just after window 1,000 was published. */
-async function start() {
-  Object.assign(cluster, { nowMs: 1_001_600, latestWindow: 1_000 });
+/** Runs the whole page, just after that window was published. */
+async function start(latestWindow = 1_000) {
+  Object.assign(cluster, { nowMs: latestWindow * WINDOW_MS + 1_600, latestWindow });
   Object.defineProperty(navigator, "clipboard", {
     value: { writeText: async (text) => (window.copied = text) },
   });

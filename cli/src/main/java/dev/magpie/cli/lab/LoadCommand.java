@@ -56,17 +56,14 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(
       names = "--part",
       paramLabel = "I/N",
-      description =
-          "Sends only the I-th of N parts. Give each machine the same other options, with a seed.")
+      description = "Sends only the I-th of N parts. Give each machine the same other options.")
   private String part = "1/1";
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    traffic.keepDefaultSeed();
     LoadPlan plan = traffic.plan(Part.parse(part));
     long durationMs = Durations.parseLimitMs(duration);
-    if (csv == null) {
-      traffic.demandSeedFor(plan.part());
-    }
     Target target = cluster.discover();
     Consumer<String> progress = spec.commandLine().getErr()::println;
     LoadReport report =

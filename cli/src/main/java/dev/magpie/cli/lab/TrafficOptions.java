@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 
 /** The options that shape generated load. Their defaults are the reference load. */
 final class TrafficOptions {
-  private final long newSeed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+  private long defaultSeed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
   @Option(names = "--rate", paramLabel = "R", description = "Events a second (3M).")
   private String rate = "3M";
@@ -31,7 +31,10 @@ final class TrafficOptions {
   @Option(names = "--regions", paramLabel = "N", description = "Regions of uneven size (16).")
   private int regions = Mix.REFERENCE.regions();
 
-  @Option(names = "--seed", paramLabel = "S", description = "Fixes the traffic (a new one).")
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "Chooses the merchants, sources and events (1 for load, else a new one).")
   private @Nullable Long seed;
 
   @Option(
@@ -107,12 +110,20 @@ final class TrafficOptions {
     return new LoadPlan(
         LoadPlan.parseRate(rate),
         mix,
-        seed == null ? newSeed : seed,
+        seed == null ? defaultSeed : seed,
         part,
         surges,
         interval,
         new Punctuality(Durations.parseMs(clockError), stallOneIn, Durations.parseMs(stall)),
         incidents.stream().map(Incident::parse).toList());
+  }
+
+  /**
+   * For a cluster that outlives the run. Other merchants and latencies in the next run would all be
+   * changes, and would bury a planted incident.
+   */
+  void keepDefaultSeed() {
+    defaultSeed = 1;
   }
 
   void demandSeedFor(Part part) {

@@ -101,6 +101,10 @@ final class Browser implements AutoCloseable {
     runBeforeEachPage("{ const now = Date.now; Date.now = () => now() + " + byMs + "; }");
   }
 
+  void setZone(String zone) {
+    driver.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", zone));
+  }
+
   void runBeforeEachPage(String source) {
     driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", source));
   }

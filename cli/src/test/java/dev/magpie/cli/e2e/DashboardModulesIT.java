@@ -10,10 +10,13 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
 
 /**
  * The dashboard's modules in Chromium, with no cluster. scripted-cluster.js makes up the answers
@@ -123,6 +126,194 @@ class DashboardModulesIT {
           assertThat(page.texts("#region-charts .chip")).isEmpty();
           page.follow("at=500");
           page.await("#incidents", "In an earlier window: p99");
+        });
+  }
+
+  @Test
+  void aChangeThatAMarkedWindowProvesHasThatWindowsFigures() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const marked = (now) => ({
+                changes: now ? [{ kind: "region_failing", name: "eu", since: 999, usual: 0.002, now }] : [],
+                suspects: [], cut_short: true, sources: { behind_names: [] },
+              });
+              test.cluster.oddResults = { 998: marked(), 999: marked(0.1), 1000: marked(0.2) };
+              return test.start();
+              """);
+          page.await("#incidents .evidence", "20% failed", "since");
+          page.await("#region-charts .chip", "ailing");
+          assertThat(page.text("#incidents .evidence")).startsWith("20% failed");
+          page.follow("at=999");
+          eventually(() -> assertThat(page.text("#incidents .evidence")).startsWith("10% failed"));
+          page.follow("at=998");
+          page.await("#incidents h2", "Nothing found in the requests that are included");
+        });
+  }
+
+  @Test
+  void inARangeAChangeShowsItsWorstWindowAndWhetherItStillLasts() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const suspect = { source: "api-7", kind: "failed", lower: 44, upper: 44, events_upper: 44, at_least_times: 21 };
+              [0.1, 0.2, 0.2, 0.1, 0].forEach((now, i) => test.cluster.oddResults[996 + i] = {
+                changes: now ? [
+                  { kind: "region_failing", name: "eu", since: 996, usual: 0.002, now },
+                  { kind: "sources_silent", name: "sources", since: 996, usual: 90, now: 80 - 100 * now },
+                ] : [],
+                suspects: now ? [suspect] : [],
+              });
+              return test.start();
+              """);
+          page.follow("from=996&to=999");
+          page.await("#incidents", "3 findings", ":37: 20% failed", ":37: 60 report");
+          assertThat(page.texts("#incidents small"))
+              .hasSize(3)
+              .allMatch(t -> t.matches("since .*:36.*"));
+          page.follow("from=996&to=1000");
+          eventually(
+              () ->
+                  assertThat(page.texts("#incidents small"))
+                      .hasSize(3)
+                      .allMatch(time -> time.matches(".*:36 – .*:40.*")));
+          page.await("#incidents", ":37: 20% failed");
+        });
+  }
+
+  @Test
+  void aNewFindingComesBeforeManyOldOnesAndTakesNoFocusFromThem() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const surge = (name, since) => ({ kind: "merchant_surged", name, since, usual: 1, now: 500 });
+              const old = Array.from({ length: 140 }, (_, i) => surge(`old-${i}`, 900));
+              test.cluster.oddResults = {
+                1000: { changes: old, suspects: [] },
+                1001: { changes: [...old, surge("newcomer", 1001)], suspects: [] },
+              };
+              return test.start();
+              """);
+          page.await("#incidents", "140 findings");
+          page.run("document.querySelector('#incidents a').focus(); test.cluster.publish(1001)");
+          page.await("#incidents", "141 findings");
+          assertThat(page.texts("#incidents a")).startsWith("newcomer", "old-0");
+          assertThat(json(page, "document.activeElement.textContent")).isEqualTo("\"old-0\"");
+        });
+  }
+
+  @Test
+  void keysAndButtonsThatHaveNothingToDoDoNothing() throws Exception {
+    onAPage(
+        page -> {
+          page.run("return test.start()");
+          page.await("#ranking", "shop_12");
+          page.run("document.getElementById('later').click()");
+          assertThat(json(page, "location.hash")).isEqualTo("\"\"");
+
+          page.follow("merchant=cafe");
+          page.await("#detail", "cafe");
+          page.press("j");
+          assertThat(json(page, "document.activeElement.closest('#ranking')")).isEqualTo("null");
+        });
+  }
+
+  @Test
+  void onAPhoneTheHeaderAndTheLegendKeepTheirLinesAndAMerchantsChartComesFirst() throws Exception {
+    onAPage(
+        page -> {
+          page.resize(360, 740);
+          page.run(
+              """
+              test.cluster.down = ["n3"];
+              window.box = (selector) => document.querySelector(selector).getBoundingClientRect();
+              return test.start();
+              """);
+          page.await("#connection", "1 node down");
+          await(page, "box('#help').top < box('h1').bottom", "true");
+          await(
+              page,
+              "[...document.querySelectorAll('.legend li')].every((one) => one.offsetHeight < 24)",
+              "true");
+          page.photograph("phone-node-down");
+          await(
+              page,
+              "document.documentElement.scrollWidth - document.documentElement.clientWidth",
+              "0");
+
+          page.follow("merchant=cafe");
+          page.await("#breakdown", "needs a token");
+          await(page, "box('#detail-charts').top < box('#breakdown').top", "true");
+        });
+  }
+
+  @Test
+  void everyChipHasEnoughContrastInEitherTheme() throws Exception {
+    onAPage(
+        page -> {
+          Object tooFaint =
+              page.run(
+                  """
+                  const pen = document.createElement("canvas").getContext("2d");
+                  const luminance = (...layers) => {
+                    layers.forEach((colour) => { pen.fillStyle = colour; pen.fillRect(0, 0, 1, 1); });
+                    const [r, g, b] = [...pen.getImageData(0, 0, 1, 1).data].map((x) => ((x / 255 + 0.055) / 1.055) ** 2.4);
+                    return 0.2126 * r + 0.7152 * g + 0.0722 * b + 0.05;
+                  };
+                  return ["light", "dark"].flatMap((theme) => {
+                    document.documentElement.dataset.theme = theme;
+                    return ["complete", "partial", "cut-short", "delayed", "redated", "idle", "failing", "degraded"].filter((kind) => {
+                      const chip = Object.assign(document.body.appendChild(document.createElement("span")), { className: `chip ${kind}` });
+                      const { color, backgroundColor } = getComputedStyle(chip);
+                      const ratio = luminance(getComputedStyle(document.body).backgroundColor, backgroundColor) / luminance(color);
+                      return Math.max(ratio, 1 / ratio) < 4.5;
+                    });
+                  });
+                  """);
+          assertThat(tooFaint).isEqualTo(List.of());
+        });
+  }
+
+  @Test
+  void longChartsSayThatTheyOmitEndedFindings() throws Exception {
+    onAPage(
+        page -> {
+          page.run("location.hash = 'span=15m'; return test.start()");
+          page.await("#incidents", "Choose shorter charts");
+        });
+  }
+
+  @Test
+  void theSumThatAYoungClusterOffersBeginsWithItsFirstWindow() throws Exception {
+    onAPage(
+        page -> {
+          page.run("test.cluster.firstWindow = 990; return test.start()");
+          page.await("#timeline-note", "Click for a window");
+          page.press("r", Keys.ENTER);
+          await(page, "location.hash", "\"#from=990&to=1000\"");
+        });
+  }
+
+  /** In Berlin, 02:30 on that day is both 00:30 and 01:30 in UTC. */
+  @Test
+  void aSumKeepsItsTimesInTheHourThatOccursTwice() throws Exception {
+    onAPage(
+        page -> {
+          page.setZone("Europe/Berlin");
+          page.open("");
+          long latest = Instant.parse("2026-10-25T01:45:00Z").getEpochSecond();
+          page.run("return test.start(arguments[0])", latest);
+          for (long from : List.of(latest - 900, latest - 900 - 3600)) {
+            page.follow("from=" + from + "&to=" + (from + 59));
+            page.await("#moment", "60 windows", "02:30:00");
+            page.press("r");
+            page.run("document.getElementById('range-to').value = '2026-10-25T02:32:00'");
+            page.press(Keys.ENTER);
+            await(page, "location.hash", "\"#from=%d&to=%d\"".formatted(from, from + 119));
+          }
         });
   }
 

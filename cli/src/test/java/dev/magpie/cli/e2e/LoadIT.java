@@ -88,6 +88,23 @@ class LoadIT {
   }
 
   @Test
+  void aSecondLoadHasTheSameMerchants() throws Exception {
+    try (Rig rig = new Rig(1, 16)) {
+      rig.cluster.start();
+      String load = "load " + SMALL + " --merchants 3 --url " + rig.node(1).url();
+      LoadReport first = summary(run(load), 0, LoadReport.class);
+      summary(run(load), 0, LoadReport.class);
+
+      // Those three, and the hot one.
+      assertThat(
+              replayFrom(rig, first.firstWindow()).stream()
+                  .map(row -> row.event().merchant())
+                  .distinct())
+          .hasSize(4);
+    }
+  }
+
+  @Test
   void aFileWithMoreSourcesThanOpenFilesIsRefusedAndGoesInParts(@TempDir Path dir)
       throws Exception {
     Path csv = dir.resolve("events.csv");

@@ -39,7 +39,8 @@ function moveTo(at, { range: { from, to }, isLive }) {
 }
 
 const step = inTime((scene, by) => {
-  const { link } = scene;
+  const { link, isLive } = scene;
+  if (isLive && by > 0) return;
   if (link.from === null)
     return moveTo(Math.min((link.at ?? live.latest) + by, live.latest), scene);
   const shift = Math.min(by * (link.to - link.from + 1), live.latest - link.to);
@@ -56,18 +57,36 @@ const stepToMark = inTime((scene, direction) => {
   else toast("No further marked window in these charts");
 });
 
-const pickRange = inTime(({ range, layout }) => {
-  // These inputs hold local time as if it were UTC.
-  const local = (ms) =>
-    new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
-  byId("range-from").value = local(range.from * layout.window_ms);
-  byId("range-to").value = local((range.to + 1) * layout.window_ms);
+/** The times that the dialog for a range was opened with. */
+let offeredMs = [0, 0];
+
+/** The dialog's inputs hold local time as if it were UTC. */
+const asLocal = (ms) => ms - new Date(ms).getTimezoneOffset() * 60_000;
+
+/** When the clocks go back, a local time occurs twice. The one nearer to what was offered is meant. */
+function readLocal(value, nearMs) {
+  const first = Date.parse(value);
+  const dayLater = first + 86_400_000;
+  const second = asLocal(first) - (asLocal(dayLater) - dayLater);
+  return asLocal(second) === asLocal(first) && Math.abs(second - nearMs) < Math.abs(first - nearMs) ? second : first;
+}
+
+/**
+ * The windows of the charts, without those before the cluster's first.
+ * @param {Scene} scene
+ */
+const chartedIn = ({ drawn, charts }) => ({ ...drawn, from: Math.max(drawn.from, charts.points[0]?.from ?? 0) });
+
+const pickRange = inTime((scene) => {
+  const { from, to } = scene.link.from === null ? chartedIn(scene) : scene.range;
+  offeredMs = [from, to + 1].map((window) => window * scene.layout.window_ms);
+  [byId("range-from").value, byId("range-to").value] = offeredMs.map((ms) => new Date(asLocal(ms)).toISOString().slice(0, 19));
   byId("range-dialog").showModal();
 });
 
 const showRange = inTime(({ layout }) => {
   const [start, end] = [byId("range-from"), byId("range-to")]
-    .map(({ value }) => Date.parse(value) / layout.window_ms)
+    .map(({ value }, i) => readLocal(value, offeredMs[i]) / layout.window_ms)
     .sort((a, b) => a - b);
   const from = Math.floor(start);
   go({ ...LIVE, from, to: Math.max(from, Math.min(Math.ceil(end) - 1, live.latest)) });
@@ -95,6 +114,7 @@ const copyLink = inTime(async ({ isLive, view }) => {
 });
 
 function moveFocus(by) {
+  if (!byId("detail").hidden) return;
   const links = [...(document.querySelector("#ranking tbody")?.querySelectorAll("a") ?? [])];
   const focused = links.findIndex((link) => link === document.activeElement);
   links[Math.max(0, Math.min(links.length - 1, focused + by))]?.focus();
@@ -180,8 +200,9 @@ function momentOf({ link, layout, answer, isLive }) {
  * What the figures can cover.
  * @param {Scene} scene
  */
-function scopesOf({ link, drawn, charts }) {
-  const range = { ...drawn, from: Math.max(drawn.from, charts.points[0]?.from ?? 0) };
+function scopesOf(scene) {
+  const { link } = scene;
+  const range = chartedIn(scene);
   const ranged = link.from !== null;
   return [
     h("a", { href: linkTo(ranged ? { ...LIVE, at: link.to } : {}), "aria-current": !ranged }, "One window"),

@@ -1,6 +1,6 @@
 // Follows each change and each suspect from the result that first states it to the last.
 
-import { isJudged, isWhole } from "./format.js";
+import { isWhole } from "./format.js";
 
 /** A small suspect is not proven in every window, so it has ended only after so many whole ones without it. */
 const QUIET_WINDOWS = 3;
@@ -67,15 +67,34 @@ function withSuspect(before, suspect, results, at) {
   };
 }
 
+/** @type {(change: Change) => boolean} */
+const isRise = ({ kind }) => !/silent|vanished/.test(kind);
+
+/**
+ * Whether a change's figures are of this result. One that lacks requests, or has a backlog, may
+ * only repeat those of the result before.
+ * @type {(change: Change, result: Answer, before?: Change) => boolean}
+ */
+function isOf(change, { window, status, cut_short, events, redated_events }, before) {
+  const mayRepeat = status === "partial" || cut_short || (isRise(change) && 10 * redated_events > events);
+  return !mayRepeat || change.since === window || (before !== undefined && before.now !== change.now);
+}
+
 /** @type {(before: Episode | undefined, change: Change, result: Answer) => Episode} */
-const withChange = (before, change, result) => ({
-  kind: change.kind,
-  subject: subjectOfChange(change),
-  from: change.since,
-  to: isJudged(result) ? result.window : before?.change.now === change.now ? before.to : null,
-  quiet: 0,
-  change,
-});
+function withChange(before, change, result) {
+  const to = isOf(change, result, before?.change) ? result.window : (before?.to ?? null);
+  const worst = before?.worst;
+  const isWorse = !worst || (isRise(change) ? change.now > worst.change.now : change.now < worst.change.now);
+  return {
+    kind: change.kind,
+    subject: subjectOfChange(change),
+    from: change.since,
+    to,
+    quiet: 0,
+    change,
+    worst: to === result.window && isWorse ? { change, window: to } : worst,
+  };
+}
 
 /**
  * @param {Answer[]} results oldest first
@@ -104,5 +123,6 @@ export function episodesIn(results) {
       else open.set(key, episode);
     }
   });
-  return { open: [...open.values()], ended };
+  const last = results.at(-1)?.window;
+  return { open: [...open.values()].map((one) => ({ ...one, lasts: !!one.change || one.to === last })), ended };
 }

@@ -47,12 +47,6 @@ export function lacksOf({ status, cut_short, sampled_events }) {
 export const isWhole = (answer) => lacksOf(answer).length === 0;
 
 /**
- * Any other result only repeats the changes of the one before.
- * @param {Answer} result
- */
-export const isJudged = ({ status, cut_short }) => status !== "partial" && !cut_short;
-
-/**
  * So many of an answer's requests may be further spans of others.
  * @param {Answer} answer
  */

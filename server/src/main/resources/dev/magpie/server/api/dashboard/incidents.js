@@ -41,10 +41,13 @@ function figuresOfChange({ kind, now, usual }, { layout }) {
 }
 
 /**
- * The figures of the window that is shown. If it has none, they come with the time that they are of.
+ * The figures of the window that is shown, or a change's worst in a range. Those of another window come with its time.
  * @type {(episode: Episode, scene: Scene) => string}
  */
-function evidenceOf({ from, to, change, suspect, total, windows, lacksRequests }, scene) {
+function evidenceOf({ from, to, change, worst, suspect, total, windows, lacksRequests }, scene) {
+  if (worst && scene.answer.window === undefined) {
+    return `At its worst, at ${startOf(worst.window, scene)}: ${figuresOfChange(worst.change, scene)}`;
+  }
   if (to === scene.answer.window) {
     return change ? figuresOfChange(change, scene) : figuresOfSuspect(suspect, " in this window");
   }
@@ -60,10 +63,10 @@ function startOf(window, { layout, answer }) {
 }
 
 /** @type {(episode: Episode, scene: Scene) => string} */
-function timeOf({ from, to, mayBeOlder }, scene) {
+function timeOf({ from, to, mayBeOlder, lasts }, scene) {
   const start = `${startOf(from, scene)}${mayBeOlder ? " or before" : ""}`;
+  if (lasts) return `since ${start}`;
   if (to === null) return `began ${start}`;
-  if (to === scene.answer.window) return `since ${start}`;
   return `${startOf(from, scene)} – ${startOf(to + 1, scene)}${mayBeOlder ? ", and perhaps before" : ""}`;
 }
 
@@ -71,8 +74,11 @@ function timeOf({ from, to, mayBeOlder }, scene) {
 const panelOf = ({ type, name }) => ({ ...CLOSED, ...(type in CLOSED && { [type]: name }) });
 
 /** @type {(episode: Episode) => HTMLElement} */
-const nameLink = ({ subject }) =>
-  subject.type in CLOSED ? h("a", { href: linkTo(panelOf(subject)) }, nameOf(subject.name)) : h("span");
+function nameLink(episode) {
+  const { subject } = episode;
+  const attributes = { href: linkTo(panelOf(subject)), "data-finding": `${titleOf(episode)} ${subject.name}` };
+  return subject.type in CLOSED ? h("a", attributes, nameOf(subject.name)) : h("span");
+}
 
 /** @type {(episode: Episode, scene: Scene) => HTMLElement} */
 const explained = (episode, scene) =>
@@ -84,14 +90,26 @@ const explained = (episode, scene) =>
   );
 
 /**
- * Those of one window, or all that a range had.
+ * Those of one window, or all that a range had. The newest come first, so that many old ones bury none.
  * @param {Scene} scene
  * @returns {{open: Episode[], ended: Episode[]}}
  */
 function episodesOf(scene) {
   const { open, ended } = episodesIn(resultsIn(scene));
+  open.sort((one, other) => other.from - one.from);
   return scene.answer.window === undefined ? { open: [...open, ...ended.reverse()], ended: [] } : { open, ended };
 }
+
+/**
+ * A region's changes, as far as the window that is shown proves them.
+ * @type {(name: string, scene: Scene) => Change[]}
+ */
+export const changesOfRegion = (name, scene) =>
+  scene.answer?.changes?.some((change) => change.name === name)
+    ? episodesIn(resultsIn(scene))
+        .open.filter(({ subject, to }) => subject.type === "region" && subject.name === name && to === scene.answer.window)
+        .map(({ change }) => change)
+    : [];
 
 /** @type {(subject: Subject, scene: Scene) => HTMLElement[]} */
 export const findingsOn = ({ type, name }, scene) =>
@@ -111,7 +129,8 @@ function headline(scene, found) {
   const read = resultsIn(scene).filter((result) => result.window >= from && result.changes);
   const hasAll = read.length === to - from + 1;
   if (found > 0) return `${hasAll ? "" : "At least "}${counted(found, "finding")}`;
-  return hasAll && read.every(isWhole) ? "No change or suspect found" : "Changes and suspects are not known";
+  if (!hasAll) return "Changes and suspects are not known";
+  return read.every(isWhole) ? "No change or suspect found" : "Nothing found in the requests that are included";
 }
 
 /** @type {(episodes: Episode[]) => Episode[][]} */
@@ -142,10 +161,16 @@ export function drawIncidents(scene) {
   const lastSeen = (episode) =>
     h(
       "a",
-      { href: linkTo({ ...LIVE, at: episode.to ?? episode.from, end: range.to }), title: timeOf(episode, scene) },
+      {
+        href: linkTo({ ...LIVE, at: episode.to ?? episode.from, end: range.to }),
+        title: timeOf(episode, scene),
+        "data-finding": `${episode.to} ${titleOf(episode)} ${episode.subject.name}`,
+      },
       `${titleOf(episode)} `,
       episode.subject.type in CLOSED && nameOf(episode.subject.name),
     );
+  const links = () => [...byId("incidents").querySelectorAll("a")];
+  const focused = links().find((link) => link === document.activeElement)?.dataset.finding;
   show(
     byId("incidents"),
     h(
@@ -155,7 +180,10 @@ export function drawIncidents(scene) {
         "p",
         failuresIn(answer),
         !isWhole(answer) && " All of this covers only the requests that are included.",
-        answer.window === undefined && charts.step > 1 && " Choose a shorter range to see all its changes and suspects.",
+        charts.step > 1 &&
+          (answer.window === undefined
+            ? " Choose a shorter range to see all its changes and suspects."
+            : " Choose shorter charts to see all findings that have ended."),
       ),
     ),
     h(
@@ -173,4 +201,9 @@ export function drawIncidents(scene) {
         ),
     ),
   );
+  // The elements are reused by their place, so the focus must follow its finding.
+  if (focused === undefined) return;
+  const same = links().find((link) => link.dataset.finding === focused);
+  if (same) same.focus({ preventScroll: true });
+  else links().forEach((link) => link.blur());
 }

@@ -1,7 +1,8 @@
 import { Remote } from "./api.js";
 import { Chart } from "./chart.js";
 import { byId, chip, h, nameOf, show, visible } from "./dom.js";
-import { compact, exactLatency, interval, isJudged, isWhole, latency, listed } from "./format.js";
+import { compact, exactLatency, interval, isWhole, latency, listed } from "./format.js";
+import { changesOfRegion } from "./incidents.js";
 import { CLOSED, linkTo } from "./link.js";
 
 /** A cluster may have a thousand regions. The busiest get a chart, and a list opens the others. */
@@ -68,10 +69,10 @@ function newCard(name) {
   };
 }
 
-/** @type {(name: string, answer?: Answer) => HTMLElement | undefined} */
-function worstChange(name, answer) {
-  const change = answer?.changes?.find((one) => one.name === name && one.kind.startsWith("region_"));
-  return change && isJudged(answer) && chip(change.kind === "region_slow" ? "degraded" : "failing", change.kind.replace("region_", ""));
+/** @type {(name: string, scene: Scene) => HTMLElement | undefined} */
+function worstChange(name, scene) {
+  const [change] = changesOfRegion(name, scene);
+  return change && chip(change.kind === "region_slow" ? "degraded" : "failing", change.kind.replace("region_", ""));
 }
 
 function headingOf(name, scene) {
@@ -81,7 +82,7 @@ function headingOf(name, scene) {
     h(
       "h3",
       h("a", { href: linkTo({ ...CLOSED, region: name }) }, nameOf(name)),
-      worstChange(name, answer) ||
+      worstChange(name, scene) ||
         (answer && h("small", `${compact(region?.events ?? 0)} requests`)),
     ),
     h(

@@ -57,6 +57,10 @@ interface Episode extends Windows {
   subject: Subject;
   change?: Change;
   suspect?: Suspect;
+  /** The window in which a change was furthest from the usual. */
+  worst?: { change: Change; window: number };
+  /** Whether the last result in hand still lists it. */
+  lasts?: boolean;
   /** A suspect's figures in all the windows that name it, and how many those are. */
   total?: Suspect;
   windows?: number;
