@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Change;
 import dev.magpie.protocol.Changes;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.WindowResult;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -63,6 +66,25 @@ class IncidentsIT {
     }
   }
 
+  @Test
+  void aBacklogMakesNoMerchantSurge() throws Exception {
+    try (Rig rig = new Rig(1, 16)) {
+      rig.cluster.start();
+      nextResult = rig.now();
+      sendUntil(rig, false, result -> isWhole(result) && ++wholeWindows == 4);
+
+      Event old = new Event(System.currentTimeMillis() - 600_000, "m5", "eu", 20_000);
+      Receipt receipt =
+          rig.save(rig.node(1), new BatchId("cut-off", "s", 0), Collections.nCopies(20_000, old));
+      long window = receipt.redated().get(0).window();
+      rig.awaitPublished(window);
+
+      WindowResult result = rig.sameOnEveryNode(window);
+      assertThat(result.topMerchants().get(0).lower()).isGreaterThanOrEqualTo(20_000);
+      assertThat(result.changes()).extracting(Change::kind).doesNotContain(Change.MERCHANT_SURGED);
+    }
+  }
+
   private static boolean isWhole(WindowResult result) {
     return result.complete() && !result.cutShort() && result.events() > 0;
   }
@@ -83,7 +105,7 @@ class IncidentsIT {
       long timeMs = rig.layout.startOf(rig.now() + 1);
       for (int source = 0; source < SOURCES; source++) {
         rig.save(
-            rig.node(1 + source % 3),
+            rig.node(1 + source % rig.cluster.nodes().size()),
             new BatchId("api-" + source, "s", sequence),
             eventsOf(source, timeMs, incidents));
       }

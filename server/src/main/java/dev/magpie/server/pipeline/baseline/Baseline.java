@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -30,7 +32,8 @@ import java.util.function.Predicate;
  * was given, in order, and its bytes hold all of its state. Not thread-safe.
  *
  * <p>A figure learns nothing from a window in which it has changed, so an incident does not become
- * the baseline. A window that is partial or cut short begins and ends no change.
+ * the baseline. Nothing is learnt from a window that may lack events or has a large backlog. Such a
+ * window begins and ends only those changes that the lack or the backlog could not explain.
  */
 public final class Baseline {
   /** As many as can be registered at once. Those that have been silent the longest make room. */
@@ -43,10 +46,13 @@ public final class Baseline {
   private final NavigableMap<String, RegionBaseline> regions = new TreeMap<>();
   private final MerchantBaseline merchants = new MerchantBaseline();
   private final SourceBaseline sources = new SourceBaseline();
+  private final Backlog backlog = new Backlog();
   private SlowLimits limits = SlowLimits.NONE;
   private List<Listed> changes = List.of();
-  // The windows from this one on were not whole.
+  // The windows from this one on taught nothing.
   private OptionalLong skippedFrom = OptionalLong.empty();
+  // It is needed only once a window has taught something, and is not stored.
+  private long nextWindow;
 
   /** One that has seen no window. {@code fixedMs} is as {@link ClusterSettings#slowMs}. */
   public Baseline(Layout layout, Map<String, Long> fixedMs) {
@@ -61,23 +67,33 @@ public final class Baseline {
 
   /** Gives the next window's result its limits, suspects and changes, and learns from it. */
   public WindowResult assess(WindowResult result, Contribution root, SuspectSummary summary) {
-    return assess(result, root, summary, Doubts.NONE);
+    return assess(result, root, summary, Doubts.NONE, 0);
   }
 
-  /** The same for a result that may have doubtful events. */
+  /**
+   * The same for a result that may have doubtful events.
+   *
+   * @param justLate so many of the redated events are known to be of the window before. They are no
+   *     backlog: they can at most double a count, and a surge takes three times the usual
+   */
   public WindowResult assess(
-      WindowResult result, Contribution root, SuspectSummary summary, Doubts doubts) {
+      WindowResult result,
+      Contribution root,
+      SuspectSummary summary,
+      Doubts doubts,
+      long justLate) {
     List<Suspect> suspects =
         Suspects.of(result, root, summary, doubts, limits.orFixed(fixedMs), layout);
-    if (isWhole(result)) {
+    WindowQuality quality = qualityOf(result, result.redatedEvents() - justLate);
+    if (quality.teaches()) {
       skippedFrom.ifPresent(from -> skip(from, result.window()));
-      observe(result, root, doubts);
     } else {
-      noteNotWhole(result);
-      result.regions().forEach(region -> baselineOf(region).observePart(region, result.window()));
+      noteSkipped(result);
     }
+    observe(result, root, doubts, quality);
     forgetSurplusRegions();
-    planLimits(result, root);
+    planLimits(result, root, quality.teaches());
+    nextWindow = result.window() + 1;
     return result.with(
         result.regions().stream().map(region -> withLimit(region, summary)).toList(),
         suspects,
@@ -86,7 +102,7 @@ public final class Baseline {
 
   /** The same for a result that has no shards. */
   public WindowResult assessWithoutShards(WindowResult result) {
-    noteNotWhole(result);
+    noteSkipped(result);
     return result.with(List.of(), List.of(), changes());
   }
 
@@ -94,15 +110,27 @@ public final class Baseline {
     return changes.stream().map(Listed::change).toList();
   }
 
-  private void noteNotWhole(WindowResult result) {
+  private WindowQuality qualityOf(WindowResult result, long redated) {
+    boolean mayLackEvents = !result.complete() || result.cutShort();
+    if (!merchants.isSettled()) {
+      backlog.takeAsUsual(redated);
+    }
+    WindowQuality quality =
+        WindowQuality.of(mayLackEvents, backlog.among(redated), result.events());
+    if (!mayLackEvents && result.events() > 0) {
+      backlog.observe(redated);
+    }
+    return quality;
+  }
+
+  private void noteSkipped(WindowResult result) {
     skippedFrom = OptionalLong.of(skippedFrom.orElse(result.window()));
   }
 
   /** Nothing becomes the new normal in windows that teach nothing, such as those of a stop. */
   private void skip(long from, long end) {
     regions.values().forEach(region -> region.skip(from, end));
-    changes =
-        changes.stream().map(one -> new Listed(one.change(), one.skipped() + end - from)).toList();
+    changes = changes.stream().map(listed -> listed.skipping(from, end)).toList();
     skippedFrom = OptionalLong.empty();
   }
 
@@ -124,21 +152,28 @@ public final class Baseline {
             .toList();
   }
 
-  private void observe(WindowResult result, Contribution root, Doubts doubts) {
-    ChangeList found = new ChangeList(result.window(), layout.windowMs(), changes);
-    result.regions().forEach(region -> baselineOf(region).observe(region, root, doubts, found));
-    for (String name : List.copyOf(regions.keySet())) {
+  private void observe(
+      WindowResult result, Contribution root, Doubts doubts, WindowQuality quality) {
+    ChangeList found = new ChangeList(result.window(), layout.windowMs(), quality, changes);
+    Set<String> absent = new TreeSet<>(regions.keySet());
+    for (Region region : result.regions()) {
+      baselineOf(region).observe(region, root, doubts, quality, found);
+      absent.remove(region.region());
+    }
+    for (String name : absent) {
       RegionBaseline region = Objects.requireNonNull(regions.get(name));
       long silentMs = (result.window() - region.lastSeen()) * layout.windowMs();
-      if (silentMs > ChangeList.ACCEPTED_AFTER_MS) {
+      if (quality.mayLackEvents()) {
+        found.repeatRegion(name);
+      } else if (quality.teaches() && silentMs > ChangeList.ACCEPTED_AFTER_MS) {
         regions.remove(name);
-      } else if (silentMs > 0) {
-        region.observeSilence(name, result.events() > 0, found);
+      } else {
+        region.observeSilence(name, quality.teaches() && result.events() > 0, found);
       }
     }
     long reporting = Objects.requireNonNull(result.sources()).reporting();
-    sources.observe((double) reporting, (double) result.events(), found);
-    merchants.observe(result, root, doubts, layout, found);
+    sources.observe((double) reporting, (double) result.events(), quality, found);
+    merchants.observe(result, root, doubts, layout, quality, found);
     changes = found.toList();
   }
 
@@ -155,11 +190,7 @@ public final class Baseline {
         .forEach(regions::remove);
   }
 
-  private static boolean isWhole(WindowResult result) {
-    return result.complete() && !result.cutShort();
-  }
-
-  private void planLimits(WindowResult result, Contribution root) {
+  private void planLimits(WindowResult result, Contribution root, boolean teaches) {
     Map<String, Region> seen = Maps.uniqueIndex(result.regions(), Region::region);
     long from = result.window() + SlowLimits.LEAD_WINDOWS;
     Map<String, Step> further = new HashMap<>();
@@ -169,9 +200,7 @@ public final class Baseline {
           Long fixedUs = SlowLimits.fixedUs(fixedMs, name);
           if (fixedUs == null) {
             further.compute(
-                name,
-                (same, none) ->
-                    region.nextLimit(last, from, seen.get(name), root, isWhole(result)));
+                name, (same, none) -> region.nextLimit(last, from, seen.get(name), root, teaches));
           } else if (last == null || last.slowUs() != fixedUs) {
             further.put(name, new Step(from, fixedUs, 0));
           }
@@ -206,7 +235,12 @@ public final class Baseline {
     // 0.4 neither writes nor reads the rest.
     sources.writeLastTo(out);
     changes.forEach(listed -> out.unsigned(listed.skipped()));
-    skippedFrom.ifPresent(out::signed);
+    if (backlog.isBlank()) {
+      skippedFrom.ifPresent(out::signed);
+    } else {
+      // 0.5 reads this number and no more. To skip from the next window on is to skip none.
+      backlog.writeTo(out.signed(skippedFrom.orElse(nextWindow)));
+    }
     return out.toBytes();
   }
 
@@ -240,6 +274,9 @@ public final class Baseline {
     changes.forEach(change -> listed.add(new Listed(change, hasRest ? in.unsigned() : 0)));
     baseline.changes = listed;
     baseline.skippedFrom = in.hasMore() ? OptionalLong.of(in.signed()) : OptionalLong.empty();
+    if (in.hasMore()) {
+      baseline.backlog.readFrom(in);
+    }
     return baseline;
   }
 }

@@ -14,6 +14,7 @@ import dev.magpie.summary.counter.KeyCount;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -63,11 +64,25 @@ final class MerchantBaseline {
   // The events of a window, without those of merchants that surge.
   private Average total = Average.NONE;
 
-  /** Judges a whole window, and learns from it as far as it is usual. */
+  boolean isSettled() {
+    return unlisted.isSettled();
+  }
+
+  /** Judges a window, and learns from it as far as it teaches and is usual. */
   void observe(
-      WindowResult result, Contribution root, Doubts doubts, Layout layout, ChangeList changes) {
+      WindowResult result,
+      Contribution root,
+      Doubts doubts,
+      Layout layout,
+      WindowQuality quality,
+      ChangeList changes) {
     Set<String> names = new TreeSet<>(tracked.keySet());
-    result.topMerchants().forEach(merchant -> names.add(merchant.merchant()));
+    // One that has left the top may still surge among the missing events.
+    List<String> surging = quality.teaches() ? List.of() : changes.namesOf(Change.MERCHANT_SURGED);
+    names.addAll(surging);
+    if (surging.size() < MAX_TRACKED) {
+      result.topMerchants().forEach(merchant -> names.add(merchant.merchant()));
+    }
     Map<String, KeyCount> usual = new HashMap<>();
     Set<String> changed = new HashSet<>();
     long leastEvents = result.events() - doubts.total();
@@ -76,10 +91,10 @@ final class MerchantBaseline {
       KeyCount counted = countOf(name.getBytes(UTF_8), root, layout);
       long least = doubts.leastOfMerchant(name, counted.lower());
       KeyCount count = new KeyCount(counted.key(), least, counted.upper(), false);
-      Verdict verdict = judgeSurge(name, count, result.events(), changes);
+      Verdict verdict = judgeSurge(name, count, result.events(), quality, changes);
       ordinaryEvents -= verdict == Verdict.CHANGED ? count.lower() : 0;
       if (verdict == Verdict.USUAL) {
-        verdict = judgeVanishing(name, count, leastEvents, changes);
+        verdict = judgeVanishing(name, count, leastEvents, quality, changes);
       }
       if (verdict == Verdict.CHANGED) {
         changed.add(name);
@@ -91,6 +106,9 @@ final class MerchantBaseline {
       if (verdict == Verdict.ACCEPTED) {
         tracked.put(name, Usual.NONE);
       }
+    }
+    if (!quality.teaches()) {
+      return;
     }
     if (result.events() > 0 && ordinaryEvents > 0) {
       learn(usual, (double) result.unlistedUpper(), (double) ordinaryEvents);
@@ -106,11 +124,15 @@ final class MerchantBaseline {
     return tracked.getOrDefault(name, unlisted);
   }
 
-  private Verdict judgeSurge(String name, KeyCount count, long events, ChangeList changes) {
+  /** A surge begins only if it would with the whole backlog taken from this merchant. */
+  private Verdict judgeSurge(
+      String name, KeyCount count, long events, WindowQuality quality, ChangeList changes) {
     Average share = usualOf(name).share;
     double now = (double) count.lower();
+    double own = quality.ownAmong(now);
     double others = (double) (events - count.lower());
     double expected = mostExpected(share.value(), others);
+    double missing = quality.missingFrom(others, (1 - share.value()) * total.value());
     return changes.judge(
         Change.MERCHANT_SURGED,
         name,
@@ -118,15 +140,19 @@ final class MerchantBaseline {
         now,
         now > SURGE_LASTS * expected,
         () ->
-            unlisted.isSettled()
-                && now >= SURGE_BEGINS * expected
-                && share.rulesOut(now / events)
+            (double) count.upper() + missing
+                > SURGE_LASTS * mostExpected(share.value(), quality.ownAmong(others)),
+        () ->
+            isSettled()
+                && own >= SURGE_BEGINS * expected
+                && share.rulesOut(own / events)
                 && Chance.isTooMany(
-                    now,
+                    own,
                     1 + mostExpected(Chance.highestLikely(share.value(), share.weight()), others)));
   }
 
-  private Verdict judgeVanishing(String name, KeyCount count, long events, ChangeList changes) {
+  private Verdict judgeVanishing(
+      String name, KeyCount count, long events, WindowQuality quality, ChangeList changes) {
     Usual usual = tracked.getOrDefault(name, Usual.NONE);
     double share = usual.share.value();
     double now = (double) count.upper();
@@ -137,7 +163,9 @@ final class MerchantBaseline {
         name,
         alone,
         now,
-        count.lower() == 0 || count.lower() < VANISHING_LASTS * expected,
+        !quality.mayLackEvents()
+            && (count.lower() == 0 || count.lower() < VANISHING_LASTS * expected),
+        () -> count.lower() < VANISHING_LASTS * alone,
         () ->
             usual.isSettled()
                 && now <= VANISHING_BEGINS * expected

@@ -4,14 +4,16 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Change;
 import dev.magpie.protocol.WindowResult;
-import dev.magpie.protocol.WindowResult.Percentile;
 import dev.magpie.protocol.WindowResult.Region;
 import dev.magpie.server.pipeline.baseline.ChangeList.Verdict;
 import dev.magpie.server.pipeline.baseline.SlowLimits.Step;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Doubts;
+import dev.magpie.summary.latency.LatencySummary;
 import dev.magpie.summary.suspect.Outcomes.Kind;
 import dev.magpie.summary.suspect.SuspectSummary;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One region's usual traffic, p99 and share of failures. */
@@ -61,32 +63,31 @@ final class RegionBaseline {
     return sample.value() < FEW_EVENTS && count > MANY_MORE * (double) sample.value();
   }
 
-  /** Every window after this one was whole, and had no events of the region. See {@link #skip}. */
+  /** Every window after this one taught, and had no events of the region. See {@link #skip}. */
   long lastSeen() {
     return lastSeen;
   }
 
-  /** The windows {@code [from, end)} were not whole, so they are no part of a silence. */
+  /** The windows {@code [from, end)} taught nothing, so they are no part of a silence. */
   void skip(long from, long end) {
     lastSeen = Math.min(lastSeen, from - 1) + end - from;
   }
 
   /**
-   * Windows that are not whole give a region its limit until it has had a whole one. A first whole
+   * Windows that teach nothing give a region its limit until it has had one that teaches. A first
    * one that had far fewer events does not count.
    */
-  void observePart(Region region, long window) {
+  private void observePart(Region region) {
     if (!isSettled() && isOutgrownBy(region.events())) {
       windows = 0;
     }
     if (windows == 0) {
       learnLatency(region);
-      lastSeen = window;
     }
   }
 
-  /** Judges a whole window without events of the region. One without any teaches nothing. */
-  void observeSilence(String name, boolean othersHaveEvents, ChangeList changes) {
+  /** Judges a window that lacks no events, and has none of the region. */
+  void observeSilence(String name, boolean teaches, ChangeList changes) {
     Verdict silent =
         changes.judge(
             Change.REGION_SILENT,
@@ -94,17 +95,24 @@ final class RegionBaseline {
             events.value(),
             0,
             true,
+            () -> true,
             () -> isSettled() && Chance.isTooFew(0, events.value()));
-    if (silent == Verdict.USUAL && othersHaveEvents) {
+    if (silent == Verdict.USUAL && teaches) {
       events = events.plus(0, 1);
     }
   }
 
-  /** Judges a whole window, and learns from it as far as it is usual. */
-  void observe(Region region, Contribution root, Doubts doubts, ChangeList changes) {
-    Verdict failing =
-        judgeFailures(region, doubts.among(Kind.FAILED).inRegion(region.region()), changes);
-    Verdict slow = judgeLatency(region, root, changes);
+  /** Judges a window, and learns from it as far as it teaches and is usual. */
+  void observe(
+      Region region, Contribution root, Doubts doubts, WindowQuality quality, ChangeList changes) {
+    long doubtfulFailures = doubts.among(Kind.FAILED).inRegion(region.region());
+    Verdict failing = judgeFailures(region, doubtfulFailures, quality, changes);
+    Verdict slow = judgeLatency(region, root.latenciesOf(region.region()), quality, changes);
+    lastSeen = root.window();
+    if (!quality.teaches()) {
+      observePart(region);
+      return;
+    }
     double count = (double) region.events();
     if (failing != Verdict.CHANGED) {
       learnFailures(region, failing == Verdict.ACCEPTED ? Average.NONE : failedShare);
@@ -119,7 +127,6 @@ final class RegionBaseline {
     // The first window had traffic for only a part of its time.
     events = (windows == 1 ? Average.NONE : events).plus(count, 1);
     windows = Math.min(windows + 1, ChangeList.MIN_WINDOWS);
-    lastSeen = root.window();
   }
 
   /** For how many events a window with this figure counts in that average. */
@@ -157,17 +164,33 @@ final class RegionBaseline {
     return 1 + p99.value() / Math.sqrt(TAIL * count);
   }
 
-  private Verdict judgeFailures(Region region, long doubtful, ChangeList changes) {
+  /** The region's events, if a window that may lack some had its usual number. */
+  private double withMissing(Region region, WindowQuality quality) {
+    return Math.max((double) region.events(), quality.mayLackEvents() ? events.value() : 0);
+  }
+
+  /** The share of bad events in the window's own time, if all that are missing are bad too. */
+  private double highestShare(double bad, Region region, WindowQuality quality) {
+    double missing = quality.missingFrom((double) region.events(), events.value());
+    double all = quality.ownAmong((double) region.events()) + missing;
+    return all == 0 ? 1 : (bad + missing) / all;
+  }
+
+  /** A change begins only if it would with every missing event a success. */
+  private Verdict judgeFailures(
+      Region region, long doubtful, WindowQuality quality, ChangeList changes) {
     double usual = failedShare.value();
-    double count = (double) region.events();
+    double count = withMissing(region, quality);
     double failed = (double) (region.failedEvents() - doubtful);
     double share = failed / count;
+    double lasting = Math.max(FAILING_LASTS * usual, usual + FAILING_EXCESS / 2);
     return changes.judge(
         Change.REGION_FAILING,
         region.region(),
         usual,
-        share,
-        share >= Math.max(FAILING_LASTS * usual, usual + FAILING_EXCESS / 2),
+        failed / (double) region.events(),
+        share >= lasting,
+        () -> highestShare(failed, region, quality) >= lasting,
         () ->
             isSettled()
                 && failed >= SuspectSummary.MIN_BAD_EVENTS
@@ -177,29 +200,37 @@ final class RegionBaseline {
                     failed, count * Chance.highestLikely(usual, failedShare.weight())));
   }
 
-  private Verdict judgeLatency(Region region, Contribution root, ChangeList changes) {
-    Percentile now = region.percentiles().get(P99);
-    long barUs = (long) (SLOW_BEGINS * p99.value());
+  /** A change begins only if it would with every missing event a fast one. */
+  private Verdict judgeLatency(
+      Region region, LatencySummary latencies, WindowQuality quality, ChangeList changes) {
+    long nowUs = region.percentiles().get(P99).lowerUs();
+    double count = withMissing(region, quality);
+    long beginsUs = (long) (SLOW_BEGINS * p99.value());
+    long lastsUs = (long) (SLOW_LASTS * p99.value());
+    LongPredicate p99Exceeds =
+        barUs ->
+            nowUs > barUs
+                && (!quality.mayLackEvents()
+                    || (double) latencies.countAbove(barUs).lower() > TAIL * count);
+    // In a small window, two or three unlucky events double the p99.
+    BooleanSupplier isTailTooHeavy =
+        () -> {
+          long above = latencies.countAbove(lastsUs).lower() - region.doubtfulEvents();
+          return Chance.isTooMany((double) Math.max(0, above), usualShare() * count);
+        };
     return changes.judge(
         Change.REGION_SLOW,
         region.region(),
         p99.value(),
-        (double) now.lowerUs(),
-        now.lowerUs() > SLOW_LASTS * p99.value(),
-        () -> isSettled() && now.lowerUs() > barUs && isTailTooHeavy(region, root));
-  }
-
-  /** In a small window, two or three unlucky events double the p99. */
-  private boolean isTailTooHeavy(Region region, Contribution root) {
-    long barUs = (long) (SLOW_LASTS * p99.value());
-    long above =
-        root.latenciesOf(region.region()).countAbove(barUs).lower() - region.doubtfulEvents();
-    return Chance.isTooMany((double) Math.max(0, above), usualShare() * (double) region.events());
+        (double) nowUs,
+        p99Exceeds.test(lastsUs),
+        () -> highestShare((double) latencies.countAbove(lastsUs).upper(), region, quality) > TAIL,
+        () -> isSettled() && p99Exceeds.test(beginsUs) && isTailTooHeavy.getAsBoolean());
   }
 
   /**
-   * At most this share of ordinary events exceeds the learnt p99. The events of a window that is
-   * not whole are no fair sample, and say nothing about it.
+   * At most this share of ordinary events exceeds the learnt p99. The events of a window that
+   * teaches nothing are no fair sample, and say nothing about it.
    */
   private double usualShare() {
     return windows == 0
@@ -221,16 +252,16 @@ final class RegionBaseline {
       long fromWindow,
       @Nullable Region now,
       Contribution root,
-      boolean whole) {
+      boolean teaches) {
     if (!isSettled() || last == null) {
       return learntLimit(last, fromWindow);
     }
     boolean mayLend =
-        now != null && isOutgrownBy(now.events()) && (!whole || usualShare() > USELESS_SHARE);
+        now != null && isOutgrownBy(now.events()) && (!teaches || usualShare() > USELESS_SHARE);
     if (now != null && mayLend && isUseless(last, now, root)) {
       return new Step(fromWindow, now.percentiles().get(P99).valueUs(), 1);
     }
-    return last.usualShare() >= 1 && (mayLend || !whole) ? null : learntLimit(last, fromWindow);
+    return last.usualShare() >= 1 && (mayLend || !teaches) ? null : learntLimit(last, fromWindow);
   }
 
   private static boolean isUseless(Step limit, Region region, Contribution root) {

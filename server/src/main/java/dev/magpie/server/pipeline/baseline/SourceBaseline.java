@@ -26,17 +26,19 @@ final class SourceBaseline {
   // In the last window that it learnt from.
   private long last;
 
-  /** Judges a whole window, and learns from it if it is usual and has events. */
-  void observe(double sources, double events, ChangeList changes) {
+  /** Judges a window, and learns from it if it teaches, is usual and has events. */
+  void observe(double sources, double events, WindowQuality quality, ChangeList changes) {
     double usual = reporting.value();
     double missing = usual - sources;
+    boolean tooFew = missing >= Math.max(0.5, SILENT_SHARE / 2 * usual);
     Verdict verdict =
         changes.judge(
             Change.SOURCES_SILENT,
             Change.SOURCES,
             usual,
             sources,
-            missing >= Math.max(0.5, SILENT_SHARE / 2 * usual),
+            tooFew && !quality.mayLackEvents(),
+            () -> tooFew,
             () ->
                 windows >= ChangeList.MIN_WINDOWS
                     && missing >= leastMissing() + idleAtLowerTraffic(sources, events));
@@ -44,7 +46,7 @@ final class SourceBaseline {
       windows = 0;
       reporting = Average.NONE;
     }
-    if (verdict != Verdict.CHANGED && events > 0) {
+    if (quality.teaches() && verdict != Verdict.CHANGED && events > 0) {
       // The first window had traffic for only a part of its time. A fleet that grows does not vary.
       if (windows == 1) {
         reporting = Average.NONE;

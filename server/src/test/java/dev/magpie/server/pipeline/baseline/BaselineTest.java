@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.primitives.Bytes;
-import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.Change;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.WindowResult;
@@ -30,9 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("UnnecessaryLambda") // The incidents are combined as values.
 class BaselineTest {
-  private static final Mix MIX = new Mix(40, 3, 5000, 1, 0.002);
-  private static final int EVENTS = 10_000;
-  private static final Consumer<Request> USUAL = request -> {};
+  static final Mix MIX = new Mix(40, 3, 5000, 1, 0.002);
+  static final int EVENTS = 10_000;
+  static final Consumer<Request> USUAL = request -> {};
   private static final Consumer<Request> SLOW_SERVER = r -> r.latencyUs *= r.source == 4 ? 20 : 1;
   private static final Consumer<Request> SILENT_REGION = r -> r.dropped = r.region == 2;
   private static final Consumer<Request> FAST_REGION = r -> r.latencyUs /= r.region == 9 ? 4 : 1;
@@ -269,7 +267,8 @@ class BaselineTest {
     windows.beforeAssessment = BaselineTest::cutShort;
     windows.run(9, EVENTS, USUAL);
 
-    assertThat(findingsIn(windows.next(EVENTS, SLOW_SERVER))).containsExactly("slow s4");
+    assertThat(findingsIn(windows.next(EVENTS, SLOW_SERVER)))
+        .containsExactly("region_slow r0", "region_slow r2", "region_slow r1", "slow s4");
   }
 
   @Test
@@ -280,7 +279,8 @@ class BaselineTest {
     windows.run(9, EVENTS, USUAL);
     windows.run(9, EVENTS, SLOW_SERVER);
 
-    assertThat(findingsIn(windows.next(EVENTS, SLOW_SERVER))).containsExactly("slow s4");
+    assertThat(findingsIn(windows.next(EVENTS, SLOW_SERVER)))
+        .containsExactly("region_slow r0", "region_slow r2", "region_slow r1", "slow s4");
   }
 
   @Test
@@ -420,25 +420,6 @@ class BaselineTest {
     assertThat(settled().run(3, events, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWindowThatLacksEventsBeginsAndEndsNoChange(boolean partial) {
-    Windows windows = settled();
-    List<Change> changes = windows.next(EVENTS, SLOW_SERVER).changes();
-    byte[] before = windows.baseline.toBytes();
-    if (partial) {
-      windows.includedShards = 1;
-    } else {
-      windows.beforeAssessment = BaselineTest::cutShort;
-    }
-    assertThat(windows.next(EVENTS, SILENT_REGION).changes()).isNotEmpty().isEqualTo(changes);
-    // It notes only where such windows began.
-    byte[] noted = Bytes.concat(before, new ByteSink(8).signed(windows.window - 1).toBytes());
-    assertThat(windows.baseline.toBytes()).isEqualTo(noted);
-    assertThat(windows.next(EVENTS, SILENT_REGION).changes()).isEqualTo(changes);
-    assertThat(windows.baseline.toBytes()).isEqualTo(noted);
-  }
-
   /** The slow server is in the group that has another limit. */
   @ParameterizedTest
   @ValueSource(longs = {35_000, 200_000, SuspectSummary.NO_LIMIT})
@@ -503,7 +484,7 @@ class BaselineTest {
         .count();
   }
 
-  private static Windows settled() {
+  static Windows settled() {
     Windows windows = new Windows(MIX, 1);
     assertThat(windows.run(6, EVENTS, USUAL)).flatExtracting(BaselineTest::findingsIn).isEmpty();
     return windows;
@@ -523,14 +504,14 @@ class BaselineTest {
     return requireNonNull(result.regions().get(0).slowUs());
   }
 
-  private static List<String> findingsIn(WindowResult result) {
+  static List<String> findingsIn(WindowResult result) {
     return Stream.concat(
             result.changes().stream().map(change -> change.kind() + " " + change.name()),
             result.suspects().stream().map(suspect -> suspect.kind() + " " + suspect.name()))
         .toList();
   }
 
-  private static WindowResult cutShort(WindowResult result) {
+  static WindowResult cutShort(WindowResult result) {
     ObjectNode json = Json.MAPPER.valueToTree(result);
     return Json.MAPPER.convertValue(json.put("cut_short", true), WindowResult.class);
   }

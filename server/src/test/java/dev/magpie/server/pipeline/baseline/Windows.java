@@ -2,6 +2,8 @@ package dev.magpie.server.pipeline.baseline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.pipeline.publish.Results;
@@ -45,6 +47,8 @@ final class Windows {
     boolean failed;
     boolean dropped;
     boolean doubtful;
+    // By how many windows.
+    int late;
   }
 
   final SplittableRandom dice;
@@ -77,12 +81,16 @@ final class Windows {
     Set<Integer> sources = new HashSet<>();
     NavigableMap<String, Long> failed = new TreeMap<>();
     Doubts.Recorder doubts = new Doubts.Recorder();
+    long redated = 0;
+    long justLate = 0;
     for (int i = 0; i < events; i++) {
       Request request = draw();
       incident.accept(request);
       if (!request.dropped) {
         record(request, shards.get(request.source % 4), suspects.get(request.source % 4));
         sources.add(request.source);
+        redated += request.late > 0 ? 1 : 0;
+        justLate += request.late == 1 ? 1 : 0;
         if (request.doubtful) {
           doubts.add("r" + request.region, "m" + request.merchant, "s" + request.source);
         }
@@ -101,13 +109,20 @@ final class Windows {
             SETTINGS,
             Stage.ROOT);
     window++;
+    WindowResult result = Results.of(LAYOUT, root, sources.size(), new Failures(failed));
     return baseline.assess(
-        beforeAssessment.apply(Results.of(LAYOUT, root, sources.size(), new Failures(failed))),
+        beforeAssessment.apply(redated == 0 ? result : withRedated(result, redated)),
         root,
         SuspectSummary.fold(
             suspects.stream().limit(includedShards).map(SuspectRecorder::summarize).toList(),
             SETTINGS.counterShape()),
-        doubts.summarize());
+        doubts.summarize(),
+        justLate);
+  }
+
+  private static WindowResult withRedated(WindowResult result, long redated) {
+    ObjectNode json = Json.MAPPER.valueToTree(result);
+    return Json.MAPPER.convertValue(json.put("redated_events", redated), WindowResult.class);
   }
 
   private Request draw() {
