@@ -1,5 +1,7 @@
 # Bugs that the tests found
 
+Status: a list. Each bug that was found before version 0.3, with its cause, its fix and its test.
+
 ## After a restart of the whole cluster, every log waited for ever
 
 - **Symptom:** with all three nodes up again, status said that each log was "waiting for storage node n1 or

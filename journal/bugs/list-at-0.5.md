@@ -1,5 +1,7 @@
 # The bugs of versions 0.3 and 0.4
 
+Status: a list. The bugs of 0.3 and 0.4, and which of them were open when 0.5.0 was released.
+
 Most were found by checks from outside of the commits d1b29dd and 8b2b0f91. Each file tells how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it.
 Its section "Review", if it has one, tells what someone who did not write the fix did to break it. [Earlier bugs](before-0.3.md) share one file.
 What is still broken is listed in [the README](../../README.md#known-issues) if it can lose data or give a wrong answer, and otherwise in [the known issues](../../docs/guide/known-issues.md).

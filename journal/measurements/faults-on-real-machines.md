@@ -1,6 +1,6 @@
 # Version 0.4 on real machines
 
-Status: a measurement.
+Status: a measurement. What faults cost on real machines.
 
 ## The questions
 

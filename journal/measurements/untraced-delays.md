@@ -1,6 +1,6 @@
 # Late results that nobody has traced
 
-Status: a measurement.
+Status: a measurement. Late results on full processors that nobody has explained.
 
 These were noted between the releases 0.3.0 and 0.4.0. None lost data or gave a wrong answer.
 

@@ -1,6 +1,6 @@
 # Performance
 
-Status: a measurement.
+Status: a measurement. Version 0.2 on real machines, healthy and under faults.
 
 Five 4-core VMs take the reference load: 3 million events a second from 6,000 connections. Every node has
 every role and the default settings, but for a short retention. *Freshness* is the time from a window's

@@ -1,6 +1,6 @@
 # Version 0.3 on real machines
 
-Status: a measurement.
+Status: a measurement. Version 0.3 on real machines.
 
 This page compares commit `b7671bf` with version 0.2.0 (`d9f0381`) and with Flink on Kafka, and then says what failures cost.
 The reference load is 3 million events a second from 6,000 connections. *Freshness* is the time from a window's end until a reader has its complete result.

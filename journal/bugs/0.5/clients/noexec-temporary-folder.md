@@ -1,5 +1,7 @@
 # A node did not start if the temporary folder was `noexec`
 
+Status: fixed.
+
 It ended with `UnsatisfiedLinkError` from zstd, and "This is a bug in Magpie". zstd, snappy, LZ4, RocksDB, Netty and BookKeeper each unpack native code into `java.io.tmpdir`, and hardened hosts forbid running it there.
 
 Each library has a setting of its own for that folder, and the JDK may have read `java.io.tmpdir` before `main`. So the launcher decides: it runs an empty file from the folder, and if that fails

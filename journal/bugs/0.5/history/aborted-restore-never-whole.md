@@ -1,5 +1,7 @@
 # A restore that was aborted at once left a log without a writer
 
+Status: fixed.
+
 ## How it showed
 
 An outside test of the operator's tools pressed Ctrl-C after the first request. After later restarts a node kept one short segment, and was never safe to stop, in 3 of 3 runs.

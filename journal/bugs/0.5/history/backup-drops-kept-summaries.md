@@ -1,5 +1,7 @@
 # A backup deleted summaries that its history never got
 
+Status: fixed.
+
 ## How it showed
 
 An outside test of the operator's tools used a `results_retention` shorter than an hour plus the time between backups. Every window was backed up, but a day later the restored hour had 200 of its 600 events.

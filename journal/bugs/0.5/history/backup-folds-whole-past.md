@@ -1,5 +1,7 @@
 # A backup sought its oldest summary by folding the last 400 days
 
+Status: fixed.
+
 ## How it showed
 
 A review of the tests saw by reading that a past with over 20,000 regions fails the whole command. A tester of the operator's tools found that older history is silently left out: a rollup of 402 days ago had 0 of its 100 events after a restore.

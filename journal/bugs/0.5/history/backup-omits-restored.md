@@ -1,5 +1,7 @@
 # A backup never got windows that were restored after its first run
 
+Status: fixed.
+
 ## How it showed
 
 An outside test of the operator's tools backed a new cluster up once, restored into it, and backed it up again. Every run exited with 0, but the next cluster had 500 of 1,000 events, in 3 of 3 runs.

@@ -1,5 +1,7 @@
 # A backup never asked again for a window that was lost during one run
 
+Status: fixed.
+
 ## How it showed
 
 A tester who followed up leads gave up two nodes, ran a backup, and brought one back. The cluster served the results again, but two more runs left them out and exited with 0, in 2 of 2 tries.

@@ -1,5 +1,7 @@
 # A later backup run that was killed made the whole folder need `--skip-damaged`
 
+Status: fixed.
+
 ## How it showed
 
 A review of 0.4 noted it. A cluster that dies during its hourly backup is just the case for a restore, and that option also lets real damage pass.

@@ -1,5 +1,7 @@
 # A lost restored piece hid the finer ones that remained
 
+Status: fixed.
+
 ## How it showed
 
 By reading, while the backup was made to trust what a range says it lacks. A test then lost three coarse pieces, and a rollup had 0 of 408 events although every hour was intact.

@@ -1,5 +1,7 @@
 # After a longer retention, ranges over deleted restored history got 503
 
+Status: fixed.
+
 ## How it showed
 
 A tester of the operator's tools let a restored cluster's first window expire, and then raised `results_retention` to 30 days. Rollups, reports and backups failed with "entry 10 is trimmed", in 2 of 2 runs.

@@ -1,5 +1,7 @@
 # A backup with large summaries, or many runs, could not be restored
 
+Status: fixed.
+
 ## How it showed
 
 A tester who followed up leads sent 11 million events in 4,000 regions. No summary in the folder exceeded 1.6 MB, but the six hours that `restore` folds took 4.4 MB, and it failed in 2 of 2 runs.

@@ -1,5 +1,7 @@
 # A restore reported another restore's end as its own
 
+Status: fixed.
+
 ## How it showed
 
 A tester who followed up leads paused a restore, and ran a second with `--skip-damaged` from a damaged copy. The first then exited with 0, but the rollup had 100 of 200 events, in 2 of 2 runs.

@@ -1,5 +1,7 @@
 # A first limit for "slow" named an ordinary source
 
+Status: fixed.
+
 ## How it showed
 
 A cold and starved cluster with windows of 1 s took `load --rate 100k --sources 100` (seed 569145230). Its seventh window named `api-49` as slow, with 113 of 1,168 events, although nothing was planted.

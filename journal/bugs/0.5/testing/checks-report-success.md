@@ -1,5 +1,7 @@
 # Three checks reported success falsely
 
+Status: fixed.
+
 None of the fixes has a cost that was measured.
 
 ## `bench` passed while its generator was 47 s behind

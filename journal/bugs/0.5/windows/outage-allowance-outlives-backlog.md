@@ -1,5 +1,7 @@
 # Results stayed late long after an outage's backlog was in
 
+Status: fixed.
+
 ## How it showed
 
 After a power cut of all nodes on full processors, results were on time again only after 105 to 154 s, where 90 s are promised. They stuck at 37 s late, which is the limit of 36 overdue windows of one second.
