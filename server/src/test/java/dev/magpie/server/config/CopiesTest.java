@@ -51,22 +51,34 @@ class CopiesTest {
             .toList();
 
     assertThat(Copies.among(members, Copies.AUTO)).isEqualTo(new Copies.Choice(copies, allThree));
-    assertThat(Copies.among(members, 3)).isEqualTo(new Copies.Choice(3, false));
+    assertThat(Copies.among(members, 3)).isEqualTo(new Copies.Choice(3, machines > 3));
+    assertThat(Copies.among(members, 4)).isEqualTo(new Copies.Choice(4, false));
+  }
+
+  @Test
+  void theSettingOfThreeTakesAllThreeOnlyOnceTheUpgradeIsFinalized() {
+    ClusterView view = fiveMachinesOfWhichOneIsDown();
+
+    assertThat(Copies.in(view, 3, 10)).isEqualTo(new Copies.Choice(3, false));
+    assertThat(Copies.in(view, 3, 11)).isEqualTo(new Copies.Choice(3, true));
   }
 
   @Test
   void aDrainToFourMachinesNeedsThemAllUnlessItsNodeIsDown() {
-    SortedMap<String, Member> members = new TreeMap<>();
-    for (String id : List.of("a", "b", "c", "d", "down")) {
-      members.put(
-          id, new Member(id, id, null, Set.of(Role.STORAGE), "", "", "", Availability.READY));
-    }
-    ClusterView view =
-        new ClusterView(members, Set.of("a", "b", "c", "d"), new TreeMap<>(), Guidance.NONE);
+    ClusterView view = fiveMachinesOfWhichOneIsDown();
 
     assertThat(List.of("d", "down"))
         .map(
             node -> Copies.machinesNeeded(view, Guidance.NONE.withDrainOf(node), node, Copies.AUTO))
         .containsExactly(4, 3);
+  }
+
+  private static ClusterView fiveMachinesOfWhichOneIsDown() {
+    SortedMap<String, Member> members = new TreeMap<>();
+    for (String id : List.of("a", "b", "c", "d", "down")) {
+      members.put(
+          id, new Member(id, id, null, Set.of(Role.STORAGE), "", "", "", Availability.READY));
+    }
+    return new ClusterView(members, Set.of("a", "b", "c", "d"), new TreeMap<>(), Guidance.NONE);
   }
 }
