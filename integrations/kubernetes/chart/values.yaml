@@ -2,9 +2,11 @@
 image: ""
 imagePullSecrets: []
 
-# Every node has every role, but only the first `voters` vote. That number is 3 or 5, and is fixed at the first install.
 replicas: 5
-voters: 5
+# Every node has every role, but only the first `voters` vote. That number is 3 to 6, and is fixed at the first install.
+# With 0, a release keeps the number that it has, and a new one gets 4.
+# Set 5 if five pods lie in exactly three zones, and 6 if more do: four voters would not outlast every zone.
+voters: 0
 
 # The names of two Secrets. The first has ca.crt, tls.crt and tls.key, and the second tokens.toml.
 tlsSecret: magpie-tls

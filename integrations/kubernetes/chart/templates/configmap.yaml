@@ -5,10 +5,11 @@ metadata:
   labels: {{- include "magpie.labels" . | nindent 4 }}
 data:
   node.toml: | {{- include "magpie.config" . | nindent 4 }}
-  {{- if and (eq (int .Values.voters) 3) (gt (int .Values.replicas) 3) }}
-  {{- /* Three voters would otherwise begin as a cluster of three, with fewer copies. */}}
+  {{- $voters := int (include "magpie.voters" .) }}
+  {{- if and (lt $voters 5) (gt (int .Values.replicas) 3) }}
+  {{- /* Three of the voters would otherwise begin as a cluster of three, with fewer copies. */}}
   {{- $members := list }}
-  {{- range untilStep 3 (int .Values.replicas) 1 }}
+  {{- range untilStep (ternary 3 0 (eq $voters 3)) (int .Values.replicas) 1 }}
   {{- $id := printf "%s-%d" $.Release.Name . }}
   {{- $host := printf "%s.%s" $id (include "magpie.domain" $) }}
   {{- $members = append $members (dict

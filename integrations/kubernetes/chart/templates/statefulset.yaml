@@ -1,4 +1,4 @@
-{{- if lt (int .Values.replicas) (int .Values.voters) }}
+{{- if lt (int .Values.replicas) (int (include "magpie.voters" .)) }}
 {{- fail "replicas must be at least voters. For three nodes, set both to 3" }}
 {{- end }}
 apiVersion: apps/v1

@@ -77,7 +77,7 @@ public final class ClusterCommand {
     @Option(
         names = "--voters",
         paramLabel = "N",
-        description = "1, or 3 to 6 (1, 3 or 5, as there are nodes for).")
+        description = "1, or 3 to 6 (3 for three or four nodes, 4 for five, 5 for more).")
     private @Nullable Integer voters;
 
     @Option(
@@ -182,7 +182,7 @@ public final class ClusterCommand {
     }
 
     private int seats() {
-      return voters != null ? voters : VoterPlacement.countFor(nodes);
+      return voters != null ? voters : VoterPlacement.localCountFor(nodes);
     }
 
     private ClusterSettings settings() {

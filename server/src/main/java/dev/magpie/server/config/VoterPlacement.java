@@ -27,13 +27,19 @@ public final class VoterPlacement {
     return nodes >= 5 ? 5 : nodes >= 3 ? 3 : 1;
   }
 
+  /** For a local cluster, which has no zones. Five nodes get four, as five machines do. */
+  public static int localCountFor(int nodes) {
+    return nodes == 5 ? 4 : countFor(nodes);
+  }
+
   /**
    * Any two quorums of four or six voters share two, and so outvote a machine that has gone back in
-   * time. An odd number is taken if it is all there is, or if only that outlasts every zone.
+   * time. So five machines get four. An odd number is taken on three machines, or if only that
+   * outlasts every zone.
    */
   static <M> List<M> choose(List<M> machines, Function<M, String> zone) {
     List<M> odd = choose(machines, countFor(machines.size()), zone);
-    List<M> even = choose(machines, odd.size() + 1, zone);
+    List<M> even = choose(machines, machines.size() == 5 ? 4 : odd.size() + 1, zone);
     Predicate<List<M>> outlastsZones =
         voters -> indispensable(voters.stream().map(zone).toList()).isEmpty();
     return allows(even.size()) && (outlastsZones.test(even) || !outlastsZones.test(odd))

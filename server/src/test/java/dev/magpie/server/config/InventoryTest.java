@@ -75,7 +75,10 @@ class InventoryTest {
   @Test
   void theNumberOfVotersIsEvenUnlessOnlyAnOddOneOutlivesAnyZone() {
     assertThat(HostList.parse(zone("a", 4)).voters()).hasSize(4);
-    assertThat(HostList.parse(zone("a", 5)).voters()).hasSize(5);
+    assertThat(HostList.parse(zone("a", 5)).voters()).hasSize(4);
+    assertThat(HostList.parse(zone("a", 2) + zone("b", 2) + zone("c", 1)).voters()).hasSize(5);
+    assertThat(HostList.parse(zone("a", 2) + zone("b", 1) + zone("c", 1) + zone("d", 1)).voters())
+        .containsExactly("a1", "b1", "c1", "d1");
     assertThat(HostList.parse(zone("a", 2) + zone("b", 1) + zone("c", 1)).voters())
         .containsExactly("a1", "b1", "c1");
     assertThat(HostList.parse(zone("a", 4) + zone("b", 2) + zone("c", 1)).voters())
@@ -101,6 +104,13 @@ class InventoryTest {
         .isEqualTo(chosen);
     assertThatThrownBy(() -> HostList.parse(zone("a", 3) + zone("b", 2), chosen, null))
         .hasMessageContaining("the voter b3 is no longer listed");
+  }
+
+  @Test
+  void fiveMachinesThatWereSetUpWithFiveVotersKeepThem() {
+    List<String> five = List.of("a1", "a2", "a3", "a4", "a5");
+
+    assertThat(HostList.parse(zone("a", 5), five, null).voters()).isEqualTo(five);
   }
 
   private static String zone(String name, int hosts) {

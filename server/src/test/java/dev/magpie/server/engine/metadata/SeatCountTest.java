@@ -59,6 +59,25 @@ class SeatCountTest {
     }
   }
 
+  /** As when a chart's default has changed. */
+  @Test
+  void fiveVotersStayFiveWhenEachRestartsWithAListOfFour() throws Exception {
+    String[] five = {"v0", "v1", "v2", "v3", "v4"};
+    try (VoterCluster cluster = new VoterCluster(dir, 5).found()) {
+      cluster.write("v0", 5);
+      for (String voter : five) {
+        cluster.awaitNoted(voter, "v4");
+        cluster.stop(voter);
+        cluster.startListing(voter, "v0", "v1", "v2", "v3");
+        cluster.awaitServing(five);
+      }
+
+      cluster.stop("v0", "v1");
+      cluster.write("v4", 5);
+      cluster.assertNothingLost("v2", "v3", "v4");
+    }
+  }
+
   @Test
   void aNewDiskThatListsFiveVotersTakesItsSeatAmongThree() throws Exception {
     try (VoterCluster cluster = new VoterCluster(dir, 3).found()) {
