@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clock absent until the node has joined
  * @param lagMs how long ago the oldest unpublished window ended, or 0 if it has not
  * @param copies on how many machines new events should be stored, or 0 until the node has joined
+ * @param receiptCopies how many of those must be on disk before a receipt is given, or 0 likewise
  */
 public record ClusterStatus(
     String node,
@@ -31,6 +32,7 @@ public record ClusterStatus(
     long lagMs,
     @Nullable Clock clock,
     int copies,
+    int receiptCopies,
     List<Node> nodes,
     List<Group> groups) {
 
@@ -53,19 +55,19 @@ public record ClusterStatus(
             + " To grow, set up a new cluster with a larger max_machines.");
   }
 
-  /** What a number of copies means for an operator, in plain words. */
-  public static String describeCopies(int copies) {
-    return switch (copies) {
-      case 4 ->
-          "4 copies, receipts at 3: logs go on without one machine, also after a restart of all,"
-              + " and outvote one that is resumed from a snapshot";
-      case 3 ->
-          "3 copies: after a restart, logs may wait for an absent machine. Receipts are at 2, and no"
-              + " machine may be resumed from a snapshot, unless the default puts them at 3, as on"
-              + " four or more machines spread over three zones";
-      case 2 -> "2 copies, receipts at 2: logs wait while either node is down";
-      default -> "1 copy: a lost disk loses events";
-    };
+  /** How events are stored, in plain sentences. A node of 0.5 gives no {@code receiptCopies}. */
+  public static String describeCopies(int copies, int receiptCopies) {
+    if (copies == 1) {
+      return "Events have 1 copy, so a lost disk loses them.";
+    }
+    if (receiptCopies == 0) {
+      return "Events have %d copies.".formatted(copies);
+    }
+    String sentence =
+        "Events have %d copies, and a receipt takes %d of them.".formatted(copies, receiptCopies);
+    return receiptCopies < 3
+        ? sentence + " Never resume a machine from a snapshot with its memory."
+        : sentence;
   }
 
   /**

@@ -32,7 +32,8 @@ class ClusterStatusTest {
     List<ClusterStatus.Node> nodes =
         IntStream.range(0, 20).mapToObj(i -> shardNode("n" + i, "m" + i % machines)).toList();
     return new ClusterStatus(
-        "n0", "id", 9, true, true, List.of(), settings, null, null, 0, null, 4, nodes, List.of());
+        "n0", "id", 9, true, true, List.of(), settings, null, null, 0, null, 4, 3, nodes,
+        List.of());
   }
 
   private static ClusterStatus.Node shardNode(String id, String machine) {

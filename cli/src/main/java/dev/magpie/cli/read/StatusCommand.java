@@ -85,7 +85,7 @@ public final class StatusCommand implements Callable<Integer> {
       out.println(describe(status.settings()));
     }
     if (status.copies() > 0) {
-      out.println(ClusterStatus.describeCopies(status.copies()));
+      out.println(ClusterStatus.describeCopies(status.copies(), status.receiptCopies()));
     }
     if (status.clock() != null) {
       out.println(describe(status.clock()));

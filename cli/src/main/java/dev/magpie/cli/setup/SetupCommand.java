@@ -105,7 +105,9 @@ public final class SetupCommand implements Callable<Integer> {
     inventory.voterWarnings().forEach(spec.commandLine().getErr()::println);
     spec.commandLine()
         .getErr()
-        .println("Events get " + ClusterStatus.describeCopies(inventory.copies()) + ".");
+        .println(
+            ClusterStatus.describeCopies(
+                inventory.copies().copies(), inventory.copies().receiptCopies()));
     spec.commandLine()
         .getErr()
         .printf(

@@ -297,6 +297,7 @@ final class MemoryCluster implements AutoCloseable {
                   0,
                   null,
                   1,
+                  1,
                   List.of(),
                   List.of()));
       default -> throw Refusal.unavailable("this node has no " + method);

@@ -17,7 +17,7 @@ final class FourCopiesIT {
       rig.cluster.start();
       rig.awaitWhole();
       assertThat(Cli.ok("status", "--url", rig.node(1).url()).out())
-          .contains("4 copies, receipts at 3");
+          .contains("4 copies, and a receipt takes 3 of them");
       rig.save(rig.node(1), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
 
       rig.cluster.kill();
@@ -72,9 +72,29 @@ final class FourCopiesIT {
       rig.save(rig.node(1), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
 
       assertThat(Cli.ok("status", "--url", rig.node(1).url()).out())
-          .contains("4 copies, receipts at 3");
+          .contains("4 copies, and a receipt takes 3 of them");
 
       rig.node(4).start();
+      rig.awaitWhole();
+      rig.audit();
+    }
+  }
+
+  @Test
+  void withTheSettingOfThreeAReceiptTakesAllThreeAndASpareMachineStandsIn() throws Exception {
+    try (Rig rig = new Rig(4, 16)) {
+      for (int node = 1; node <= 4; node++) {
+        Rig.edit(rig.node(node), toml -> toml.replace("copies = \"auto\"", "copies = 3"));
+      }
+      rig.cluster.start();
+      rig.awaitWhole();
+      assertThat(Cli.ok("status", "--url", rig.node(1).url()).out())
+          .contains("3 copies, and a receipt takes 3 of them");
+
+      rig.node(2).kill();
+      rig.save(rig.node(1), new BatchId("api", "s", 0), IngestIT.events(500, "eu"));
+
+      rig.node(2).start();
       rig.awaitWhole();
       rig.audit();
     }

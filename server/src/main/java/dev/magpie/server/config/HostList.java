@@ -256,18 +256,17 @@ public record HostList(Path installDir, Path configDir, List<Node> nodes) {
   }
 
   /** On how many machines these nodes will store each event. */
-  public int copies() {
+  public Copies.Choice copies() {
     return Copies.among(
-            nodes.stream().map(node -> node.config().member()).toList(),
-            nodes.get(0).config().copies())
-        .copies();
+        nodes.stream().map(node -> node.config().member()).toList(),
+        nodes.get(0).config().copies());
   }
 
   private void requireEveryRole() {
     NodeConfig.require(!nodes.isEmpty(), "there are no [[machines]] with hosts");
 
     for (Role role : List.of(Role.INGEST, Role.SHARD, Role.STORAGE, Role.API)) {
-      int needed = role == Role.STORAGE ? copies() : 1;
+      int needed = role == Role.STORAGE ? copies().copies() : 1;
       long hosts =
           nodes.stream()
               .map(Node::config)

@@ -307,6 +307,7 @@ final class NodeBackend implements Backend {
           parts().clock().status(),
           seatKeeper.seating(),
           parts().storage().logs().copies(),
+          parts().storage().logs().receiptCopies(),
           isWell());
     }
     List<String> waitingFor = new ArrayList<>(voterWaitsFor());
@@ -325,6 +326,7 @@ final class NodeBackend implements Backend {
             null,
             0,
             null,
+            0,
             0,
             List.of(),
             List.of()));

@@ -73,6 +73,7 @@ final class StatusSurvey {
       ClusterStatus.Clock clock,
       Seating seating,
       int copies,
+      int receiptCopies,
       boolean selfReady) {
     Context context = core.context();
     return scatterGather(context)
@@ -80,7 +81,8 @@ final class StatusSurvey {
         .thenApply(
             reports ->
                 new StatusSurvey(context, seating, reports)
-                    .status(metadata, core.feed().latest(), clock, copies, selfReady));
+                    .status(
+                        metadata, core.feed().latest(), clock, copies, receiptCopies, selfReady));
   }
 
   static void serve(Context context, Supplier<Report> own) {
@@ -99,7 +101,12 @@ final class StatusSurvey {
   }
 
   private ClusterStatus status(
-      Metadata metadata, long latest, ClusterStatus.Clock clock, int copies, boolean selfReady) {
+      Metadata metadata,
+      long latest,
+      ClusterStatus.Clock clock,
+      int copies,
+      int receiptCopies,
+      boolean selfReady) {
     Layout layout = context.layout();
     int possibleCopies = (int) Math.min(copies, storageMachinesUp());
     List<ClusterStatus.Group> groups = new ArrayList<>();
@@ -156,6 +163,7 @@ final class StatusSurvey {
         Math.max(0, context.timeMs() - layout.endOf(latest + 1)),
         clock,
         copies,
+        receiptCopies,
         membersAndVoters().stream().map(this::describe).toList(),
         groups);
   }

@@ -303,8 +303,8 @@ final class MemoryBackend implements Backend, RegionRegistry {
   public CompletableFuture<ClusterStatus> status() {
     return completedFuture(
         new ClusterStatus(
-            "n1", CLUSTER, null, ready, ready, List.of(), null, null, null, 0, null, 0, List.of(),
-            List.of()));
+            "n1", CLUSTER, null, ready, ready, List.of(), null, null, null, 0, null, 0, 0,
+            List.of(), List.of()));
   }
 
   @Override

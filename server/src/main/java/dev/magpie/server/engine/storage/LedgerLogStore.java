@@ -392,6 +392,11 @@ public final class LedgerLogStore implements LogStore, AutoCloseable {
     return shared.settings().copies();
   }
 
+  /** How many of them a receipt takes. */
+  public int receiptCopies() {
+    return LedgerOpener.quorumOf(copies(), shared.settings(), health);
+  }
+
   /** Whether a new segment outvotes a resumed machine, whichever others are down. */
   public boolean alwaysOutvotesAResume() {
     return Segment.hasSpare(copies())

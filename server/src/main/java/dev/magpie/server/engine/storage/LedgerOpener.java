@@ -76,6 +76,10 @@ final class LedgerOpener {
 
   /** How many members of a new ledger must have an entry before it is acknowledged. */
   private int quorumOf(int members) {
+    return quorumOf(members, settings, health);
+  }
+
+  static int quorumOf(int members, LogSettings settings, Health health) {
     return members == 3 && settings.allThreeNow().getAsBoolean() && !health.isDownToTwoByALostZone()
         ? 3
         : Segment.quorumOf(members);

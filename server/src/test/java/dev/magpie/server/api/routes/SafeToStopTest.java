@@ -40,6 +40,7 @@ class SafeToStopTest {
           0,
           null,
           3,
+          2,
           NODES,
           List.of(new Group(0, 0, 255, "self", 1, true, 3)));
 
