@@ -43,6 +43,23 @@ class SetupCommandTest {
     assertThat(layoutOf("a")).isEqualTo(new Layout(10_000, shards, groups, groups));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ""                 | 'a', 'b', 'c'      | 3 copies, and a receipt takes 2 of them. Never resume
+          ""                 | 'a', 'b', 'c', 'd' | 4 copies, and a receipt takes 3 of them.
+          storage.copies = 3 | 'a', 'b', 'c', 'd' | 3 copies, and a receipt takes 3 of them.
+          """)
+  void itSaysHowManyCopiesAReceiptTakes(String setting, String hosts, String sentence)
+      throws Exception {
+    assertThat(run(setting, hosts)).isZero();
+
+    assertThat(errors.toString()).contains(sentence);
+  }
+
   @Test
   void aLongerListGetsMoreGroupsOnlyInANewCluster() throws Exception {
     setUp(THREE);

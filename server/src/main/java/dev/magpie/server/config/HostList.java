@@ -45,7 +45,7 @@ public record HostList(Path installDir, Path configDir, List<Node> nodes) {
 
   // The default ports of a node lie 100 apart.
   private static final int MAX_NODES_ON_A_HOST = 100;
-  private static final String SHARED = "insecure storage cluster otlp";
+  private static final String SHARED = "insecure failure_timeout storage cluster otlp";
 
   static final String FIXED =
       "That cannot change once a cluster has run. If it never has, delete the folder hosts that"

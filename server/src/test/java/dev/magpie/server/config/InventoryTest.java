@@ -65,6 +65,13 @@ class InventoryTest {
   }
 
   @Test
+  void everyNodeGetsTheFailureTimeoutOfTheList() {
+    assertThat(configs("failure_timeout = '1500ms'\n" + THREE))
+        .hasSize(3)
+        .allMatch(node -> node.failover().timeoutMs() == 1500);
+  }
+
+  @Test
   void sixMachinesOrMoreGetSixVotersThatOutliveAnyOneZone() {
     HostList inventory = HostList.parse(zone("a", 4) + zone("b", 2) + zone("c", 2));
 
