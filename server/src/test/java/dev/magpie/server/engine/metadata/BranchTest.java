@@ -738,13 +738,13 @@ class BranchTest {
     cluster.assertNothingLost(ALL);
   }
 
+  /** A term of the guarantees. {@link EvenVotersTest} has the remedy, which is a fourth voter. */
   @Test
-  @ExpectedToFail(
-      value = "If the other voter's clock stood still too, neither can know that time has passed",
-      withExceptions = AssertionError.class)
-  void aMachineThatIsResumedBesideOneThatWasFrozenLosesNoWrite() throws Exception {
+  void oneOfThreeThatIsResumedBesideAFrozenOneLosesOnlyWhatBothMissed() throws Exception {
+    cluster.found().write("v0", 5);
     resumeV1FromASnapshotBesideTheLaggingV0();
 
+    cluster.allowLossOfLast(20);
     cluster.assertNothingLost("v0", "v1");
   }
 

@@ -383,6 +383,11 @@ final class VoterCluster implements AutoCloseable {
     committed.remove(committed.size() - 1);
   }
 
+  /** For a fault beyond the guarantees, which may lose so many of the latest writes. */
+  void allowLossOfLast(int writes) {
+    committed.subList(committed.size() - writes, committed.size()).clear();
+  }
+
   /** Notes one more write as committed, if that process takes it. */
   void tryToWrite(Node through) throws IOException, InterruptedException {
     String name = "write-" + ++attempts;

@@ -593,17 +593,32 @@ class ResumedWriterTest extends OldMetadataFixture {
     assertNothingIsLost();
   }
 
+  /** A term of the guarantees: with receipts at two copies, the forgotten entries may be lost. */
   @Test
-  @ExpectedToFail(
-      value = "the two members that answer are as they would be had the third just crashed",
-      withExceptions = AssertionError.class)
-  void itAcknowledgesNothingBesideAMemberThatMissedAllSinceTheSnapshot() throws Exception {
+  void besideAMemberThatMissedAllSinceTheSnapshotItLosesNothingFromBeforeThat() throws Exception {
+    Client client = cluster.client();
+    LogWriter writer = writeTen(client);
+    send(client, FORGOTTEN, 5, "b");
+    cluster.stop("b");
+    writer.append(AFTER_THE_RESUME).exceptionally(refused -> null).join();
+    client.close();
+
+    cluster.start("b");
+    Client next = cluster.client();
+    assertThat(next.takeOver(LOG, 2).start()).isGreaterThanOrEqualTo(10);
+    written.check(next.store, 0, 10);
+  }
+
+  /** The remedy for that term. */
+  @Test
+  void ifAReceiptTakesAllThreeItAcknowledgesNothingBesideAMemberThatMissedAll() throws Exception {
+    cluster.copies(() -> 3, () -> true);
     Client client = cluster.client();
     LogWriter writer = writeTen(client);
     send(client, FORGOTTEN, 5, "b");
     cluster.stop("b");
 
-    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join);
+    assertThatThrownBy(writer.append(AFTER_THE_RESUME)::join).hasMessageContaining("waiting for");
   }
 
   /** All three members have them when this returns, and the writer is cut off from the metadata. */

@@ -74,8 +74,13 @@ final class Written {
    * Checks that the log has no gap from this index on, and each acknowledged entry in its place.
    */
   void check(LogStore store, long from) {
+    check(store, from, end());
+  }
+
+  /** The same up to, but not including, {@code to}. */
+  void check(LogStore store, long from, long to) {
     assertThat(toldTwice).as("indexes that two writers were told are theirs").isEmpty();
-    for (long index = from, to = end(); index < to; ) {
+    for (long index = from; index < to; ) {
       List<byte[]> entries = store.read(log, index, to).join();
       assertThat(entries).isNotEmpty();
       for (byte[] entry : entries) {
