@@ -228,6 +228,7 @@ public final class SeatKeeper implements AutoCloseable {
           }
         } else if (tick % TICKS_BETWEEN_SEARCHES == 0) {
           search.search(metadata != null);
+          reportToFirstVoter();
         }
         returnIfMissed(search.takeFound());
         try {
@@ -246,6 +247,19 @@ public final class SeatKeeper implements AutoCloseable {
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Only at addresses that this node may use, so a copy of the cluster reaches no real voter. */
+  private void reportToFirstVoter() {
+    if (config.has(Role.STORAGE) && !seating.seats().isEmpty()) {
+      String first = seating.seats().get(0).node();
+      StorageRollCall.Report report = seating.report(clusterId, config.machine());
+      Stream.concat(config.voters().stream(), search.servers().stream())
+          .filter(known -> known.id().equals(first))
+          .map(Endpoint::peerAddress)
+          .distinct()
+          .forEach(address -> peers.ask(address, report, VoterSearch.ASK_MS));
     }
   }
 

@@ -68,7 +68,7 @@ public final class Seating {
   // that.
   private volatile int fixedCount;
   // How many seats the cluster is known to have grown to. Shorter lists are from before that.
-  private int grownCount;
+  private volatile int grownCount;
   private volatile Supplier<List<Seat>> recorded = List::of;
   private volatile Supplier<History> history = () -> History.EMPTY;
   private volatile Supplier<List<Endpoint>> listedNow = List::of;
@@ -397,11 +397,18 @@ public final class Seating {
    */
   void save(List<Seat> now) throws IOException {
     succession.save();
-    boolean unconfirmed = now.equals(configured) && now.size() != fixedCount && !noteDropped;
+    boolean confirmed = now.size() == fixedCount || now.size() == grownCount;
+    boolean unconfirmed = now.equals(configured) && !confirmed && !noteDropped;
     if (!now.equals(saved) && !(unconfirmed && saved.isEmpty()) && !mayBeForeign(now)) {
       file.write(ListFile.bytesOf(now));
       saved = now;
     }
+  }
+
+  /** For the thread that saves. */
+  StorageRollCall.Report report(@Nullable String clusterId, String machine) {
+    int known = Math.max(seats.size(), succession.known().seats().size());
+    return new StorageRollCall.Report(clusterId, self.id(), machine, known, saved.size());
   }
 
   /** A note is dropped if it turns out to be another cluster's, but saved seats never would be. */
