@@ -11,6 +11,7 @@ from judges import answers, judge, unless
 from wire import call
 
 SERVER, CLIENT = 2, 3
+LOCAL_PARENT = 0x101
 RETRY_SECONDS = 300
 
 
@@ -27,8 +28,9 @@ def as_protobuf(resources):
         return b"".join(field(number, field(1, k.encode()) + field(2, field(1, v.encode()))) for k, v in pairs.items())
 
     def span(s):
-        return field(2, field(1, s["id"] * 2) + field(2, s["id"]) + bytes([6 << 3, s["kind"]])
-                     + struct.pack("<BQBQ", 7 << 3 | 1, s["start"], 8 << 3 | 1, s["end"]) + attributes(9, s["attributes"]))
+        return field(2, field(1, s.get("parent", s["id"]) * 2) + field(2, s["id"]) + bytes([6 << 3, s["kind"]])
+                     + struct.pack("<BQBQ", 7 << 3 | 1, s["start"], 8 << 3 | 1, s["end"]) + attributes(9, s["attributes"])
+                     + (field(4, s["parent"]) + varint(16 << 3 | 5) + struct.pack("<I", LOCAL_PARENT) if "parent" in s else b""))
     return b"".join(field(1, field(1, attributes(1, r)) + field(2, b"".join(map(span, spans)))) for r, spans in resources)
 
 
@@ -37,8 +39,9 @@ def as_json(resources):
         return [{"key": k, "value": {"stringValue": v}} for k, v in pairs.items()]
 
     def span(s):
-        return {"traceId": s["id"].hex() * 2, "spanId": s["id"].hex(), "kind": s["kind"], "startTimeUnixNano": str(s["start"]),
-                "endTimeUnixNano": str(s["end"]), "attributes": attributes(s["attributes"])}
+        return {"traceId": s.get("parent", s["id"]).hex() * 2, "spanId": s["id"].hex(), "kind": s["kind"], "startTimeUnixNano": str(s["start"]),
+                "endTimeUnixNano": str(s["end"]), "attributes": attributes(s["attributes"]),
+                **({"parentSpanId": s["parent"].hex(), "flags": LOCAL_PARENT} if "parent" in s else {})}
     return json.dumps({"resourceSpans": [{"resource": {"attributes": attributes(r)}, "scopeSpans": [
         {"spans": list(map(span, spans))}]} for r, spans in resources]}).encode()
 
@@ -59,6 +62,9 @@ def make_export(rng, draw):
                 export["rejected"] += 1
             elif flaw >= 0.1:
                 export["events"].append(event)
+        # An inner server span without a merchant is ignored, in any company and order.
+        spans += [{**outer, "id": outer["id"][::-1], "parent": outer["id"], "kind": SERVER, "attributes": {"cloud.region": "inner"}}
+                  for outer in spans[::7]]
         export["resources"].append(({} if source == "otlp" else {"service.instance.id": source}, spans))
     return export
 
@@ -106,7 +112,8 @@ def regrouper(rng, traffic, draw):
             for each in chosen:
                 entries.setdefault((str(each["resource"]), rng.randrange(3)), (each["resource"], []))[1].append(each["span"])
             request = {"resources": list(entries.values()), "events": [], "attempts": [],
-                       "rejected": sum(each["span"]["kind"] == SERVER and not each["events"] for each in chosen)}
+                       "rejected": sum(each["span"]["kind"] == SERVER and "parent" not in each["span"] and not each["events"]
+                                       for each in chosen)}
             post(rng, traffic.cluster.urls(), request)
             traffic.record["requests"].append(request)
             for each in chosen:
@@ -115,7 +122,7 @@ def regrouper(rng, traffic, draw):
 
 @judge
 def otlp_once(record):
-    """An export's server spans count once, however often and wherever it is sent. With no 200, at most once."""
+    """Each server span that names a merchant counts once, however often and wherever it is sent. With no 200, at most once."""
     sent, promised = Counter(), Counter()
     for export in record["exports"]:
         sent.update(export["events"])
@@ -135,7 +142,7 @@ def rejected_in(answer):
 
 @judge
 def otlp_answers(record):
-    """A good export is never refused, and each 200 counts just the spans that lack a merchant."""
+    """A good export is never refused, and each 200 counts just the outer spans that lack a merchant."""
     for export in record["exports"]:
         for answer in export["attempts"]:
             if answer["status"]:

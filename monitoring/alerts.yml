@@ -264,6 +264,13 @@ groups:
           summary: "Spans are not taken for requests, for {{ $labels.reason }}."
           runbook: docs/reference/alerts.md#magpiespansignored
 
+      - alert: MagpieNestedSpans
+        expr: sum by (cluster, reason) (increase(magpie_doubtful_spans_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Inner server spans name a merchant ({{ $labels.reason }}), so requests may count twice."
+          runbook: docs/reference/alerts.md#magpienestedspans
+
       - alert: MagpieSampledSpans
         expr: max by (cluster) (increase(magpie_published_sampled_events_total[10m])) > 0
         labels: {severity: warning}

@@ -402,7 +402,16 @@ tests:
       - {series: 'magpie_ignored_spans_total{cluster="main",instance="n1",reason="nested"}', values: 0x5 1x35}
       - {series: 'magpie_ignored_spans_total{cluster="main",instance="n1",reason="not_server"}', values: 0+500x40}
       - {series: 'magpie_published_sampled_events_total{cluster="main",instance="n1"}', values: 0x5 2x35}
+      - {series: 'magpie_doubtful_spans_total{cluster="main",instance="n1",reason="nested_without_flags"}', values: 0x5 1x35}
+      - {series: 'magpie_doubtful_spans_total{cluster="main",instance="n1",reason="local_parent"}', values: 0x40}
     alert_rule_test:
+      - {alertname: MagpieNestedSpans, eval_time: 5m}
+      - alertname: MagpieNestedSpans
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {cluster: main, reason: nested_without_flags, severity: warning}
+            exp_annotations: {summary: "Inner server spans name a merchant (nested_without_flags), so requests may count twice.", runbook: "docs/reference/alerts.md#magpienestedspans"}
+      - {alertname: MagpieNestedSpans, eval_time: 20m}
       - {alertname: MagpieSampledSpans, eval_time: 5m}
       - alertname: MagpieSampledSpans
         eval_time: 7m

@@ -38,6 +38,10 @@ public final class SpanLog {
     return sessions.spans().judge(batch, searched(sessions, batch), open, format);
   }
 
+  public Batch withWinners(Sessions sessions, Batch batch) {
+    return sessions.spans().withWinners(batch, searched(sessions, batch));
+  }
+
   public boolean hasSaved(Sessions sessions, Batch batch) {
     return sessions.spans().hasSaved(searched(sessions, batch));
   }

@@ -7,7 +7,6 @@ import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.pipeline.shard.session.Laggard;
 import dev.magpie.server.pipeline.shard.session.Sessions;
@@ -38,8 +37,7 @@ public final class SpanGroups {
   private final SpanLog log;
   private final long budgetBytes;
   private long window;
-  long timeMs;
-  int format = Version.FORMAT;
+  private final long timeMs;
 
   public SpanGroups(long nowMs, long budgetBytes) {
     this(nowMs, budgetBytes, 1);
@@ -64,7 +62,7 @@ public final class SpanGroups {
     List<String> merchants = new ArrayList<>();
     for (Batch batch : batches) {
       Sessions group = groups[LAYOUT.groupOf(LAYOUT.rowStartOf(batch.id().source()))];
-      NewSpans judged = log.newSpansOf(group, batch, open, format);
+      NewSpans judged = log.newSpansOf(group, batch, open);
       Batch added = judged.batch();
       if (added != null) {
         merchants.addAll(append(group, added, open));
@@ -82,23 +80,6 @@ public final class SpanGroups {
         .flatMap(group -> group.senders().laggardsAt(window).stream())
         .map(Laggard::source)
         .toList();
-  }
-
-  boolean hasHeard(String source, long sinceMs) {
-    return Arrays.stream(groups)
-        .anyMatch(group -> group.senders().roster().hasHeard(source, sinceMs));
-  }
-
-  public List<String> countHeld() {
-    OpenWindows open = new OpenWindows(window, window + 1);
-    List<String> merchants = new ArrayList<>();
-    for (Sessions group : groups) {
-      group
-          .spans()
-          .heldBelow(Long.MAX_VALUE, open)
-          .forEach(batch -> merchants.addAll(append(group, batch, open)));
-    }
-    return merchants;
   }
 
   private List<String> append(Sessions group, Batch added, OpenWindows open) {

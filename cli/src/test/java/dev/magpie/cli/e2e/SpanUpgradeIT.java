@@ -1,0 +1,195 @@
+package dev.magpie.cli.e2e;
+
+import static dev.magpie.cli.e2e.Eventually.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.magpie.cli.Magpie;
+import dev.magpie.lab.local.LocalNode;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Durations;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Version;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The last release saved nested server spans as one event, and this one judges each alone. No retry
+ * may count again, whichever of them reads the export and whichever owns its group.
+ */
+@EndToEnd(lengthy = true)
+class SpanUpgradeIT {
+  private static final String OURS = System.getProperty("java.class.path");
+  private static final Path LAST_LIB =
+      Path.of("..", "target", "last-release", "cli", "target", "lib").toAbsolutePath();
+  private static final String LAST = LAST_LIB + "/*";
+
+  /** Long enough to kill all nodes while the last release still holds some spans. */
+  private static final long GRACE_MS = 5000;
+
+  private static final String RESOURCE =
+      """
+      {"scopeSpans": [{"spans": [%s]}], "resource": {"attributes": [%s,
+        {"key": "cloud.region", "value": {"stringValue": "eu"}},
+        {"key": "service.instance.id", "value": {"stringValue": "%s"}}]}}""";
+  private static final String SPAN =
+      """
+      {"traceId": "%032x", "spanId": "%016x", "parentSpanId": "%016x", "kind": 2, "flags": %d,
+       "startTimeUnixNano": %d000000, "endTimeUnixNano": %d000000, "attributes": [%s]}""";
+
+  private enum MerchantOn {
+    OUTER,
+    INNER,
+    BOTH,
+    RESOURCE
+  }
+
+  /** Two nested server spans, with a merchant that no other request has. */
+  private record Request(int trace, MerchantOn place, boolean flags, String source, long endMs) {
+    String merchant() {
+      return "%s-%s-%s-%d".formatted(place, flags ? "flags" : "plain", source, trace);
+    }
+
+    String outer() {
+      boolean named = place == MerchantOn.OUTER || place == MerchantOn.BOTH;
+      return SPAN.formatted(trace, 1, 9, flags ? 0x301 : 0, endMs - 9, endMs, attribute(named));
+    }
+
+    String inner() {
+      boolean named = place == MerchantOn.INNER || place == MerchantOn.BOTH;
+      return SPAN.formatted(trace, 2, 1, flags ? 0x101 : 0, endMs - 8, endMs - 1, attribute(named));
+    }
+
+    String both() {
+      return inner() + "," + outer();
+    }
+
+    String resourceOf(String spans) {
+      return RESOURCE.formatted(spans, attribute(place == MerchantOn.RESOURCE), source);
+    }
+
+    int spansWithAMerchant() {
+      return place == MerchantOn.BOTH || (place == MerchantOn.RESOURCE && !flags) ? 2 : 1;
+    }
+
+    private String attribute(boolean named) {
+      return named
+          ? "{\"key\": \"merchant.id\", \"value\": {\"stringValue\": \"" + merchant() + "\"}}"
+          : "{}";
+    }
+  }
+
+  private final List<Request> requests = new ArrayList<>();
+  // For each merchant, the numbers of events that are right.
+  private final Map<String, List<Integer>> expected = new HashMap<>();
+  private int traces;
+
+  /** With a spread of 1, the last release has an arbiter pair the spans. */
+  @ParameterizedTest
+  @ValueSource(ints = {16, 1})
+  void noRetryCountsAgainAndNoHeldSpanIsLost(int spread) throws Exception {
+    assumeTrue(Files.exists(LAST_LIB), "the last release is not built");
+    long forever = Durations.FOREVER_MS;
+    ClusterSettings settings =
+        new ClusterSettings(
+            Layout.of(1000, 256, spread), "auto", "auto", GRACE_MS, forever, forever);
+    try (Rig rig = new Rig(3, settings)) {
+      run(rig, LAST, LAST, LAST);
+      long first = rig.now();
+      sendNew(rig.node(1), request -> List.of(1));
+      List<Request> neverRepeated = newRequests();
+      neverRepeated.removeIf(request -> request.place != MerchantOn.INNER);
+      send(rig.node(1), neverRepeated, Request::inner);
+      neverRepeated.forEach(request -> expected.put(request.merchant(), List.of(1)));
+
+      run(rig, OURS, OURS, OURS);
+      sendNew(rig.node(1), request -> List.of(request.spansWithAMerchant()));
+      retryAll(rig);
+
+      run(rig, OURS, LAST, LAST);
+      // An owner of the last release still pairs the spans that this one has read.
+      sendNew(rig.node(1), request -> List.of(1, request.spansWithAMerchant()));
+      sendNew(rig.node(2), request -> List.of(1));
+      retryAll(rig);
+
+      run(rig, LAST, LAST, LAST);
+      retryAll(rig);
+      sendNew(rig.node(3), request -> List.of(1));
+
+      run(rig, OURS, OURS, OURS);
+      Cli.ok("upgrade", "--finalize", "--url", rig.node(1).url());
+      eventually(() -> assertThat(rig.status().format()).isEqualTo(Version.FORMAT));
+      rig.awaitPublished(rig.now());
+      sendNew(rig.node(2), request -> List.of(request.spansWithAMerchant()));
+      retryAll(rig);
+      run(rig, OURS, OURS, OURS);
+      retryAll(rig);
+
+      Map<String, Integer> counts = new HashMap<>();
+      rig.replaySince(first).forEach(row -> counts.merge(row.event().merchant(), 1, Integer::sum));
+      assertThat(expected.entrySet())
+          .filteredOn(right -> !right.getValue().contains(counts.getOrDefault(right.getKey(), 0)))
+          .map(right -> right + ", but " + counts.get(right.getKey()))
+          .isEmpty();
+    }
+  }
+
+  /** Kills all nodes, and starts them with these releases. */
+  private static void run(Rig rig, String... releases) throws Exception {
+    for (int i = 0; i < releases.length; i++) {
+      LocalNode node = rig.node(i + 1);
+      if (node.isRunning()) {
+        node.kill();
+      }
+      node.launchWith(
+          List.of(), List.of("-cp", releases[i], Magpie.class.getName(), "node", "--config"));
+    }
+    rig.cluster.start();
+    rig.awaitWhole();
+  }
+
+  private List<Request> newRequests() {
+    List<Request> made = new ArrayList<>();
+    for (MerchantOn place : MerchantOn.values()) {
+      for (int i = 0; i < 16; i++) {
+        String source = i < 4 ? "" : "api-" + i / 2;
+        made.add(new Request(++traces, place, i % 2 == 0, source, System.currentTimeMillis()));
+      }
+    }
+    return made;
+  }
+
+  private void sendNew(LocalNode node, Function<Request, List<Integer>> counts) throws Exception {
+    List<Request> made = newRequests();
+    made.forEach(request -> expected.put(request.merchant(), counts.apply(request)));
+    requests.addAll(made);
+    send(node, made, Request::both);
+  }
+
+  private void retryAll(Rig rig) throws Exception {
+    for (LocalNode node : rig.cluster.nodes()) {
+      send(node, requests, Request::inner);
+      send(node, requests, Request::outer);
+      send(node, requests, Request::both);
+    }
+  }
+
+  private static void send(LocalNode node, List<Request> some, Function<Request, String> spans)
+      throws Exception {
+    byte[] export =
+        some.stream()
+            .map(request -> request.resourceOf(spans.apply(request)))
+            .collect(Collectors.joining(",", "{\"resourceSpans\": [", "]}"))
+            .getBytes(UTF_8);
+    eventually(() -> node.api().send("POST", "/v1/traces", export));
+  }
+}
