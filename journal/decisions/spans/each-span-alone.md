@@ -45,7 +45,7 @@ A node of 0.5.0 may read an export or own its group until the upgrade is finaliz
 | `PairingMarks` | 0.5.0 logged no fingerprint for an inner span, only a hash of its id. So each span carries that hash to its group. In format 10 the marks are logged too, or an owner of 0.5.0 would count the retry of an inner span that this release had ignored. |
 | `PairedSpans` | Takes a span that 0.5.0 saved as part of a pair for a retry. Makes an outer span doubtful if 0.5.0 has counted its inner one. |
 | `HeldSpans` | Counts the spans that 0.5.0 held with a receipt. |
-| `Winners`, `Arbitrate` | Where a source's shards lie in several groups, only the arbiter knows which event 0.5.0 chose. It now only answers, and logs nothing. |
+| `Winners`, `Arbitrate` | Where a source's shards lie in several groups, only the arbiter knows which event 0.5.0 chose. In format 10 it logs each further span as its own winner, at 0.5.0's limit of 160 spans a second for each group. In format 11 it only answers. |
 
 The index of traces is gone, so the entries of 0.5.0 are found by time: from 5 s before a span to 60 s after it, and at most 32 entries for a span without a source. A retry beyond that counts as this release would count it at first: an inner span is doubtful if its `flags` or its export show the nesting.
 An owner of 0.5.0 that loads our checkpoint finds no such index either. It then reads by time, as it did for the entries of 0.4, and may doubt spans without `flags` that began before the takeover.
@@ -56,6 +56,8 @@ An owner of 0.5.0 that loads our checkpoint finds no such index either. It then 
 
 - The review's patch sent no marks at all. Reading the log's records showed that a retry of a paired export would then count its inner span again.
 - The first plan let a new arbiter return each batch unchanged. But if 0.5.0 had chosen the inner span, a retry of the outer one goes to another group, and both would count without doubt.
+- The first build's arbiter logged nothing in format 10. `SpanUpgradeIT` then counted 6 of 464 requests twice, since an arbiter of 0.5.0 that took over knew nothing of them.
+- The next build lost the alias by which 0.5.0 names the inner span of a nameless outer one, and the same test counted 4 requests twice.
 
 ## Tests
 

@@ -136,14 +136,23 @@ public final class SpanIds {
     this.hasInnerMarks = inner;
   }
 
-  /** What a group logs when it ceases to hold some spans. */
-  public static SpanIds withHolds(byte[] records, byte[] changes) {
-    ByteSink out = new ByteSink(records.length + BYTES_EACH + changes.length);
-    write(out.raw(records, 0, records.length), END_BEFORE_HOLDS, new byte[Fingerprint.BYTES]);
-    return new SpanIds(out.raw(changes, 0, changes.length).toBytes());
+  /** What a group logs when it has settled which spans count, though others are to save them. */
+  public static SpanIds withWinners(byte[] marks, byte[] winners) {
+    return withTrailer(marks, END, winners);
   }
 
-  /** Empty, unless an arbiter of 0.5 has logged it. */
+  /** What a group logs when it ceases to hold some spans. */
+  public static SpanIds withHolds(byte[] records, byte[] changes) {
+    return withTrailer(records, END_BEFORE_HOLDS, changes);
+  }
+
+  private static SpanIds withTrailer(byte[] records, long head, byte[] trailer) {
+    ByteSink out = new ByteSink(records.length + BYTES_EACH + trailer.length);
+    write(out.raw(records, 0, records.length), head, new byte[Fingerprint.BYTES]);
+    return new SpanIds(out.raw(trailer, 0, trailer.length).toBytes());
+  }
+
+  /** Empty, unless it was made {@link #withWinners}. */
   public byte[] winners() {
     return trailerAfter(END);
   }

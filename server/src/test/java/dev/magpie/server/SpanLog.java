@@ -39,7 +39,7 @@ public final class SpanLog {
   }
 
   public Batch withWinners(Sessions sessions, Batch batch) {
-    return sessions.spans().withWinners(batch, searched(sessions, batch));
+    return sessions.spans().arbitrate(batch, searched(sessions, batch), Version.FORMAT).toSave();
   }
 
   public boolean hasSaved(Sessions sessions, Batch batch) {

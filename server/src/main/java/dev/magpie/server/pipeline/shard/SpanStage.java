@@ -4,14 +4,17 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.contracts.runtime.Refused;
 import dev.magpie.server.pipeline.shard.Inbox.Letter;
 import dev.magpie.server.pipeline.shard.session.SpanJudge.NewSpans;
 import dev.magpie.server.pipeline.shard.session.SpanSearch;
+import dev.magpie.server.pipeline.shard.session.Winners.Arbitration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -91,12 +94,20 @@ final class SpanStage {
     return whenComplete(search, complete -> state.sessions().spans().hasSaved(complete));
   }
 
-  CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch) {
+  /** The log gets what the arbiter must record, in the step in which that is decided. */
+  CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch, Consumer<Batch> log) {
     return whenComplete(
         new SpanSearch(batch.id().source(), batch.spans()),
         complete -> {
-          Batch toSave = state.sessions().spans().withWinners(batch, complete);
-          return new Arbitrate.Outcome(toSave.bytes(), toSave.spans().bytes(), null);
+          Arbitration decided = state.sessions().spans().arbitrate(batch, complete, state.format());
+          if (decided.toLog() != null) {
+            log.accept(decided.toLog());
+          }
+          Refusal rejection = decided.rejection();
+          return new Arbitrate.Outcome(
+              decided.toSave().bytes(),
+              decided.toSave().spans().bytes(),
+              rejection == null ? null : Refused.of(rejection));
         });
   }
 

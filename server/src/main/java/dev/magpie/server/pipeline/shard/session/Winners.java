@@ -6,23 +6,31 @@ import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFlags;
+import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.SpanIds;
+import dev.magpie.protocol.SpanIds.Mark;
+import dev.magpie.protocol.SpanIds.Use;
 import dev.magpie.server.pipeline.shard.session.Account.Exporter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a source's row of shards lies in several groups, release 0.5 had one of them, the arbiter,
  * pick one event for the nested spans of a request. These are the spans that it judged, each with
  * that event. A retry is replaced by it, which is then either known as saved or is saved at last.
- * This release picks no further ones. Not thread-safe.
+ * While 0.5 may take the log over, each further span is logged as its own winner. Not thread-safe.
  */
-final class Winners {
+public final class Winners {
+  /** The spans may be saved once the batch to log, which has no events, is durable. */
+  public record Arbitration(Batch toSave, @Nullable Batch toLog, @Nullable Refusal rejection) {}
+
   static final Comparator<byte[]> KEY_ORDER =
       (one, other) ->
           Arrays.compare(one, 0, FingerprintSet.KEY_BYTES, other, 0, FingerprintSet.KEY_BYTES);
@@ -53,25 +61,58 @@ final class Winners {
     return key;
   }
 
-  /** The batch with the winner in place of each span that has one. */
-  Batch replaceIn(Batch batch, PairedSpans paired) {
+  /** Puts the winner in place of each span that has one. */
+  Arbitration arbitrate(Batch batch, PairedSpans paired, int format) {
+    SpanIds spans = batch.spans();
     List<Event> events = batch.events();
-    BatchBuilder replaced = new BatchBuilder();
-    ByteSink ids = new ByteSink(batch.spans().bytes().length + 1);
+    BatchBuilder toSave = new BatchBuilder();
+    ByteSink ids = new ByteSink(256);
+    ByteSink marks = new ByteSink(256);
+    ByteSink winners = new ByteSink(256);
     for (int span = 0; span < batch.size(); span++) {
-      int record = batch.spans().recordOf(span);
-      Winner winner = byKey.get(paired.arbitratedAs(record));
-      if (winner == null) {
-        replaced.add(events.get(span));
-        replaced.flagLast(
-            batch.flagsOf(span) | (paired.isDoubtful(record) ? EventFlags.DOUBTFUL : 0));
-        batch.spans().copy(span, ids);
-      } else {
-        HeldSpans.decode(winner.span, replaced, ids);
+      int record = spans.recordOf(span);
+      int alias = spans.aliasOf(span);
+      Winner winner =
+          firstWinnerOf(
+              spans.keyOf(record),
+              spans.keyOf(alias < 0 ? record : alias),
+              paired.arbitratedAs(record));
+      if (winner != null) {
+        HeldSpans.decode(winner.span, toSave, ids);
+        if (alias >= 0) {
+          ids.raw(spans.bytes(), alias * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
+        }
+      } else if (!paired.isIgnored(record)) {
+        int flags = batch.flagsOf(span) | (paired.isDoubtful(record) ? EventFlags.DOUBTFUL : 0);
+        toSave.add(events.get(span));
+        toSave.flagLast(flags);
+        spans.copy(span, ids);
+        if (format <= PairedSpans.LAST_FORMAT) {
+          byte[] key = spans.fingerprint(span);
+          new Mark(Use.ARBITRATED, 0, disguised(key)).writeTo(marks);
+          PairedSpans.copyMarks(spans, span, marks);
+          winners
+              .unsigned(1)
+              .unsigned(0)
+              .sized(key)
+              .sized(HeldSpans.encode(events.get(span), flags, key));
+        }
       }
     }
-    return Batch.parsePiece(replaced.toBytes(batch.id(), 0), batch.label(), batch.limits())
-        .withSpans(new SpanIds(ids.toBytes()));
+    SpanIds logged = SpanIds.withWinners(marks.toBytes(), winners.toBytes());
+    return new Arbitration(
+        pieceOf(batch, toSave, new SpanIds(ids.toBytes())),
+        marks.size() == 0 ? null : pieceOf(batch, new BatchBuilder(), logged),
+        toSave.size() == batch.size() ? null : PairedSpans.nested().exceptFor(toSave.size()));
+  }
+
+  private @Nullable Winner firstWinnerOf(byte[]... keys) {
+    return Arrays.stream(keys).map(byKey::get).filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  private static Batch pieceOf(Batch batch, BatchBuilder events, SpanIds ids) {
+    return Batch.parsePiece(events.toBytes(batch.id(), 0), batch.label(), batch.limits())
+        .withSpans(ids);
   }
 
   /** Takes those of a log entry. The two numbers before each are unused. */
