@@ -47,7 +47,7 @@ class HerdTest {
 
       voter.close();
       await("it has lost the store", () -> !node.connected());
-      rig.startVoter(0);
+      rig.restartSingleVoter();
       try (ZooKeeper again = connect(rig)) {
         again.delete("/magpie/view/members/other-7", -1);
         again.setData(

@@ -511,7 +511,7 @@ class MetadataTest {
     assertThat(node.directory().claim("log", 0)).isCompletedExceptionally();
     Thread.sleep(9000);
 
-    Metadata back = rig.startVoter(0).join();
+    Metadata back = rig.restartSingleVoter().join();
     assertThat(back.directory().claim("log", 0).get()).isTrue();
     back.regions().register(List.of("eu"), "", Integer.MAX_VALUE).get();
     await("it sees the claim", () -> node.directory().view().epochOf("log") == 1);

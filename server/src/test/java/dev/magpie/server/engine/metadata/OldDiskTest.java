@@ -293,7 +293,7 @@ class OldDiskTest {
     Rig other = new Rig(dir.resolve("other"), 1);
     rigs.add(other);
     for (int epochs = 0; epochs < 6; epochs++) {
-      try (TestNode stranger = other.startVoter(0)) {
+      try (TestNode stranger = other.restartSingleVoter()) {
         stranger.join();
       }
     }

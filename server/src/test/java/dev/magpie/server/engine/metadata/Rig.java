@@ -9,6 +9,7 @@ import dev.magpie.server.LiveFolders;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.config.Ports;
+import dev.magpie.server.engine.metadata.voter.StorageReports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +63,13 @@ final class Rig implements AutoCloseable {
 
   TestNode startVoter(int index) throws IOException {
     return start(config(voters.get(index)));
+  }
+
+  /** Starts the only voter again, with the word of the storage node "n" that none was added. */
+  TestNode restartSingleVoter() throws IOException {
+    TestNode voter = startVoter(0);
+    StorageReports.confirmSingleVoter(voters.get(0), "n", voter.peers);
+    return voter;
   }
 
   TestNode startOther(String id) throws IOException {

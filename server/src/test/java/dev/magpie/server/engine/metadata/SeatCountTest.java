@@ -52,7 +52,7 @@ class SeatCountTest {
       cluster.awaitWaiting("x", "1 more of the voters v0");
 
       cluster.stop("v0");
-      cluster.start("v0");
+      cluster.start("v0", "n");
       cluster.assertNothingLost("v0");
       assertThat(cluster.node("v0").seatKeeper.seating().holders()).hasSize(1);
       await("the others know", () -> !cluster.node("x").hasSeat() && !cluster.node("y").hasSeat());

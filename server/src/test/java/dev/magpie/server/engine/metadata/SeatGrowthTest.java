@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.Copies;
-import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.engine.metadata.voter.SeatGrowth;
 import dev.magpie.server.engine.metadata.voter.VoterRequests;
 import java.io.IOException;
@@ -17,7 +16,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two voters are added to a stopped cluster. By their ids, they would come before the others. */
 @Timeout(180)
@@ -28,6 +28,9 @@ class SeatGrowthTest {
   private static final String[] FIVE = {"a", "b", "v0", "v1", "v2"};
   private static final String NOT_HERE = "seats were added on";
   private static final String OUTGROWN = "from before the cluster had 3 voters";
+  private static final String UNCONFIRMED = "to confirm that it is still the only voter";
+  // Several rounds of reports, which nodes send once a second.
+  private static final long QUIET_MS = 5000;
 
   @TempDir Path dir;
   private VoterCluster cluster;
@@ -74,7 +77,7 @@ class SeatGrowthTest {
   void aFirstVoterThatServesThePastStopsForGoodOnceAnotherVoterIsBack() throws Exception {
     Path old = growToThree();
     cluster.stopAll();
-    restoreFirstVoter(old);
+    serveThePast(old);
     Metadata past = cluster.node("v0").join();
 
     startListing(THREE, "a");
@@ -91,16 +94,115 @@ class SeatGrowthTest {
     cluster.assertNothingLost(THREE);
   }
 
-  @Test
-  void aSingleVoterListensForAddedOnesWithTheDefaultCopiesToo() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {Copies.AUTO, 2, 3})
+  void aSingleVoterThatKnowsNoMemberWaitsUntilAStorageNodeCalls(int copies) throws Exception {
     foundAndStop(1);
-    cluster.storageCopies = Copies.AUTO;
-    long startNanos = System.nanoTime();
+    cluster.storageCopies = copies;
 
     cluster.start("v0");
-    cluster.awaitServing("v0");
+    assertKeepsWaiting("v0", UNCONFIRMED);
 
-    assertThat(Futures.millisSince(startNanos)).isGreaterThanOrEqualTo(2500);
+    cluster.start("n");
+    cluster.assertNothingLost("v0");
+  }
+
+  @Test
+  void aSingleVoterThatKnowsStorageMembersWaitsForOneOfThemAndNotForANewNode() throws Exception {
+    foundWithMembersAndStop("m", "n");
+
+    cluster.start("v0", "new");
+    assertKeepsWaiting("v0", "(m or n) " + UNCONFIRMED);
+
+    cluster.start("n");
+    cluster.assertNothingLost("v0");
+  }
+
+  @Test
+  void aStorageNodeOnTheVotersOwnMachineDoesNotConfirmIt() throws Exception {
+    foundAndStop(1);
+    String toml = cluster.configListing("n", "v0").toToml();
+
+    cluster.start("v0");
+    cluster.start(NodeConfig.parse(toml.replace("machine = \"n\"", "machine = \"v0\""), dir));
+
+    assertKeepsWaiting("v0", UNCONFIRMED);
+  }
+
+  /** A node of 0.5 only answers. */
+  @Test
+  void aSingleVoterAsksAStorageMemberThatSendsNoReport() throws Exception {
+    foundWithMembersAndStop("n");
+
+    cluster.start("v0");
+    cluster.startCutFrom("n", "v0");
+
+    cluster.assertNothingLost("v0");
+  }
+
+  @Test
+  void aSingleVoterIsConfirmedThoughAllNodesHaveMoved() throws Exception {
+    foundWithMembersAndStop("n");
+    cluster.moveTo("v0", Rig.endpoint("v0"));
+    cluster.moveTo("n", Rig.endpoint("n"));
+
+    cluster.start("v0", "n");
+
+    cluster.assertNothingLost("v0");
+  }
+
+  /** The member never joins the grown cluster, and its configuration goes back to one voter. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void growthWaitsForEachStorageMemberWhichThenConfirmsNoRestoredVoter(boolean listsAll)
+      throws Exception {
+    foundWithMembersAndStop("n");
+    Path old = cluster.backUp("v0");
+    // With this order of ids, the member's configuration already has the seats as they will be.
+    String[] voters = {"v0", "x", "y"};
+    grow(voters, "v0");
+    startListing(voters, voters);
+    assertKeepsWaiting("v0", "noted the added voters, which n has not");
+    assertThat(List.of("x", "y")).noneMatch(added -> cluster.node(added).serves());
+
+    startListing(listsAll ? voters : new String[] {"v0"}, "n");
+    cluster.write("x", 5);
+    cluster.stopAll();
+    restoreFirstVoter(old);
+    cluster.start("n");
+
+    assertKeepsWaiting("v0", UNCONFIRMED);
+  }
+
+  @Test
+  void anEmptyNodeWithALostMembersIdEndsTheWaitOfAGrowth() throws Exception {
+    foundWithMembersAndStop("n");
+    grow(THREE, "v0");
+    startListing(THREE, THREE);
+    cluster.awaitWaiting("v0", "which n has not");
+
+    Rig.delete(cluster.dataDir("n"));
+    cluster.moveTo("n", Rig.endpoint("n"));
+    startListing(THREE, "n");
+
+    cluster.assertNothingLost(THREE);
+  }
+
+  /** Members that are connected to the other voters send no report. */
+  @Test
+  void aRestoredFirstVoterThatGrowsAgainDoesNotWaitForTheMembers() throws Exception {
+    foundWithMembersAndStop("n");
+    Path old = cluster.backUp("v0");
+    grow(THREE, "v0");
+    startListing(THREE, "a", "b", "v0", "n");
+    cluster.write("a", 5);
+    cluster.stop("v0", "n");
+    Rig.copy(old, cluster.dataDir("v0"));
+
+    grow(THREE, "v0");
+    startListing(THREE, "v0");
+
+    cluster.assertNothingLost(THREE);
   }
 
   /** Its configuration still lists the single voter. */
@@ -112,8 +214,7 @@ class SeatGrowthTest {
     cluster.node("n").join();
     cluster.awaitNoted("n", "a");
     cluster.stopAll();
-    restoreFirstVoter(old);
-    cluster.awaitServing("v0");
+    serveThePast(old);
 
     cluster.start("n");
 
@@ -143,15 +244,17 @@ class SeatGrowthTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It has the files of a single voter after a power cut, and hears the same",
-      withExceptions = AssertionError.class)
   void aFirstVoterThatNobodyReachesDoesNotServeThePast() throws Exception {
     Path old = growToThree();
     cluster.stopAll();
 
     restoreFirstVoter(old);
+    assertKeepsWaiting("v0", UNCONFIRMED);
 
+    startListing(THREE, "new");
+    assertKeepsWaiting("v0", UNCONFIRMED);
+
+    startListing(THREE, "a");
     cluster.awaitWaiting("v0", OUTGROWN);
   }
 
@@ -258,6 +361,7 @@ class SeatGrowthTest {
     cluster.stopAll();
 
     assertThatThrownBy(() -> grow(THREE, "v0")).hasMessageContaining("storage.copies = 1");
+    cluster.storageCopies = 1;
     cluster.start("v0");
     cluster.assertNothingLost("v0");
   }
@@ -267,6 +371,31 @@ class SeatGrowthTest {
     cluster.write("v0", 5);
     cluster.awaitNoted("v0", "v0");
     cluster.stopAll();
+  }
+
+  private void foundWithMembersAndStop(String... members) throws Exception {
+    cluster = new VoterCluster(dir, 1).found();
+    for (String member : members) {
+      cluster.start(member);
+      cluster.node(member).join();
+    }
+    cluster.write("v0", 5);
+    cluster.awaitNoted("v0", "v0");
+    cluster.stopAll();
+  }
+
+  private void assertKeepsWaiting(String voter, String reason) throws Exception {
+    cluster.awaitWaiting(voter, reason);
+    RunningTime.sleep(QUIET_MS);
+    assertThat(cluster.node(voter).waitingFor()).contains(reason);
+  }
+
+  /** It takes a second fault: an empty node whose configuration is from before the growth. */
+  private void serveThePast(Path old) throws Exception {
+    restoreFirstVoter(old);
+    cluster.start("unaware");
+    cluster.awaitServing("v0");
+    cluster.stop("unaware");
   }
 
   /** Gives the first voter's disk from before. */

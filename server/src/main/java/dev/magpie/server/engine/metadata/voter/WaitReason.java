@@ -61,8 +61,17 @@ final class WaitReason {
                 .formatted(String.join(", ", later), FORMER_VOTERS));
   }
 
-  void listensForAddedVoters() {
-    text = "listens whether voters were added since its disk was written";
+  void awaitsAStorageNode(List<String> known) {
+    waitBecause(
+        "waits for another storage node%s to confirm that it is still the only voter; see %s"
+            .formatted(
+                known.isEmpty() ? "" : " (" + String.join(" or ", known) + ")", ADDING_VOTERS));
+  }
+
+  void awaitsNotesOfGrowth(List<String> unaware) {
+    waitBecause(
+        "waits until every storage node has noted the added voters, which %s has not; see %s"
+            .formatted(String.join(", ", unaware), ADDING_VOTERS));
   }
 
   void doubtsHandover(Set<String> doubted) {
