@@ -228,6 +228,8 @@ class VerifyCommandTest {
             0,
             0,
             0,
+            true,
+            0,
             0,
             List.of(),
             0,

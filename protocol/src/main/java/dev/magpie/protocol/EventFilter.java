@@ -2,6 +2,7 @@ package dev.magpie.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.net.URLEncoder;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * The events that a query or a replay is about: those that meet every condition that is given.
  *
  * @param minLatencyUs an event must have taken at least so long
+ * @param datedByEvent an event belongs to the window of its own time, wherever it counts
  */
 public record EventFilter(
     @Nullable String region,
     @Nullable String merchant,
     @Nullable String source,
     @Nullable Boolean failed,
-    @Nullable Long minLatencyUs) {
+    @Nullable Long minLatencyUs,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean datedByEvent) {
   public static final EventFilter ALL = new EventFilter(null, null, null, null, null);
 
   public EventFilter {
@@ -27,13 +30,32 @@ public record EventFilter(
     }
   }
 
+  /** One that goes by the window in which an event counts. */
+  public EventFilter(
+      @Nullable String region,
+      @Nullable String merchant,
+      @Nullable String source,
+      @Nullable Boolean failed,
+      @Nullable Long minLatencyUs) {
+    this(region, merchant, source, failed, minLatencyUs, false);
+  }
+
+  /** Reads the value of {@code dated}, which may be absent. */
+  public static boolean isDatedByEvent(@Nullable String dated) {
+    if (dated != null && !dated.equals("window") && !dated.equals("event")) {
+      throw Refusal.invalid("dated", "must be window or event");
+    }
+    return "event".equals(dated);
+  }
+
   /** For a URL's query, each with its ampersand before it. */
   public String toParameters() {
     return parameter("region", region)
         + parameter("merchant", merchant)
         + parameter("source", source)
         + parameter("failed", failed)
-        + parameter("min_latency_us", minLatencyUs);
+        + parameter("min_latency_us", minLatencyUs)
+        + parameter("dated", datedByEvent ? "event" : null);
   }
 
   private static String parameter(String name, @Nullable Object value) {

@@ -6,6 +6,7 @@ import java.util.List;
  * One merchant's count over a range of windows, with the range described as in a {@link Rollup}.
  * Each true count lies in {@code [lower, upper]}; {@code count} is what was really counted.
  *
+ * @param lateEvents the merchant's own. Each {@code upper} also covers those that may be its own
  * @param step the windows in a point. The first and the last point may have fewer
  */
 public record MerchantHistory(
@@ -18,6 +19,8 @@ public record MerchantHistory(
     long windows,
     List<Rollup.Missing> missing,
     List<Rollup.Windows> cutShort,
+    long lateEvents,
+    boolean lateEventsExact,
     long step,
     long count,
     long lower,
@@ -33,6 +36,7 @@ public record MerchantHistory(
       boolean cutShort,
       long events,
       long sampledEvents,
+      long lateEvents,
       long count,
       long lower,
       long upper) {}

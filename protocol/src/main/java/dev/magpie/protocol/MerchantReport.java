@@ -10,7 +10,11 @@ import java.util.regex.Pattern;
 
 /** The counts of a range's largest merchants in each of its steps, such as days. */
 public record MerchantReport(
-    List<Rollup.Missing> missing, List<Rollup.Windows> cutShort, List<Point> points) {
+    List<Rollup.Missing> missing,
+    List<Rollup.Windows> cutShort,
+    long lateEvents,
+    boolean lateEventsExact,
+    List<Point> points) {
 
   /**
    * A step, or a time that is left out, which has no counts.

@@ -19,6 +19,8 @@ public record QueryAnswer(
     List<Rollup.Windows> cutShort,
     long events,
     long redatedEvents,
+    long lateEvents,
+    boolean lateEventsExact,
     long sampledEvents,
     long failedEvents,
     List<WindowResult.Merchant> topMerchants,

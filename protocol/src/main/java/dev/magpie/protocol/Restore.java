@@ -85,15 +85,27 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
    *
    * @param backup differs whenever the contents do, so that two backups cannot be mixed
    * @param shape absent if there are no summaries
+   * @param cutShort windows that lack events which only the old cluster counted. In order
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Plan(
-      String backup, long windowMs, StoredSummary.@Nullable Shape shape, List<Run> runs) {
+      String backup,
+      long windowMs,
+      StoredSummary.@Nullable Shape shape,
+      List<Run> runs,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rollup.Windows> cutShort) {
     /** A plan lies in one document of the metadata. */
     public static final int MAX_RUNS = 100_000;
 
+    public static final int MAX_CUT_SHORT = 1000;
+
     // Not compact, since NullAway would not see that the shape may be null.
-    public Plan(String backup, long windowMs, StoredSummary.@Nullable Shape shape, List<Run> runs) {
+    public Plan(
+        String backup,
+        long windowMs,
+        StoredSummary.@Nullable Shape shape,
+        List<Run> runs,
+        @Nullable List<Rollup.Windows> cutShort) {
       if (backup == null || runs == null || runs.isEmpty() || runs.size() > MAX_RUNS) {
         throw Refusal.invalid("runs", "must list 1 to " + MAX_RUNS + " runs of a named backup");
       }
@@ -101,6 +113,23 @@ public record Restore(long firstWindow, @Nullable Plan plan, long stored, boolea
       this.windowMs = windowMs;
       this.shape = shape;
       this.runs = List.copyOf(runs);
+      if (cutShort != null
+          && (cutShort.size() > MAX_CUT_SHORT
+              || cutShort.stream()
+                  .anyMatch(
+                      run ->
+                          run == null
+                              || run.from() < 0
+                              || run.to() < run.from()
+                              || run.to() > 1L << 53))) {
+        throw Refusal.invalid(
+            "cut_short", "must list at most " + MAX_CUT_SHORT + " runs of windows");
+      }
+      this.cutShort = cutShort == null ? List.of() : List.copyOf(cutShort);
+    }
+
+    public Plan(String backup, long windowMs, StoredSummary.@Nullable Shape shape, List<Run> runs) {
+      this(backup, windowMs, shape, runs, null);
     }
 
     public long entries() {

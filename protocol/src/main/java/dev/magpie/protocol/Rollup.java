@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param windows how many of the range's windows have a summary in this answer
  * @param missing in order, and disjoint
- * @param cutShort the windows whose results say so, in order. Their events are included
+ * @param cutShort in order: the windows whose results say so, and those of whose events over 1%
+ *     came late. The events that count in them are included
+ * @param lateEvents how many events have their own time in the range, but count in a later window
+ * @param lateEventsExact false if that is only a lower bound
  */
 public record Rollup(
     long from,
@@ -23,6 +26,8 @@ public record Rollup(
     List<Windows> cutShort,
     long events,
     long redatedEvents,
+    long lateEvents,
+    boolean lateEventsExact,
     long sampledEvents,
     long failedEvents,
     List<WindowResult.Merchant> topMerchants,
@@ -38,6 +43,10 @@ public record Rollup(
 
   /** Both ends are included. */
   public record Windows(long from, long to) {
+    public boolean contains(long window) {
+      return from <= window && window <= to;
+    }
+
     public String describe() {
       return from == to ? "window " + from : "windows " + from + " to " + to;
     }

@@ -17,6 +17,8 @@ public record Series(
     long windows,
     List<Rollup.Missing> missing,
     List<Rollup.Windows> cutShort,
+    long lateEvents,
+    boolean lateEventsExact,
     long step,
     List<Point> points,
     List<RegionEvents> regionEvents) {
@@ -32,6 +34,7 @@ public record Series(
       boolean cutShort,
       long events,
       long redatedEvents,
+      long lateEvents,
       long sampledEvents,
       long failedEvents,
       List<WindowResult.Region> regions,

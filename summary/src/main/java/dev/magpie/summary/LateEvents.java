@@ -225,9 +225,31 @@ public record LateEvents(
     return kept;
   }
 
-  /** The named late events of windows {@code [from, to]}, which must not be a part of the range. */
-  public SortedMap<Key, Long> namedWithin(long from, long to) {
-    return named.subMap(new Key(from, ""), new Key(to + 1, ""));
+  /** Those of the merchants that stand under the windows {@code [from, to]}. */
+  public static SortedMap<Key, Long> within(SortedMap<Key, Long> named, long from, long to) {
+    return new TreeMap<>(named.subMap(new Key(from, ""), new Key(to + 1, "")));
+  }
+
+  /** Only what it says of other windows than the range's, which begins with this one. */
+  public LateEvents withoutOwnWindows(long from) {
+    return new LateEvents(
+        horizon,
+        WindowTally.NONE,
+        late.within(Long.MIN_VALUE, from - 1),
+        0,
+        List.of(),
+        within(named, Long.MIN_VALUE, from - 1),
+        tooLate,
+        early,
+        firstUnrecorded);
+  }
+
+  /**
+   * Whether it may hold late events of the windows {@code [from, to]} that it does not count.
+   * Windows without a record are passed over if they lie after {@code last}.
+   */
+  public boolean mayHide(long from, long to, long last) {
+    return firstUnrecorded <= last || tooLate.mayLieIn(from, to);
   }
 
   /** How many redated events it has recorded. */

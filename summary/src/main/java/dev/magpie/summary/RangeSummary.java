@@ -234,10 +234,7 @@ public final class RangeSummary {
         from,
         last,
         gaps.stream().filter(gap -> gap.from <= last).map(gap -> gap.within(from, last)).toList(),
-        cutShort.stream()
-            .filter(run -> run.from <= last)
-            .map(run -> new Run(run.from, Math.min(run.to, last)))
-            .toList(),
+        within(cutShort, from, last),
         events,
         redated,
         sampled,
@@ -268,6 +265,14 @@ public final class RangeSummary {
       boolean follows = !runs.isEmpty() && runs.get(runs.size() - 1).to + 1 == run.from;
       runs.add(follows ? new Run(runs.remove(runs.size() - 1).from, run.to) : run);
     }
+  }
+
+  /** The parts of the runs that lie in {@code [from, to]}. */
+  public static List<Run> within(List<Run> runs, long from, long to) {
+    return runs.stream()
+        .filter(run -> run.from <= to && from <= run.to)
+        .map(run -> new Run(Math.max(run.from, from), Math.min(run.to, to)))
+        .toList();
   }
 
   /** The windows of runs that are in any order and may overlap, in order and in the fewest runs. */

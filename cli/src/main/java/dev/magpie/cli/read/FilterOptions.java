@@ -27,8 +27,16 @@ final class FilterOptions {
       description = "Only those that took at least so long, such as 300ms.")
   private @Nullable String minLatency;
 
+  @Option(
+      names = "--dated",
+      paramLabel = "BY",
+      description =
+          "window: by the window in which a request counts (the default). event: by its own time.")
+  private @Nullable String dated;
+
   EventFilter filter() {
     Long leastUs = minLatency == null ? null : Durations.parseUs(minLatency);
-    return new EventFilter(region, merchant, source, failed, leastUs);
+    return new EventFilter(
+        region, merchant, source, failed, leastUs, EventFilter.isDatedByEvent(dated));
   }
 }

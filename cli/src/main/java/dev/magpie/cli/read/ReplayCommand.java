@@ -16,6 +16,7 @@ import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.ReplayRows;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.SavedBatch;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -69,6 +70,9 @@ public final class ReplayCommand implements Callable<Integer> {
   private long first;
   private long last;
 
+  // The windows in which the rows count.
+  private Rollup.Windows shown;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     WindowOptions named = WindowOptions.parse(from, to);
@@ -77,6 +81,10 @@ public final class ReplayCommand implements Callable<Integer> {
     WindowOptions.Windows windows = named.resolve(cluster);
     first = Objects.requireNonNull(windows.from());
     last = Objects.requireNonNull(windows.to());
+    shown =
+        filter.datedByEvent()
+            ? new Rollup.Windows(Long.MIN_VALUE, Long.MAX_VALUE)
+            : new Rollup.Windows(first, last);
     Layout layout = cluster.readOnce(node -> servingReaders(node).settings()).layout();
     // System.out would hide a full disk or a closed pipe.
     OutputStream out = new FileOutputStream(FileDescriptor.out);
@@ -96,7 +104,7 @@ public final class ReplayCommand implements Callable<Integer> {
         cluster,
         layout,
         saved -> {
-          ReplayRows rows = new ReplayRows(saved, layout, first, last);
+          ReplayRows rows = new ReplayRows(saved, layout, shown.from(), shown.to());
           while (!rows.writeTo(text, WRITE_BYTES)) {
             drain(text, out);
           }
@@ -179,7 +187,7 @@ public final class ReplayCommand implements Callable<Integer> {
     String source = saved.batch().id().source();
     for (Event event : saved.batch().events()) {
       long window = saved.open().place(layout.windowOf(event.timeMs()));
-      if (first <= window && window <= last) {
+      if (shown.contains(window)) {
         csv.write(source, event, layout.shardOf(source, event.merchant()), window);
       }
     }

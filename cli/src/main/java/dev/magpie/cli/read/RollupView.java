@@ -36,6 +36,7 @@ final class RollupView {
         + " windows, "
         + number(rollup.redatedEvents())
         + " redated\n"
+        + late(rollup.lateEvents(), rollup.lateEventsExact())
         + ResultView.tables(rollup, List.of(), rows)
         + (rollup.events() == 0 ? "" : "\n" + furtherFigures(rollup, rollup.allRegions(), rows));
   }
@@ -53,7 +54,8 @@ final class RollupView {
                     number(answer.events()),
                     number(answer.windows()),
                     number(answer.failedEvents()),
-                    number(answer.redatedEvents()));
+                    number(answer.redatedEvents()))
+            + late(answer.lateEvents(), answer.lateEventsExact());
     return answer.events() == 0
         ? totals
         : totals
@@ -147,8 +149,18 @@ final class RollupView {
         + number(history.lower())
         + ".."
         + number(history.upper())
-        + " requests\n\n"
+        + " requests\n"
+        + late(history.lateEvents(), history.lateEventsExact())
+        + "\n"
         + table;
+  }
+
+  private static String late(long events, boolean exact) {
+    return events == 0
+        ? ""
+        : (exact ? "" : "at least ")
+            + number(events)
+            + " events of this time came late, and count in later windows\n";
   }
 
   private static String describe(Missing run) {

@@ -35,6 +35,7 @@ import dev.magpie.server.pipeline.restore.Restores;
 import dev.magpie.server.pipeline.rollup.Rollups;
 import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
+import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardRecorder;
 import java.io.IOException;
@@ -73,6 +74,9 @@ final class MemoryCluster implements AutoCloseable {
 
   /** Those of each window that is published. */
   Doubts doubts = Doubts.NONE;
+
+  /** Further events of each window that is published, whose own windows are earlier ones. */
+  List<LateEvents.Key> late = List.of();
 
   /** What the node is told at its next start. Its windows expire as they did. */
   long retentionMs;
@@ -152,6 +156,7 @@ final class MemoryCluster implements AutoCloseable {
       publisher.tell(feed);
       publisher.confirmThrough(context.peers());
       past = new RestoredPast(context, stores.documents, loop, feed);
+      past.watch();
       rollups =
           new Rollups(
               context,
@@ -198,15 +203,34 @@ final class MemoryCluster implements AutoCloseable {
     long window = next();
     ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
     events.accept(shard);
+    LateEvents.Recorder recorder = new LateEvents.Recorder(window, context.layout().windowMs());
+    for (LateEvents.Key event : late) {
+      shard.add(event.merchant(), "eu", 1000);
+      if (recorder.add(event.window())) {
+        recorder.name(event.window(), event.merchant());
+      }
+    }
+    LateEvents recorded =
+        recorder
+            .summarize()
+            .ofWindow(window, context.layout().windowMs(), shard.events(), late.size());
+
     RangeSummary summary =
         SummaryWriter.fit(
-            RangeSummary.of(shard.seal(window), 0).withFlagged(0, Failures.NONE, doubts));
+            RangeSummary.of(shard.seal(window), late.size())
+                .withLateEvents(recorded)
+                .withFlagged(0, Failures.NONE, doubts));
     Layout layout = context.layout();
     String result =
-        "{'window':%d,'start_ms':%d,'end_ms':%d,'events':%d,'padding':'%s'}"
+        "{'window':%d,'start_ms':%d,'end_ms':%d,'events':%d,'redated_events':%d,'padding':'%s'}"
             .replace('\'', '"')
             .formatted(
-                window, layout.startOf(window), layout.endOf(window), summary.events(), padding);
+                window,
+                layout.startOf(window),
+                layout.endOf(window),
+                summary.events(),
+                late.size(),
+                padding);
     synchronized (loop) {
       stores.add(Context.RESULTS_LOG, publisher.nextEntry(result, summary));
       publisher.tell(feed);

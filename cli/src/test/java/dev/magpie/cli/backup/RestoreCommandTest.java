@@ -9,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.Series;
 import dev.magpie.protocol.StoredSummary;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LogStore;
 import dev.magpie.summary.Doubts;
+import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.wire.DamagedBytesException;
 import java.io.IOException;
@@ -32,7 +35,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore gives back, and what it says where it cannot. */
 class RestoreCommandTest extends MemoryClusters {
@@ -213,13 +215,73 @@ class RestoreCommandTest extends MemoryClusters {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The old cluster had events for another day, and kept only the hour's summary",
-      withExceptions = IllegalArgumentException.class)
-  void aBusySharedHourIsRestoredThoughTheFirstBackupCameADayLater() throws Exception {
+  void aSharedHourThatCannotBeSplitKeepsItsResultsAndIsNamedAsMissing() throws Exception {
     backUpOnlyADayAfter(7);
+    MemoryCluster successor = heirAt(START + 3);
 
-    assertSharedHourIsRestored();
+    successor.restoreFrom(folder, "--skip-damaged");
+
+    for (long window = START; window < START + 3; window++) {
+      JsonNode result = Json.MAPPER.readTree(successor.api.get("/v1/windows/" + window));
+      assertThat(result.path("events").asLong()).isEqualTo(100);
+    }
+    assertThat(successor.api.rollup(START, START + 2).missing())
+        .containsExactly(new Missing(START, START + 2, Missing.NOT_STORED, List.of()));
+    assertIsRefused(successor, START, START + 2);
+    MemoryCluster later = heirAt(START + 30 * HOUR);
+    later.restoreFrom(folder);
+    assertThat(eventsOfFirstHours(later, 1)).isEqualTo(307);
+  }
+
+  @Test
+  void windowsThatLackWhatTheOldClusterCountedAreCutShortOnceItIsRestored() throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    publish(old, 5, 100);
+    old.late = List.of(new LateEvents.Key(START + 1, "shop-0"));
+    old.publish(1);
+    old.late = List.of();
+    publish(old, 2, 0);
+    old.backUpTo(folder);
+    MemoryCluster successor = found(START + 4, MONTH_MS);
+    publish(successor, 4, 100);
+    assertThat(successor.api.rollup(START + 4, START + 7).cutShort()).isEmpty();
+
+    successor.restoreFrom(folder);
+
+    assertThat(successor.api.rollup(START, START + 7).cutShort())
+        .containsExactly(new Windows(START + 1, START + 1), new Windows(START + 4, START + 5));
+    assertIsRefused(successor, START + 4, START + 7);
+    assertThat(successor.api.rollup(START + 6, START + 7).cutShort()).isEmpty();
+    publish(successor, 27 * HOUR, 1);
+    successor.restart();
+    assertIsRefused(successor, START + 4, START + 7);
+  }
+
+  @Test
+  void lateEventsAreRestoredWithTheHistory() throws Exception {
+    MemoryCluster old = found(START, MONTH_MS);
+    publish(old, 9 * HOUR, 10);
+    old.late = List.of(new LateEvents.Key(START + 1, "shop-0"));
+    old.publish(10);
+    old.late = List.of();
+    publish(old, 60 * HOUR - 1, 10);
+    old.backUpTo(folder);
+    MemoryCluster successor = heirAt(old.next());
+
+    successor.restoreFrom(folder);
+
+    for (long hours : List.of(1L, 48L)) {
+      Rollup rollup = successor.api.rollup(START, START + hours * HOUR - 1);
+      assertThat(rollup.lateEvents()).isEqualTo(1);
+      assertThat(rollup.lateEventsExact()).isTrue();
+      assertThat(rollup.cutShort()).containsExactly(new Windows(START + 1, START + 1));
+    }
+  }
+
+  private static void assertIsRefused(MemoryCluster cluster, long from, long to) {
+    assertThatThrownBy(
+            () -> cluster.api.get("/v1/rollup?complete_only=true&from=" + from + "&to=" + to))
+        .hasMessageContaining("would be partial");
   }
 
   @Test

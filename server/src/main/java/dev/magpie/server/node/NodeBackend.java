@@ -7,6 +7,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.Version;
 import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.api.Backend;
@@ -244,7 +245,14 @@ final class NodeBackend implements Backend {
 
   @Override
   public CompletableFuture<Replay> replay(int group, long from, long to, EventFilter filter) {
-    return coreAs(Role.API).replays().open(group, from, to, filter).thenApply(steps -> steps::get);
+    Core core = coreAs(Role.API);
+    Windows range = new Windows(from, to);
+    CompletableFuture<Windows> read =
+        filter.datedByEvent()
+            ? core.rollups().findRedated(from, to, true).thenApply(found -> found.spanWith(range))
+            : CompletableFuture.completedFuture(range);
+    return read.thenCompose(all -> core.replays().open(group, range, all, filter))
+        .thenApply(steps -> steps::get);
   }
 
   @Override

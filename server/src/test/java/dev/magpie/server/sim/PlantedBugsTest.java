@@ -59,6 +59,17 @@ class PlantedBugsTest {
                 SERVER + "pipeline/fold/WindowCollector.java", "!covered.overlaps(shards)", "true"),
             new Edit(SUMMARY + "ShardSet.java", "if (overlaps(other))", "if (false)")),
         new Bug(
+            "recording a late event under the next window",
+            List.of(Promise.LATE_EVENTS),
+            new Edit(
+                SUMMARY + "LateEvents.java",
+                "late.add(ownWindow, 1);",
+                "late.add(ownWindow + 1, 1);")),
+        new Bug(
+            "keeping an answer though late events have come",
+            List.of(Promise.LATE_EVENTS),
+            new Edit(SERVER + "pipeline/rollup/Rollups.java", "known.posed.equals(posed)", "true")),
+        new Bug(
             "skipping a shard's events",
             List.of(COUNTED_ONCE),
             new Edit(

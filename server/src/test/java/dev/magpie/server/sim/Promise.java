@@ -34,9 +34,17 @@ enum Promise {
   EXACT_REPLAY,
   /** A result's summary is durable no later than the result. */
   SUMMARY_STORED,
-  /** A range has one answer, whoever is asked and whenever; one window's is that of its result. */
+  /**
+   * But for its late events, a range has one answer, whoever is asked and whenever; one window's is
+   * that of its result.
+   */
   SAME_ROLLUP,
   ROLLUP_NAMES_WHAT_IT_LACKS,
+  /**
+   * A range counts its late events, or says that it cannot, and lists the windows that they cut
+   * short.
+   */
+  LATE_EVENTS,
   /** Nothing expires until it has been sealed, published and served for its retention. */
   RETAINED,
   /** A request fails only for reasons that the world gave it. */

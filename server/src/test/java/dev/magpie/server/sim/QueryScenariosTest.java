@@ -10,9 +10,12 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.QueryAnswer;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
@@ -68,6 +71,65 @@ class QueryScenariosTest {
     }
     assertThat(askAndCheck(to, to, new EventFilter("none", null, null, null, null)).events())
         .isZero();
+  }
+
+  @Test
+  void lateAndEarlyEventsAreCountedAndFoundByTheirOwnTime() {
+    world.addSource(200, -4000);
+    world.addSource(200, 9000);
+    world.scheduler.runFor(25_000);
+    Windows range = new Windows(world.model.latest() - 9, world.model.latest() - 7);
+    LateJudge judge = new LateJudge(world.scheduler, world.model, world.plan.layout());
+    long known = reader().feed().latest();
+
+    QueryAnswer all = askAndCheck(range.from(), range.to(), EventFilter.ALL);
+    assertThat(all.lateEventsExact()).isTrue();
+    assertThat(all.lateEvents()).isPositive();
+    judge.check(claimOf(all), known);
+    QueryAnswer failed =
+        askAndCheck(range.from(), range.to(), new EventFilter(null, null, null, true, null));
+    assertThat(failed.lateEventsExact()).isTrue();
+    judge.checkCount(claimOf(failed), known, saved -> saved.event().failed());
+
+    EventFilter byEvent = new EventFilter(null, null, null, null, null, true);
+    QueryAnswer dated = await(reader().queries().ask(range.from(), range.to(), byEvent, ASKED));
+    List<Model.Saved> events =
+        RangeReaders.eventsOf(world.model, world.model.firstWindow, world.model.latest(), List.of())
+            .stream()
+            .filter(saved -> range.contains(world.plan.layout().windowOf(saved.event().timeMs())))
+            .toList();
+    assertThat(dated.redatedEvents()).isGreaterThan(dated.lateEvents());
+    ExactAnswer.check(world.scheduler, dated, events);
+  }
+
+  @Test
+  void lateEventsInTooManyWindowsToScanAreInTheUpperBounds() {
+    for (int lateS = 3; lateS < 30; lateS++) {
+      world.addSource(500, -1000L * lateS);
+    }
+    world.scheduler.runFor(36_000);
+    long window = world.model.latest() - 32;
+    long rolledUp =
+        Json.read(await(reader().rollups().rollup(window, window, ASKED)).json(), Rollup.class)
+            .lateEvents();
+
+    QueryAnswer answer = await(reader().queries().ask(window, window, EventFilter.ALL, ASKED));
+
+    assertThat(answer.lateEventsExact()).isFalse();
+    assertThat(answer.lateEvents()).isBetween(1L, rolledUp - 1);
+    assertThat(answer.cutShort()).containsExactly(new Windows(window, window));
+    assertThat(answer.topSources())
+        .isNotEmpty()
+        .allMatch(source -> source.upper() - source.lower() == rolledUp - answer.lateEvents());
+  }
+
+  private static LateJudge.Claim claimOf(QueryAnswer answer) {
+    return new LateJudge.Claim(
+        new Windows(answer.from(), answer.to()),
+        answer.lateEvents(),
+        answer.lateEventsExact(),
+        answer.missing(),
+        answer.cutShort());
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ final class FilterParameters {
         request.parameter("merchant"),
         request.parameter("source"),
         request.parameter("failed") == null ? null : request.flag("failed"),
-        least == null ? null : Request.number("min_latency_us", least));
+        least == null ? null : Request.number("min_latency_us", least),
+        EventFilter.isDatedByEvent(request.parameter("dated")));
   }
 }

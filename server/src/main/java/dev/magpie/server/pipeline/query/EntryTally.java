@@ -3,6 +3,7 @@ package dev.magpie.server.pipeline.query;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.server.pipeline.shard.EventSelection;
 import dev.magpie.server.pipeline.shard.entry.BatchCursor;
 import dev.magpie.server.pipeline.shard.entry.Columns;
@@ -11,6 +12,7 @@ import dev.magpie.server.pipeline.shard.entry.GroupEntry;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.QueryRecorder;
 import dev.magpie.summary.QuerySummary;
+import dev.magpie.summary.WindowTally;
 import java.util.Arrays;
 
 /** Summarises the events of a log's entries that pass a filter. Not thread-safe. */
@@ -22,14 +24,28 @@ final class EntryTally {
   private final QueryRecorder recorder;
   private final Dictionary names = new Dictionary(this::handOverMerchants);
   private final EventSelection selection;
+  private final WindowTally.Recorder onTime = new WindowTally.Recorder();
+  private final WindowTally.Recorder late = new WindowTally.Recorder();
   // By the dictionary's numbers, so that a name is looked up once for a run and not for each event.
   private int[] merchantCounts = {};
   private int waitingEvents;
 
-  EntryTally(EventFilter filter, Layout layout, FoldSettings settings, long from, long to) {
+  /** See {@link EventSelection} for the two runs of windows. */
+  EntryTally(
+      EventFilter filter, Layout layout, FoldSettings settings, Windows range, Windows read) {
     this.layout = layout;
     this.recorder = new QueryRecorder(settings);
-    this.selection = new EventSelection(filter, layout, from, to, names);
+    this.selection = new EventSelection(filter, layout, range, read, names, this::addDate);
+  }
+
+  private void addDate(long ownWindow, long window, int events) {
+    if (ownWindow <= window) {
+      (ownWindow == window ? onTime : late).add(ownWindow, events);
+    }
+  }
+
+  ScannedDates dates() {
+    return new ScannedDates(onTime.summarize(), late.summarize());
   }
 
   EventSelection selection() {
@@ -103,7 +119,7 @@ final class EntryTally {
 
   /** What grows with the events that pass. */
   long heapBytes() {
-    return recorder.heapBytes();
+    return recorder.heapBytes() + onTime.heapBytes() + late.heapBytes();
   }
 
   QuerySummary summarize() {

@@ -79,7 +79,10 @@ final class LogScan {
     } else {
       outcome.complete(
           new Scans.Part(
-              tally.selection().lastWindow(), tally.summarize().toBytes(), seals.toBytes()));
+              tally.selection().lastWindow(),
+              tally.summarize().toBytes(),
+              seals.toBytes(),
+              tally.dates().toBytes()));
     }
   }
 

@@ -27,7 +27,9 @@ final class MissingGroups {
     for (long edge : List.of(from, to + 1)) {
       steps.put(edge, steps.floorEntry(edge).getValue());
     }
-    steps.subMap(from, to + 1).replaceAll((window, others) -> others.plus(shards));
+    steps
+        .subMap(from, to + 1)
+        .replaceAll((window, others) -> others.containsAll(shards) ? others : others.plus(shards));
   }
 
   List<Gap> gaps() {

@@ -16,9 +16,14 @@ import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.Results;
 import dev.magpie.server.pipeline.restore.RestoredPast;
 import dev.magpie.server.pipeline.rollup.LatencyQuestion;
+import dev.magpie.server.pipeline.rollup.RedatedWindows;
+import dev.magpie.server.pipeline.rollup.Rollups;
 import dev.magpie.server.pipeline.rollup.WindowRuns;
 import dev.magpie.summary.QuerySummary;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.counter.KeyCount;
 import dev.magpie.summary.counter.TopKeys;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -49,6 +54,7 @@ public final class Queries {
   private final Executor threads;
   private final ResultFeed feed;
   private final RestoredPast past;
+  private final Rollups rollups;
   private final Semaphore running = new Semaphore(MAX_RUNNING);
   private final QueryMemory foldMemory;
   private final Loans.Line foldLine;
@@ -60,7 +66,9 @@ public final class Queries {
       ScanThreads threads,
       ResultFeed feed,
       RestoredPast past,
+      Rollups rollups,
       Loans loans) {
+    this.rollups = rollups;
     this.context = context.withCompute(threads.executor());
     this.loop = loop;
     this.threads =
@@ -101,19 +109,35 @@ public final class Queries {
             .thenCompose(
                 latest ->
                     past.lookFor(from)
-                        .thenComposeAsync(first -> run(query, first, latest, MAX_RUNS), loop)),
+                        .thenCompose(
+                            first ->
+                                rollups
+                                    .findRedated(from, to, filter.datedByEvent())
+                                    .thenComposeAsync(
+                                        redated -> run(query, redated, first, latest, MAX_RUNS),
+                                        loop))),
         answer::complete,
         failure -> answer.completeExceptionally(Retry.asRefusal(failure)));
     return answer;
   }
 
-  private CompletableFuture<QueryAnswer> run(Query query, long first, long latest, int runsLeft) {
+  private CompletableFuture<QueryAnswer> run(
+      Query query, RedatedWindows redated, long first, long latest, int runsLeft) {
     PartFold fold = new PartFold(context, threads, foldMemory);
     CompletableFuture<Void> ended = new CompletableFuture<>();
     ended.thenRun(fold::close);
     query.answer.whenComplete((value, failure) -> ended.complete(null));
-    return new QueryRun(context, loop, feed, query.filter, fold, ended::isDone, runsLeft > 1)
-        .scan(query.from, query.to, first, latest)
+    return new QueryRun(
+            context,
+            loop,
+            feed,
+            query.filter,
+            new Rollup.Windows(query.from, query.to),
+            redated,
+            fold,
+            ended::isDone,
+            runsLeft > 1)
+        .scan(first, latest)
         .thenCompose(
             covered ->
                 fold.root()
@@ -122,7 +146,7 @@ public final class Queries {
             failure -> {
               ended.complete(null);
               return Loop.cause(failure) instanceof QueryRun.Overtaken
-                  ? run(query, first, latest, runsLeft - 1)
+                  ? run(query, redated, first, latest, runsLeft - 1)
                   : CompletableFuture.failedFuture(failure);
             },
             loop);
@@ -136,12 +160,25 @@ public final class Queries {
             .formatted(MAX_MS / 1000));
   }
 
+  /** For so many further events, each of which may be anyone's. */
+  private static TopKeys widened(TopKeys top, long events) {
+    return events == 0
+        ? top
+        : new TopKeys(
+            top.entries().stream()
+                .map(key -> new KeyCount(key.key(), key.lower(), key.upper() + events, false))
+                .toList(),
+            top.unlistedUpper() + events);
+  }
+
   private QueryAnswer answerOf(
       QueryRun.Covered covered, QuerySummary root, LatencyQuestion latencies) {
     WindowRuns span = covered.span();
     List<Rollup.Missing> missing = span.missing(covered.gaps());
-    TopKeys merchants = root.topMerchants(WindowResult.TOP);
-    TopKeys sources = root.topSources(WindowResult.TOP);
+    TopKeys merchants = widened(root.topMerchants(WindowResult.TOP), covered.maybeLate());
+    TopKeys sources = widened(root.topSources(WindowResult.TOP), covered.maybeLate());
+    List<RangeSummary.Run> cutShort = new ArrayList<>(covered.cutShort());
+    cutShort.addAll(past.cutShort(span.keptFrom(), span.keptEnd() - 1));
     LatencyQuestion.Answer timed = latencies.answer(root);
     return new QueryAnswer(
         span.from(),
@@ -151,9 +188,11 @@ public final class Queries {
         Rollup.statusOf(missing),
         span.windowsWithout(missing),
         missing,
-        WindowRuns.windowsOf(covered.cutShort()),
+        WindowRuns.windowsOf(RangeSummary.union(cutShort)),
         root.events(),
         root.redated(),
+        covered.late(),
+        covered.lateIsExact(),
         root.sampled(),
         root.failures().total(),
         Results.merchantsOf(merchants, root.sampled(), root.doubts()::leastOfMerchant),

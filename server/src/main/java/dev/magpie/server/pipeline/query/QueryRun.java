@@ -5,18 +5,25 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.server.pipeline.rollup.RedatedWindows;
 import dev.magpie.server.pipeline.rollup.WindowRuns;
 import dev.magpie.server.pipeline.shard.WindowEntries;
+import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.RangeSummary.Run;
+import dev.magpie.summary.WindowTally;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -30,8 +37,19 @@ import org.jspecify.annotations.Nullable;
  * silence, however often a request is repeated.
  */
 final class QueryRun {
-  /** The windows that the parts speak of. */
-  record Covered(WindowRuns span, List<Gap> gaps, List<Run> cutShort) {}
+  /**
+   * The windows that the parts speak of.
+   *
+   * @param late how many of the filter's events were found to have come late for them
+   * @param maybeLate how many further late events were not looked at, and so may pass the filter
+   */
+  record Covered(
+      WindowRuns span,
+      List<Gap> gaps,
+      List<Run> cutShort,
+      long late,
+      boolean lateIsExact,
+      long maybeLate) {}
 
   /** Some groups have counted windows that others no longer have, so the query must start over. */
   static final class Overtaken extends RuntimeException {
@@ -48,17 +66,25 @@ final class QueryRun {
   private final Loop loop;
   private final ResultFeed feed;
   private final EventFilter filter;
+  private final Windows range;
+  private final RedatedWindows redated;
   private final PartFold fold;
   private final BooleanSupplier hasEnded;
   private final boolean mayStartOver;
   private final MissingGroups missing;
   private final ScannedSeals seals = new ScannedSeals();
+  private ScannedDates dates = ScannedDates.NONE;
+
+  // The groups of which a window outside the range could not be scanned.
+  private final Set<Integer> unsearched = new TreeSet<>();
 
   QueryRun(
       Context context,
       Loop loop,
       ResultFeed feed,
       EventFilter filter,
+      Windows range,
+      RedatedWindows redated,
       PartFold fold,
       BooleanSupplier hasEnded,
       boolean mayStartOver) {
@@ -67,6 +93,8 @@ final class QueryRun {
     this.loop = loop;
     this.feed = feed;
     this.filter = filter;
+    this.range = range;
+    this.redated = redated;
     this.fold = fold;
     this.hasEnded = hasEnded;
     this.missing = new MissingGroups(context.layout());
@@ -78,10 +106,14 @@ final class QueryRun {
    * @param first that of a restored backup, whose events count as expired, or else the cluster's
    *     own
    */
-  CompletableFuture<Covered> scan(long from, long to, long first, long latest) {
+  CompletableFuture<Covered> scan(long first, long latest) {
+    long from = range.from();
+    long to = range.to();
     WindowRuns published = WindowRuns.of(from, to, first, feed.oldestKept(), latest);
     List<GroupScan> groups =
-        groupsToScan().mapToObj(group -> new GroupScan(group, published)).toList();
+        groupsToScan()
+            .mapToObj(group -> new GroupScan(group, published.keptFrom(), published.keptEnd() - 1))
+            .toList();
     // A window has expired as soon as one group has trimmed it, so all are asked before any scans.
     return Futures.valuesOf(groups.stream().map(GroupScan::oldestKept).toList())
         .thenCompose(
@@ -89,13 +121,51 @@ final class QueryRun {
               WindowRuns span = WindowRuns.of(from, to, first, Collections.max(oldest), latest);
               CompletableFuture<Void> scanned =
                   Futures.allOrFirstFailure(
-                      groups.stream().map(group -> group.scanFrom(span.keptFrom())).toList());
+                      groups.stream()
+                          .map(group -> scanAround(group.scanFrom(span.keptFrom()), group.group))
+                          .toList());
               CompletableFuture<CutShortWindows> cutShort =
                   CutShortWindows.in(span, feed, loop, context.compute(), hasEnded);
               return scanned
                   .thenCompose(done -> cutShort)
-                  .thenApply(read -> new Covered(span, missing.gaps(), read.runs(seals)));
+                  .thenApply(read -> covered(span, read.runs(seals)));
             });
+  }
+
+  private CompletableFuture<Void> scanAround(CompletableFuture<Void> inRange, int group) {
+    CompletableFuture<Void> done = inRange;
+    for (Run run : redated.windows()) {
+      done =
+          done.thenCompose(
+              before ->
+                  unsearched.contains(group)
+                      ? completedFuture(null)
+                      : new GroupScan(group, run.from(), run.to()).scanFrom(run.from()));
+    }
+    return done;
+  }
+
+  /** Late events are part of an answer that goes by their own time, so they cut nothing short. */
+  private Covered covered(WindowRuns span, List<Run> marked) {
+    List<Run> cutShort = new ArrayList<>(marked);
+    long last = span.keptEnd() - 1;
+    if (filter.datedByEvent()) {
+      unsearched.forEach(group -> missing.add(group, span.keptFrom(), last));
+    } else if (unsearched.isEmpty()) {
+      WindowTally late = dates.late().plus(redated.leftOut());
+      cutShort.addAll(LateEvents.cutShort(late.within(span.keptFrom(), last), dates.onTime()));
+    } else if (span.keptFrom() <= last) {
+      cutShort.add(new Run(span.keptFrom(), last));
+    }
+
+    List<Gap> gaps = missing.gaps();
+    boolean exact =
+        redated.exact()
+            && unsearched.isEmpty()
+            && gaps.isEmpty()
+            && span.firstExpired() == LateEvents.NO_WINDOW;
+    return new Covered(
+        span, gaps, cutShort, dates.late().total(), exact, redated.leftOut().total());
   }
 
   /** A source's events lie in one row of shards, which by default is one group. */
@@ -122,11 +192,12 @@ final class QueryRun {
     private int failures;
     private long failingSinceMs;
 
-    GroupScan(int group, WindowRuns span) {
+    /** The windows lie all within the range, or all outside it. */
+    GroupScan(int group, long from, long to) {
       this.group = group;
-      this.next = span.keptFrom();
-      this.last = span.keptEnd() - 1;
-      this.stride = span.keptEnd() - span.keptFrom();
+      this.next = from;
+      this.last = to;
+      this.stride = to + 1 - from;
     }
 
     CompletableFuture<Long> oldestKept() {
@@ -180,7 +251,11 @@ final class QueryRun {
       List<String> scanners = location.scanners();
       Member scanner =
           context.directory().view().members().get(scanners.get(failures % scanners.size()));
-      if (entries.from() > next && mayStartOver) {
+      if (entries.from() > next && !range.contains(next)) {
+        // Their events are no longer kept, and so are not asked for.
+        next = entries.from();
+        goOn();
+      } else if (entries.from() > next && mayStartOver) {
         // They have been trimmed since the query began.
         done.completeExceptionally(new Overtaken());
       } else if (entries.from() > next) {
@@ -190,7 +265,7 @@ final class QueryRun {
       } else if (scanner == null) {
         failed(Refusal.unavailable("the node that holds the entries is not known here"));
       } else {
-        poll(scanner, new Scans.Scan(entries, filter));
+        poll(scanner, new Scans.Scan(entries, filter, range));
       }
     }
 
@@ -222,6 +297,9 @@ final class QueryRun {
 
     private void took(Scans.Part part) {
       seals.add(part);
+      if (part.dates() != null) {
+        dates = dates.plus(ScannedDates.fromBytes(part.dates()));
+      }
       if (part.to() == lastOfStride()) {
         stride *= 2;
       }
@@ -262,7 +340,11 @@ final class QueryRun {
     }
 
     private void leaveOut(long to) {
-      missing.add(group, next, to);
+      if (range.contains(next)) {
+        missing.add(group, next, to);
+      } else {
+        unsearched.add(group);
+      }
       next = to + 1;
       goOn();
     }

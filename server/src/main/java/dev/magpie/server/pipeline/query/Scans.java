@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LostEntries;
 import dev.magpie.server.contracts.runtime.Futures;
@@ -19,6 +20,7 @@ import dev.magpie.summary.QuerySummary;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,9 +41,14 @@ final class Scans {
   /** {@code scanners} are the nodes that should read the entries, the best first. */
   record Location(WindowEntries entries, List<String> scanners) {}
 
-  /** Begins a scan or keeps it going, and waits a moment for its end. */
+  /**
+   * Begins a scan or keeps it going, and waits a moment for its end.
+   *
+   * @param range the query's. A node of 0.5 sends none, and scans only within it
+   */
   @Peers.Named("query.scan")
-  record Scan(WindowEntries entries, EventFilter filter) implements Peers.BulkyRequest<Progress> {}
+  record Scan(WindowEntries entries, EventFilter filter, @Nullable Windows range)
+      implements Peers.BulkyRequest<Progress> {}
 
   /** Without a part, the scan has not ended, and must be asked for again at once. */
   record Progress(@Nullable Part part) {}
@@ -50,9 +57,10 @@ final class Scans {
    * The {@link QuerySummary} of a scan's windows up to this one, which may not be its last.
    *
    * @param seals see {@link ScannedSeals}
+   * @param dates see {@link ScannedDates}. A node of 0.5 sends none
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Part(long to, byte[] summary, byte[] seals) {}
+  record Part(long to, byte[] summary, byte[] seals, byte @Nullable [] dates) {}
 
   static final long WAIT_MS = 250;
 
@@ -154,21 +162,26 @@ final class Scans {
         turns.run(
             () ->
                 job.wanted
-                    ? line.during(loan -> scan(request.entries(), request.filter(), job, loan))
+                    ? line.during(loan -> scan(request, job, loan))
                     : failedFuture(Refusal.unavailable("nobody waited for the scan"))),
         job.outcome::complete,
         failure -> job.outcome.completeExceptionally(refusalOf(failure)));
     return job;
   }
 
-  private CompletableFuture<Part> scan(
-      WindowEntries entries, EventFilter filter, Job job, Loans.Loan loan) {
+  private CompletableFuture<Part> scan(Scan request, Job job, Loans.Loan loan) {
+    WindowEntries entries = request.entries();
+    Windows read = new Windows(entries.from(), entries.to());
     String log = Context.groupLog(entries.group());
     return new LogScan(
             entries,
             index -> loan.guard(context.logs().read(log, index, entries.end())),
             new EntryTally(
-                filter, context.layout(), context.foldSettings(), entries.from(), entries.to()),
+                request.filter(),
+                context.layout(),
+                context.foldSettings(),
+                Objects.requireNonNullElse(request.range(), read),
+                read),
             threads,
             memory.newCharge(),
             () -> job.wanted)

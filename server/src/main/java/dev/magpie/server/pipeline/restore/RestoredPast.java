@@ -38,6 +38,9 @@ public final class RestoredPast {
   private final Throttle reads;
   private volatile Optional<StoredRestore> restored = Optional.empty();
 
+  // From the start of the watch until the voters first answer.
+  private volatile boolean unaware;
+
   /** The loop is one for long work. */
   public RestoredPast(Context context, Documents documents, Loop loop, ResultFeed feed) {
     this.context = context;
@@ -53,7 +56,7 @@ public final class RestoredPast {
    * window. Only they can rule one out, so it fails if they do not answer.
    */
   public CompletableFuture<Long> lookFor(long window) {
-    if (window >= context.firstWindow() || restored.isPresent()) {
+    if ((window >= context.firstWindow() && !unaware) || restored.isPresent()) {
       return completedFuture(firstWindow());
     }
     return looks
@@ -70,6 +73,7 @@ public final class RestoredPast {
 
   /** Keeps up with the voters from now on, so that a restore is served even once they are away. */
   public void watch() {
+    unaware = true;
     loop.execute(this::keepUp);
     loop.repeat(WATCH_PAUSE_MS, this::keepUp);
   }
@@ -97,11 +101,24 @@ public final class RestoredPast {
         restored = Optional.of(found);
       }
     }
+    unaware = false;
   }
 
   /** The backup's first window, or without a restore the cluster's own. */
   public long firstWindow() {
     return restored.map(restore -> restore.plan().from()).orElse(context.firstWindow());
+  }
+
+  /** The windows of {@code [from, to]} that lack events which only the old cluster counted. */
+  public List<RangeSummary.Run> cutShort(long from, long to) {
+    return RangeSummary.union(
+        RangeSummary.within(
+            restored.stream()
+                .flatMap(restore -> restore.plan().cutShort().stream())
+                .map(run -> new RangeSummary.Run(run.from(), run.to()))
+                .toList(),
+            from,
+            to));
   }
 
   /** The oldest window whose result has not expired. Restored ones expire with the first own. */

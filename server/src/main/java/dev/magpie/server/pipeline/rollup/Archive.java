@@ -20,6 +20,7 @@ import dev.magpie.server.pipeline.publish.LargeSummaries;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.publish.SummaryWriter;
 import dev.magpie.server.pipeline.restore.RestoredPast;
+import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardSet;
 import java.util.List;
@@ -51,6 +52,7 @@ final class Archive {
   private final RestoredPast past;
   private final Loans loans;
   private final Cache<FixedRange, RangeSummary> cache;
+  private final Cache<FixedRange, LateEvents> redated;
   private final HistoryLog history;
   private final LossChecks losses;
   private final AtomicLong durableBlocks = new AtomicLong();
@@ -69,6 +71,7 @@ final class Archive {
     this.feed = feed;
     this.history = new HistoryLog(context, feed, new Revisions(documents));
     this.cache = cacheOf(context.heap().rollups(), RangeSummary::heapBytes);
+    this.redated = cacheOf(context.heap().answers() / 2, late -> 300 + late.heapBytes());
     this.losses =
         new LossChecks(
             loop,
@@ -141,6 +144,28 @@ final class Archive {
   CompletableFuture<List<Optional<RangeSummary>>> find(List<? extends FixedRange> blocks) {
     return Futures.valuesOf(blocks.stream().map(this::findAny).toList())
         .thenApplyAsync(found -> found, loop);
+  }
+
+  /**
+   * What a range holds of other windows' events, if that is at hand. Every answer asks it of all
+   * later windows, so it is cached apart from the far larger summaries.
+   */
+  Optional<LateEvents> cachedRedatedIn(FixedRange range) {
+    return Optional.ofNullable(redated.getIfPresent(range));
+  }
+
+  LateEvents redatedIn(FixedRange range, RangeSummary itsSummary) {
+    LateEvents held = itsSummary.lateEvents().withoutOwnWindows(itsSummary.from());
+    if (!hasLoss(itsSummary)) {
+      redated.put(range, held);
+    }
+    return held;
+  }
+
+  /** False for an hour whose windows have expired. */
+  boolean canSplit(FixedRange range) {
+    return context.firstWindow() + range.start() >= oldestKept()
+        || (range instanceof Period period && period.level() > 0);
   }
 
   /** How many to {@link #find} at once. They can be weighed only when all are read. */

@@ -2,14 +2,19 @@ package dev.magpie.server.pipeline.rollup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.contracts.runtime.Loans;
 import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -45,6 +50,43 @@ final class ArchiveWalk {
     return loan.guard(archive.lookOutFor(blocks)).thenCompose(known -> walk(blocks, sink));
   }
 
+  /**
+   * Shows what each range holds of other windows' events, and folds nothing. It goes on to the
+   * children of a range that is not stored, or for which the visitor returns true.
+   */
+  CompletableFuture<Void> visitRedated(
+      List<? extends FixedRange> ranges, BiPredicate<FixedRange, LateEvents> visitor) {
+    List<FixedRange> unread = new ArrayList<>();
+    List<FixedRange> children = new ArrayList<>();
+    BiConsumer<FixedRange, Optional<LateEvents>> visit =
+        (range, held) -> {
+          if (held.isEmpty() || visitor.test(range, held.get())) {
+            children.addAll(archive.childrenOf(range));
+          }
+        };
+    for (FixedRange range : ranges) {
+      archive
+          .cachedRedatedIn(range)
+          .ifPresentOrElse(held -> visit.accept(range, Optional.of(held)), () -> unread.add(range));
+    }
+
+    CompletableFuture<Void> done = loan.guard(archive.lookOutFor(unread));
+    for (List<FixedRange> batch : Lists.partition(unread, archive.readsAtOnce())) {
+      done =
+          done.thenCompose(before -> find(batch))
+              .thenAccept(
+                  found -> {
+                    for (int i = 0; i < batch.size(); i++) {
+                      FixedRange range = batch.get(i);
+                      visit.accept(
+                          range, found.get(i).map(summary -> archive.redatedIn(range, summary)));
+                    }
+                  });
+    }
+    return done.thenCompose(
+        all -> children.isEmpty() ? completedFuture(null) : visitRedated(children, visitor));
+  }
+
   CompletableFuture<WindowResult> resultOf(long window) {
     return loan.guard(archive.resultOf(window));
   }
@@ -56,13 +98,17 @@ final class ArchiveWalk {
     }
     List<? extends FixedRange> batch =
         blocks.subList(0, Math.min(blocks.size(), archive.readsAtOnce()));
+    return find(batch)
+        .thenCompose(found -> deliver(batch, found, sink))
+        .thenCompose(done -> walk(blocks.subList(batch.size(), blocks.size()), sink));
+  }
+
+  private CompletableFuture<List<Optional<RangeSummary>>> find(List<? extends FixedRange> batch) {
     reads += batch.size();
     if (reads > MAX_READS || loop.nowMs() > deadlineMs) {
       throw tooSlow();
     }
-    return loan.guard(archive.find(batch))
-        .thenCompose(found -> deliver(batch, found, sink))
-        .thenCompose(done -> walk(blocks.subList(batch.size(), blocks.size()), sink));
+    return loan.guard(archive.find(batch));
   }
 
   private CompletableFuture<Void> deliver(

@@ -21,13 +21,19 @@ public record LatencyBuckets(Map<String, List<Long>> byRegion) {
 
   record Of(WindowRuns span) implements Question<LatencyBuckets> {
     @Override
-    public CompletableFuture<LatencyBuckets> answer(Context context, ArchiveWalk walk) {
+    public CompletableFuture<LatencyBuckets> answer(
+        Context context, ArchiveWalk walk, Lookahead later) {
       LatencyBuckets sum = new LatencyBuckets(new TreeMap<>());
       return walk.forEach(
               span.parts(Hours.of(context)),
               part ->
                   part.forEachRegion((region, latencies) -> sum.add(region, countsOf(latencies))))
           .thenApply(done -> sum);
+    }
+
+    @Override
+    public boolean tellsOfLateEvents() {
+      return false;
     }
 
     /** A counter cannot tell what it lacks. */

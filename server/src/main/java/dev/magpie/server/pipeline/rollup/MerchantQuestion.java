@@ -22,33 +22,31 @@ import java.util.concurrent.CompletableFuture;
  */
 record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
     implements Question<MerchantHistory> {
+  /** What counts in one part of the range, and what came late for it. */
+  private record Counted(Point point, LateTally.Part late) {}
+
   @Override
-  public CompletableFuture<MerchantHistory> answer(Context context, ArchiveWalk walk) {
+  public CompletableFuture<MerchantHistory> answer(
+      Context context, ArchiveWalk walk, Lookahead later) {
     Layout layout = context.layout();
     Grid grid = Grid.of(span, leastStep, Hours.of(context));
     byte[] name = merchant.getBytes(UTF_8);
     int column = layout.columnOf(name, 0, name.length);
-    Map<Long, Point> points = new TreeMap<>();
+    List<Counted> parts = new ArrayList<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
-    List<RangeSummary.Run> cutShort = new ArrayList<>();
+    LateTally late = new LateTally(span, later, layout.windowMs(), merchant::equals);
     return walk.forEach(
             grid.parts(),
             part -> {
               RangeSummary.extend(gaps, part.gaps());
-              RangeSummary.extendRuns(cutShort, part.cutShort());
-              points.merge(
-                  grid.pointAt(part.from()),
-                  pointOf(layout, part, part.countOf(name, column)),
-                  MerchantQuestion::join);
+              parts.add(
+                  new Counted(pointOf(layout, part, part.countOf(name, column)), late.add(part)));
             })
         .thenApply(
-            done ->
-                historyOf(
-                    layout,
-                    grid.step(),
-                    List.copyOf(points.values()),
-                    span.missing(gaps),
-                    cutShort));
+            done -> {
+              late.finish();
+              return historyOf(layout, grid, parts, span.missing(gaps), late);
+            });
   }
 
   @Override
@@ -66,6 +64,7 @@ record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
         !part.cutShort().isEmpty(),
         part.events(),
         part.sampled(),
+        0,
         count.count(),
         part.doubts().leastOfMerchant(count.name(), count.lower()),
         count.upper());
@@ -81,17 +80,46 @@ record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
         earlier.cutShort() || later.cutShort(),
         earlier.events() + later.events(),
         earlier.sampledEvents() + later.sampledEvents(),
+        earlier.lateEvents() + later.lateEvents(),
         earlier.count() + later.count(),
         earlier.lower() + later.lower(),
         earlier.upper() + later.upper());
   }
 
+  private static Point withLateEvents(Point point, LateTally.Share late) {
+    return new Point(
+        point.from(),
+        point.to(),
+        point.startMs(),
+        point.endMs(),
+        point.status(),
+        !late.cutShort().isEmpty(),
+        point.events(),
+        point.sampledEvents(),
+        late.events(),
+        point.count(),
+        point.lower(),
+        point.upper() + late.uncounted());
+  }
+
   private MerchantHistory historyOf(
-      Layout layout,
-      long step,
-      List<Point> points,
-      List<Rollup.Missing> missing,
-      List<RangeSummary.Run> cutShort) {
+      Layout layout, Grid grid, List<Counted> parts, List<Rollup.Missing> missing, LateTally late) {
+    Map<Long, Point> byNumber = new TreeMap<>();
+    List<RangeSummary.Run> cutShort = new ArrayList<>();
+    boolean exact =
+        late.isExact()
+            && late.events() == parts.stream().mapToLong(part -> part.late.events()).sum();
+    for (Counted part : parts) {
+      LateTally.Share share = part.late.shareOf(merchant, part.point.upper());
+      RangeSummary.extendRuns(cutShort, share.cutShort());
+      exact &= share.exact();
+      byNumber.merge(
+          grid.pointAt(part.point.from()),
+          withLateEvents(part.point, share),
+          MerchantQuestion::join);
+    }
+
+    List<Point> points = List.copyOf(byNumber.values());
     return new MerchantHistory(
         merchant,
         span.from(),
@@ -102,7 +130,9 @@ record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
         span.windowsWithout(missing),
         missing,
         WindowRuns.windowsOf(cutShort),
-        step,
+        points.stream().mapToLong(Point::lateEvents).sum(),
+        exact,
+        grid.step(),
         points.stream().mapToLong(Point::count).sum(),
         points.stream().mapToLong(Point::lower).sum(),
         points.stream().mapToLong(Point::upper).sum(),

@@ -6,10 +6,18 @@ import dev.magpie.server.Context;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Implemented by records, and equal questions have equal answers for ever, unless entries are lost.
+ * Implemented by records, and equal questions with equal {@link Lookahead}s have equal answers for
+ * ever, unless entries are lost.
  */
 interface Question<A> {
-  CompletableFuture<A> answer(Context context, ArchiveWalk walk);
+  WindowRuns span();
+
+  /** If not, its lookahead is not read. */
+  default boolean tellsOfLateEvents() {
+    return true;
+  }
+
+  CompletableFuture<A> answer(Context context, ArchiveWalk walk, Lookahead later);
 
   Lacks lacksIn(A answer);
 

@@ -15,11 +15,18 @@ import java.util.concurrent.CompletableFuture;
 /** The top merchants and the percentiles of a range. */
 record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Question<Rollup> {
   @Override
-  public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk) {
+  public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk, Lookahead later) {
     RangeMerger merger = new RangeMerger(context);
-    return walk.forEach(span.parts(Hours.of(context)), merger::add)
+    LateTally late = new LateTally(span, later, context.layout().windowMs(), merchant -> false);
+    return walk.forEach(
+            span.parts(Hours.of(context)),
+            part -> {
+              merger.add(part);
+              late.add(part);
+            })
         .thenCompose(
             done -> {
+              late.finish();
               boolean empty = merger.isEmpty();
               RangeSummary root =
                   empty ? RangeSummary.unknown(context.foldSettings(), span.from()) : merger.fold();
@@ -27,7 +34,8 @@ record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Ques
               return publishedRegions(root, walk)
                   .thenApply(
                       published ->
-                          rollupOf(context, root, missing, latencies.answer(root, published)));
+                          rollupOf(
+                              context, root, missing, late, latencies.answer(root, published)));
             });
   }
 
@@ -45,7 +53,11 @@ record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Ques
   }
 
   private Rollup rollupOf(
-      Context context, RangeSummary root, List<Missing> missing, LatencyQuestion.Answer timed) {
+      Context context,
+      RangeSummary root,
+      List<Missing> missing,
+      LateTally late,
+      LatencyQuestion.Answer timed) {
     TopKeys top = root.top(WindowResult.TOP);
     Layout layout = context.layout();
     return new Rollup(
@@ -56,9 +68,11 @@ record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Ques
         Rollup.statusOf(missing),
         span.windowsWithout(missing),
         missing,
-        WindowRuns.windowsOf(root.cutShort()),
+        WindowRuns.windowsOf(late.cutShort()),
         root.events(),
         root.redated(),
+        late.events(),
+        late.isExact(),
         root.sampled(),
         root.failures().total(),
         Results.merchantsOf(top, root.sampled(), root.doubts()::leastOfMerchant),

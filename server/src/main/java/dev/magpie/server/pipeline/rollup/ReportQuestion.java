@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -36,7 +37,8 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
   static final long LEAST_ROOM_BYTES = 8 << 20;
 
   @Override
-  public CompletableFuture<MerchantReport> answer(Context context, ArchiveWalk walk) {
+  public CompletableFuture<MerchantReport> answer(
+      Context context, ArchiveWalk walk, Lookahead later) {
     Layout layout = context.layout();
     Grid grid = Grid.of(span, step, Hours.of(context));
     checkSize(grid, layout);
@@ -47,7 +49,13 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
         .thenCompose(
             top -> {
               checkBytes(top, pointsOf(grid), context.heap());
-              Table table = new Table(layout, grid, top.stream().map(KeyCount::key).toList());
+              Set<String> listed = top.stream().map(KeyCount::name).collect(Collectors.toSet());
+              Table table =
+                  new Table(
+                      layout,
+                      grid,
+                      top.stream().map(KeyCount::key).toList(),
+                      new LateTally(span, later, layout.windowMs(), listed::contains));
               return walk.forEach(grid.parts(), table::add).thenApply(done -> table.toReport(span));
             });
   }
@@ -97,7 +105,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
 
   private static final class Table {
     @SuppressWarnings("ArrayRecordComponent")
-    private record Column(long from, long[] lowers, long[] uppers) {}
+    private record Column(long from, long[] lowers, long[] uppers, List<LateTally.Part> parts) {}
 
     private final Layout layout;
     private final Grid grid;
@@ -105,9 +113,10 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
     private final List<Column> columns = new ArrayList<>();
     private final Set<Long> sampledPoints = new HashSet<>();
     private final List<RangeSummary.Gap> gaps = new ArrayList<>();
-    private final List<RangeSummary.Run> cutShort = new ArrayList<>();
+    private final LateTally late;
 
-    Table(Layout layout, Grid grid, List<byte[]> names) {
+    Table(Layout layout, Grid grid, List<byte[]> names, LateTally late) {
+      this.late = late;
       this.layout = layout;
       this.grid = grid;
       this.names = names;
@@ -116,14 +125,17 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
     void add(RangeSummary part) {
       long point = grid.pointAt(part.from());
       RangeSummary.extend(gaps, part.gaps());
-      RangeSummary.extendRuns(cutShort, part.cutShort());
+
       if (part.sampled() > 0) {
         sampledPoints.add(point);
       }
       if (columns.isEmpty() || grid.pointAt(part.from() - 1) != point) {
-        columns.add(new Column(part.from(), new long[names.size()], new long[names.size()]));
+        columns.add(
+            new Column(
+                part.from(), new long[names.size()], new long[names.size()], new ArrayList<>()));
       }
       Column column = columns.get(columns.size() - 1);
+      column.parts.add(late.add(part));
       List<KeyCount> counts = part.countsOf(names, name -> layout.columnOf(name, 0, name.length));
       for (int i = 0; i < counts.size(); i++) {
         column.lowers[i] +=
@@ -133,6 +145,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
     }
 
     MerchantReport toReport(WindowRuns span) {
+      late.finish();
       List<Rollup.Missing> missing = span.missing(gaps);
       List<MerchantReport.Point> points = new ArrayList<>();
       for (int i = 0; i < columns.size(); i++) {
@@ -153,12 +166,14 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
                       layout.startOf(run.from()), layout.endOf(run.to()), run.reason(), List.of()))
           .forEach(points::add);
       points.sort(Comparator.comparingLong(MerchantReport.Point::startMs));
-      return new MerchantReport(missing, WindowRuns.windowsOf(cutShort), points);
+      return new MerchantReport(
+          missing, WindowRuns.windowsOf(late.cutShort()), late.events(), late.isExact(), points);
     }
 
     private MerchantReport.Count countIn(Column column, int row) {
-      return new MerchantReport.Count(
-          new String(names.get(row), UTF_8), column.lowers[row], column.uppers[row]);
+      String name = new String(names.get(row), UTF_8);
+      long uncounted = column.parts.stream().mapToLong(part -> part.uncountedOf(name)).sum();
+      return new MerchantReport.Count(name, column.lowers[row], column.uppers[row] + uncounted);
     }
 
     /** The worst reason for which an upper bound may be below the real traffic. */
@@ -166,7 +181,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
       if (missing.stream().anyMatch(run -> touches(run.from(), run.to(), point))) {
         return WindowResult.PARTIAL;
       }
-      if (cutShort.stream().anyMatch(run -> touches(run.from(), run.to(), point))) {
+      if (late.cutShort().stream().anyMatch(run -> touches(run.from(), run.to(), point))) {
         return "cut_short";
       }
       return sampledPoints.contains(point) ? "sampled" : WindowResult.COMPLETE;

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Lacks;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.log.LogStore;
@@ -20,10 +21,13 @@ import dev.magpie.server.pipeline.publish.LargeSummaries;
 import dev.magpie.server.pipeline.publish.ResultFeed;
 import dev.magpie.server.pipeline.restore.RestoredPast;
 import dev.magpie.server.pipeline.rollup.Asked.Kind;
+import dev.magpie.summary.RangeSummary.Run;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +61,21 @@ public final class Rollups {
     }
   }
 
+  /**
+   * A question at one moment.
+   *
+   * @param latest the last window that is searched for the range's late events
+   * @param cutShort the range's windows that a restore has marked
+   */
+  private record Posed(Question<?> question, long latest, List<Run> cutShort) {}
+
+  /** An answer stays good while new windows bring no late event of its range. */
+  private record Known(Posed posed, Lookahead later, Answer answer) {
+    long heapBytes() {
+      return later.heapBytes() + answer.heapBytes();
+    }
+  }
+
   private final Context context;
   private final Loop loop;
   private final ResultFeed feed;
@@ -66,8 +85,8 @@ public final class Rollups {
   private final LargerNodes larger;
 
   // These belong to the loop.
-  private final Cache<Question<?>, Answer> answers;
-  private final Map<Question<?>, CompletableFuture<Answer>> open = new HashMap<>();
+  private final Cache<Question<?>, Known> answers;
+  private final Map<Posed, CompletableFuture<Answer>> open = new HashMap<>();
   private final Queue<Runnable> waiting = new ArrayDeque<>();
 
   public Rollups(
@@ -78,7 +97,7 @@ public final class Rollups {
       RestoredPast past,
       Loans loans) {
     this.past = past;
-    this.answers = Archive.cacheOf(context.heap().answers(), Answer::heapBytes);
+    this.answers = Archive.cacheOf(context.heap().answers(), Known::heapBytes);
     this.context = context;
     this.loop = loop;
     this.feed = feed;
@@ -131,6 +150,44 @@ public final class Rollups {
     return ask(new Asked(Kind.SUMMARY, from, to, USUAL));
   }
 
+  /**
+   * Where else the events with their own time in {@code [from, to]} count, up to the latest window.
+   *
+   * @param findsAll for a reader that goes by their own time, and so needs every one. It is refused
+   *     until the upgrade is finalized, since a node of 0.5 would not heed that
+   */
+  public CompletableFuture<RedatedWindows> findRedated(long from, long to, boolean findsAll) {
+    if (context.format() < Version.FORMAT) {
+      if (findsAll) {
+        throw Refusal.invalid("dated", "can be event only after magpie upgrade --finalize");
+      }
+      return completedFuture(RedatedWindows.UNKNOWN);
+    }
+
+    long first = context.firstWindow();
+    long latest = feed.latest();
+    RedatedWindows.Search search =
+        new RedatedWindows.Search(from, to, findsAll, Hours.of(context), archive::canSplit);
+    WindowRuns after = spanOf(Math.max(first, Math.min(to, latest) + 1), latest);
+    WindowRuns before =
+        spanOf(first, findsAll ? Math.max(first - 1, Math.min(from - 1, latest)) : first - 1);
+    return completedFuture(search)
+        .thenComposeAsync(
+            same ->
+                archive.borrowing(
+                    context.heap().rangeFold() + LogStore.MAX_ENTRY_BYTES,
+                    loan -> {
+                      ArchiveWalk walk = new ArchiveWalk(archive, loan, loop.nowMs());
+                      return search
+                          .through(after, walk)
+                          .thenCompose(done -> search.through(before, walk));
+                    }),
+            loop)
+        .handle(
+            (done, failure) ->
+                failure == null ? search.found() : RedatedWindows.anyOf(after, before));
+  }
+
   /** In windows. */
   public static long longestRange(Layout layout) {
     return TimeUnit.DAYS.toMillis(MAX_DAYS) / layout.windowMs() + 1;
@@ -140,10 +197,14 @@ public final class Rollups {
     return askHere(asked)
         .exceptionallyComposeAsync(
             failure ->
-                LargeSummaries.isBeyondHeap(failure) || Loans.isShortage(failure)
+                needsLargerNode(failure)
                     ? larger.ask(asked, failure)
                     : CompletableFuture.failedFuture(failure),
             loop);
+  }
+
+  private static boolean needsLargerNode(Throwable failure) {
+    return LargeSummaries.isBeyondHeap(failure) || Loans.isShortage(failure);
   }
 
   private CompletableFuture<Answer> askHere(Asked asked) {
@@ -187,12 +248,20 @@ public final class Rollups {
         : span;
   }
 
-  private <A> CompletableFuture<Answer> share(Question<A> question) {
-    Answer known = answers.getIfPresent(question);
-    if (known != null) {
-      return completedFuture(known);
+  private CompletableFuture<Answer> share(Question<?> question) {
+    WindowRuns span = question.span();
+    boolean looksAhead = question.tellsOfLateEvents() && span.publishedEnd() == span.end();
+    Posed posed =
+        new Posed(
+            question,
+            looksAhead ? feed.latest() : Long.MIN_VALUE,
+            past.cutShort(span.from(), span.to()));
+    Known known = answers.getIfPresent(question);
+    if (known != null && known.posed.equals(posed)) {
+      return completedFuture(known.answer);
     }
-    CompletableFuture<Answer> underWay = open.get(question);
+
+    CompletableFuture<Answer> underWay = open.get(posed);
     if (underWay != null) {
       return underWay;
     }
@@ -201,8 +270,8 @@ public final class Rollups {
     }
     CompletableFuture<Answer> outcome = new CompletableFuture<>();
     long askedMs = loop.nowMs();
-    open.put(question, outcome);
-    waiting.add(() -> run(question, askedMs, outcome));
+    open.put(posed, outcome);
+    waiting.add(() -> run(posed, askedMs, outcome));
     startNext();
     return outcome;
   }
@@ -218,30 +287,64 @@ public final class Rollups {
     }
   }
 
-  private <A> void run(Question<A> question, long askedMs, CompletableFuture<Answer> outcome) {
+  private void run(Posed posed, long askedMs, CompletableFuture<Answer> outcome) {
     loop.after(
         archive.borrowing(
             ReportQuestion.roomIn(context.heap()) + LogStore.MAX_ENTRY_BYTES,
             loan ->
-                question
-                    .answer(context, new ArchiveWalk(archive, loan, askedMs))
-                    .thenApply(
-                        value -> new Answer(question.encode(value), question.lacksIn(value)))),
+                lookAhead(posed, new ArchiveWalk(archive, loan, askedMs))
+                    .thenComposeAsync(
+                        later -> answer(posed, later, new ArchiveWalk(archive, loan, askedMs)),
+                        loop)),
         answer -> {
-          if (answer.isFinal()) {
-            answers.put(question, answer);
-          }
-          finish(question);
+          finish(posed);
           outcome.complete(answer);
         },
         failure -> {
-          finish(question);
+          finish(posed);
           outcome.completeExceptionally(Retry.asRefusal(failure));
         });
   }
 
-  private void finish(Question<?> question) {
-    open.remove(question);
+  /** Empty if the later windows cannot be read. That need not cost the reader the range's own. */
+  private CompletableFuture<Optional<Lookahead>> lookAhead(Posed posed, ArchiveWalk walk) {
+    WindowRuns span = posed.question.span();
+    WindowRuns later = spanOf(span.keptEnd(), Math.max(span.keptEnd() - 1, posed.latest));
+    return Lookahead.read(span, later, posed.cutShort, Hours.of(context), walk)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                needsLargerNode(failure)
+                    ? CompletableFuture.failedFuture(failure)
+                    : completedFuture(Optional.empty()));
+  }
+
+  private CompletableFuture<Answer> answer(
+      Posed posed, Optional<Lookahead> read, ArchiveWalk walk) {
+    Question<?> question = posed.question;
+    Lookahead later = read.orElseGet(() -> Lookahead.unread(question.span()));
+    Known known = answers.getIfPresent(question);
+    return (known != null && known.later.equals(later)
+            ? completedFuture(known.answer)
+            : encode(question, later, walk))
+        .thenApply(
+            answer -> {
+              if (answer.isFinal() && read.isPresent()) {
+                answers.put(question, new Known(posed, later, answer));
+              }
+              return answer;
+            });
+  }
+
+  private <A> CompletableFuture<Answer> encode(
+      Question<A> question, Lookahead later, ArchiveWalk walk) {
+    return question
+        .answer(context, walk, later)
+        .thenApply(value -> new Answer(question.encode(value), question.lacksIn(value)));
+  }
+
+  private void finish(Posed posed) {
+    open.remove(posed);
     startNext();
   }
 }

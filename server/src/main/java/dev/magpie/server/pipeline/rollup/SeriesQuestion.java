@@ -26,30 +26,54 @@ record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies
    */
   private static final int MAX_COUNTS = 500_000;
 
+  /** A point whose late events are known only once all later parts are read. */
+  private record Draft(Series.Point point, List<LateTally.Part> parts) {
+    Series.Point withLateEvents() {
+      return new Series.Point(
+          point.from(),
+          point.to(),
+          point.startMs(),
+          point.endMs(),
+          point.status(),
+          parts.stream().anyMatch(part -> !part.cutShort().isEmpty()),
+          point.events(),
+          point.redatedEvents(),
+          parts.stream().mapToLong(LateTally.Part::events).sum(),
+          point.sampledEvents(),
+          point.failedEvents(),
+          point.regions(),
+          point.allRegions());
+    }
+  }
+
   @Override
-  public CompletableFuture<Series> answer(Context context, ArchiveWalk walk) {
+  public CompletableFuture<Series> answer(Context context, ArchiveWalk walk, Lookahead later) {
     Layout layout = context.layout();
     Grid grid = Grid.of(span, leastStep, Hours.of(context));
-    List<Series.Point> points = new ArrayList<>();
+    List<Draft> drafts = new ArrayList<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
-    List<RangeSummary.Run> cutShort = new ArrayList<>();
+    LateTally late = new LateTally(span, later, layout.windowMs(), merchant -> false);
+    List<LateTally.Part> parts = new ArrayList<>();
     RangeMerger merger = new RangeMerger(context);
     return walk.forEach(
             grid.parts(),
             part -> {
               RangeSummary.extend(gaps, part.gaps());
-              RangeSummary.extendRuns(cutShort, part.cutShort());
+              parts.add(late.add(part));
               merger.add(part);
               long next = part.to() + 1;
               if (grid.pointAt(next) != grid.pointAt(part.to()) || next == span.keptEnd()) {
-                points.add(pointOf(layout, merger.fold()));
+                drafts.add(new Draft(pointOf(layout, merger.fold()), List.copyOf(parts)));
+                parts.clear();
               }
-              if (regionsIn(points) > MAX_REGIONS) {
+              if (regionsIn(drafts) > MAX_REGIONS) {
                 throw tooManyRegions();
               }
             })
         .thenApply(
             done -> {
+              late.finish();
+              List<Series.Point> points = drafts.stream().map(Draft::withLateEvents).toList();
               List<Rollup.Missing> missing = span.missing(gaps);
               return new Series(
                   span.from(),
@@ -59,9 +83,11 @@ record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies
                   Rollup.statusOf(missing),
                   span.windowsWithout(missing),
                   missing,
-                  WindowRuns.windowsOf(cutShort),
+                  WindowRuns.windowsOf(late.cutShort()),
+                  late.events(),
+                  late.isExact(),
                   grid.step(),
-                  List.copyOf(points),
+                  points,
                   regionEventsOf(points));
             });
   }
@@ -93,8 +119,8 @@ record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies
         .toList();
   }
 
-  private static long regionsIn(List<Series.Point> points) {
-    return points.stream().mapToLong(point -> point.regions().size()).sum();
+  private static long regionsIn(List<Draft> drafts) {
+    return drafts.stream().mapToLong(draft -> draft.point.regions().size()).sum();
   }
 
   private Series.Point pointOf(Layout layout, RangeSummary range) {
@@ -108,6 +134,7 @@ record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies
         !range.cutShort().isEmpty(),
         range.events(),
         range.redated(),
+        0,
         range.sampled(),
         range.failures().total(),
         timed.regions(),

@@ -11,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
 /** A range's summary itself, for a backup. */
 record SummaryQuestion(WindowRuns span) implements Question<StoredSummary> {
   @Override
-  public CompletableFuture<StoredSummary> answer(Context context, ArchiveWalk walk) {
+  public CompletableFuture<StoredSummary> answer(
+      Context context, ArchiveWalk walk, Lookahead later) {
     RangeMerger merger = new RangeMerger(context);
     return walk.forEach(span.parts(Hours.of(context)), merger::add)
         .thenApply(
@@ -23,6 +24,11 @@ record SummaryQuestion(WindowRuns span) implements Question<StoredSummary> {
               return new StoredSummary(
                   all.from(), all.to(), span.missing(all.gaps()), all.toBytes());
             });
+  }
+
+  @Override
+  public boolean tellsOfLateEvents() {
+    return false;
   }
 
   @Override

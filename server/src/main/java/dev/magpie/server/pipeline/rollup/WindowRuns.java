@@ -5,11 +5,14 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
+import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary.Gap;
 import dev.magpie.summary.RangeSummary.Run;
+import dev.magpie.summary.ShardSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +69,20 @@ public record WindowRuns(
 
   public long to() {
     return end - 1;
+  }
+
+  /** The runs of windows that have expired, in order. */
+  Stream<Run> expired() {
+    return missing(
+            hole == null ? List.of() : List.of(new Gap(hole.from(), hole.to(), ShardSet.of())))
+        .stream()
+        .filter(run -> run.reason().equals(Missing.EXPIRED))
+        .map(run -> new Run(run.from(), run.to()));
+  }
+
+  /** Or {@link LateEvents#NO_WINDOW}. */
+  public long firstExpired() {
+    return expired().mapToLong(Run::from).findFirst().orElse(LateEvents.NO_WINDOW);
   }
 
   List<Block> blocks(long firstWindow, int maxLevel) {

@@ -7,6 +7,7 @@ import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.server.pipeline.shard.entry.BatchCursor;
 import dev.magpie.server.pipeline.shard.entry.Columns;
 import dev.magpie.server.pipeline.shard.entry.Dictionary;
@@ -20,10 +21,17 @@ import org.jspecify.annotations.Nullable;
  * cheapest test comes first, and the others look only at the events that are left. Not thread-safe.
  */
 public final class EventSelection {
+  /** Is told of the filter's events that have their own time in the range, wherever they count. */
+  public interface Dates {
+    void add(long ownWindow, long window, int events);
+  }
+
   private final EventFilter filter;
   private final byte @Nullable [] merchant;
   private final Layout layout;
   private final Dictionary names;
+  private final Windows range;
+  private final Dates dates;
   private final long from;
   private long to;
 
@@ -43,14 +51,27 @@ public final class EventSelection {
   private int[] flagged = {};
   private long[] timesMs = {};
 
-  /** Both ends are included. The dictionary is filled by {@link #read}. */
-  public EventSelection(EventFilter filter, Layout layout, long from, long to, Dictionary names) {
+  /**
+   * @param range the windows that the reader has asked for
+   * @param read events that count in other windows are passed over. They are the range's, or hold
+   *     its redated events
+   * @param names is filled by {@link #read}
+   */
+  public EventSelection(
+      EventFilter filter,
+      Layout layout,
+      Windows range,
+      Windows read,
+      Dictionary names,
+      Dates dates) {
     this.filter = filter;
     this.merchant = filter.merchant() == null ? null : filter.merchant().getBytes(UTF_8);
     this.layout = layout;
     this.names = names;
-    this.from = from;
-    this.to = to;
+    this.range = range;
+    this.dates = dates;
+    this.from = read.from();
+    this.to = read.to();
   }
 
   /** The last window whose events pass. */
@@ -110,12 +131,12 @@ public final class EventSelection {
     }
     long own = layout.windowOf(head.earliestMs());
     boolean inOneWindow = own == layout.windowOf(head.latestMs());
-    if (inOneWindow && !counts(own)) {
+    if (inOneWindow && !passes(own) && !isDatedInRange(own)) {
       return 0;
     }
     applyFilter(batch);
     if (inOneWindow) {
-      redated = open.contains(own) ? 0 : size;
+      size = take(own, size);
     } else if (size > 0) {
       keepWindows(batch);
     }
@@ -232,15 +253,32 @@ public final class EventSelection {
     int kept = 0;
     for (int i = 0; i < size; i++) {
       long own = layout.windowOf(timesMs[events[i]]);
-      if (counts(own)) {
-        events[kept++] = events[i];
-        redated += open.contains(own) ? 0 : 1;
-      }
+      events[kept] = events[i];
+      kept += take(own, 1);
     }
     size = kept;
   }
 
-  private boolean counts(long ownWindow) {
+  /** Notes so many of the filter's events, and returns how many of them pass. */
+  private int take(long ownWindow, int count) {
+    if (count > 0 && isDatedInRange(ownWindow)) {
+      dates.add(ownWindow, open.place(ownWindow), count);
+    }
+    int passed = passes(ownWindow) ? count : 0;
+    redated += open.contains(ownWindow) ? 0 : passed;
+    return passed;
+  }
+
+  private boolean passes(long ownWindow) {
+    return isRead(ownWindow)
+        && range.contains(filter.datedByEvent() ? ownWindow : open.place(ownWindow));
+  }
+
+  private boolean isDatedInRange(long ownWindow) {
+    return isRead(ownWindow) && range.contains(ownWindow);
+  }
+
+  private boolean isRead(long ownWindow) {
     long window = open.place(ownWindow);
     return from <= window && window <= to;
   }

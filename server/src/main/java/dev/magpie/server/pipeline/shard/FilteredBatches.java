@@ -5,6 +5,7 @@ import dev.magpie.protocol.BatchBuilder;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.server.pipeline.shard.entry.BatchCursor;
 import dev.magpie.server.pipeline.shard.entry.Columns;
 import dev.magpie.server.pipeline.shard.entry.Dictionary;
@@ -17,8 +18,8 @@ final class FilteredBatches {
   private final Dictionary names = new Dictionary();
   private final EventSelection selection;
 
-  FilteredBatches(EventFilter filter, Layout layout, long from, long to) {
-    selection = new EventSelection(filter, layout, from, to, names);
+  FilteredBatches(EventFilter filter, Layout layout, Windows range, Windows read) {
+    selection = new EventSelection(filter, layout, range, read, names, (own, window, events) -> {});
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.magpie.server.pipeline.shard;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.SavedBatch;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.LostEntries;
@@ -42,21 +43,42 @@ public final class Replays {
    */
   public CompletableFuture<Supplier<CompletableFuture<List<SavedBatch>>>> open(
       int group, long from, long to, EventFilter filter) {
+    return open(group, new Windows(from, to), new Windows(from, to), filter);
+  }
+
+  /** The same, but it reads on through the windows around the range, as far as those are kept. */
+  public CompletableFuture<Supplier<CompletableFuture<List<SavedBatch>>>> open(
+      int group, Windows range, Windows read, EventFilter filter) {
     GroupLog log = new GroupLog(context, group);
-    long first = Math.max(from, context.firstWindow());
+
     return Retry.within(
             PATIENCE_MS + context.graceMs(),
             loop,
-            () -> sealedThrough(group, to).thenCompose(end -> log.scanWindows(first, to, end)))
+            () ->
+                sealedThrough(group, read.to())
+                    .thenCompose(
+                        end ->
+                            firstToRead(log, range, read, end)
+                                .thenCompose(first -> log.scanWindows(first, read.to(), end))))
         .thenApply(
             scan ->
                 new Reading(
                     () -> scan.next(READ_BYTES).exceptionallyCompose(Replays::refuseIfLost),
                     filter.equals(EventFilter.ALL)
                         ? wholeBatches()
-                        : new FilteredBatches(filter, context.layout(), from, to)::of,
+                        : new FilteredBatches(filter, context.layout(), range, read)::of,
                     context.compute()))
         .thenApply(reading -> () -> Retry.within(PATIENCE_MS, loop, reading::next));
+  }
+
+  /** Never after the range's first, so that a range which has expired is refused. */
+  private CompletableFuture<Long> firstToRead(GroupLog log, Windows range, Windows read, long end) {
+    long first = Math.max(range.from(), context.firstWindow());
+    return read.from() >= range.from()
+        ? CompletableFuture.completedFuture(first)
+        : log.firstIndex()
+            .thenCompose(index -> log.firstWholeWindow(index, end))
+            .thenApply(kept -> Math.min(first, Math.max(kept, read.from())));
   }
 
   /** Decodes a log's entries of batches, which it must be given in order. */

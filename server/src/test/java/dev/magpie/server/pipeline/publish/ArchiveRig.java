@@ -32,6 +32,7 @@ import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.restore.RestoredPast;
 import dev.magpie.server.pipeline.retention.Stamp;
 import dev.magpie.server.pipeline.rollup.Rollups;
+import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary;
 import dev.magpie.summary.ShardRecorder;
 import java.util.ArrayList;
@@ -206,10 +207,26 @@ public final class ArchiveRig {
 
   /** Publishes the next window, with the events that it is given. */
   public void publish(Consumer<ShardRecorder> events) {
+    publish(events, List.of());
+  }
+
+  /** The same with further events, whose own windows are earlier ones. */
+  public void publish(Consumer<ShardRecorder> events, List<LateEvents.Key> late) {
     long window = latest() + 1;
     ShardRecorder shard = new ShardRecorder(context.foldSettings(), 0);
     events.accept(shard);
-    byte[] summary = SummaryWriter.fit(RangeSummary.of(shard.seal(window), 0)).toBytes();
+    LateEvents.Recorder recorder = new LateEvents.Recorder(window, layout.windowMs());
+    for (LateEvents.Key event : late) {
+      shard.add(event.merchant(), "eu", 1000);
+      if (recorder.add(event.window())) {
+        recorder.name(event.window(), event.merchant());
+      }
+    }
+    LateEvents recorded =
+        recorder.summarize().ofWindow(window, layout.windowMs(), shard.events(), late.size());
+    byte[] summary =
+        SummaryWriter.fit(RangeSummary.of(shard.seal(window), late.size()).withLateEvents(recorded))
+            .toBytes();
     Expired due =
         new Expired(
             window - feed.retentionMs() / layout.windowMs(),

@@ -9,6 +9,7 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.server.pipeline.retention.Stamp;
 import dev.magpie.server.pipeline.shard.WindowEntries;
 import dev.magpie.server.pipeline.shard.entry.Columns;
@@ -129,7 +130,12 @@ class LogScanTest {
               reads++;
               return completedFuture(List.of(LOG.get((int) index)));
             },
-            new EntryTally(filter, LAYOUT, SETTINGS, from, WINDOWS - 1),
+            new EntryTally(
+                filter,
+                LAYOUT,
+                SETTINGS,
+                new Windows(from, WINDOWS - 1),
+                new Windows(from, WINDOWS - 1)),
             Runnable::run,
             new QueryMemory(heapBytes).newCharge(),
             isWanted)

@@ -1,0 +1,74 @@
+package dev.magpie.server.sim;
+
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Rollup.Windows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/** Holds what an answer says of late events against the saved ones. It shares no code with that. */
+record LateJudge(Scheduler scheduler, Model model, Layout layout) {
+  /**
+   * What an answer for a range says.
+   *
+   * @param cutShort is judged only if all events are asked about
+   */
+  record Claim(
+      Windows range, long late, boolean exact, List<Missing> missing, List<Windows> cutShort) {}
+
+  /** For all events. {@code known} is the latest window that the node knew when it was asked. */
+  void check(Claim claim, long known) {
+    check(claim, known, saved -> true, true);
+  }
+
+  void checkCount(Claim claim, long known, Predicate<Model.Saved> filter) {
+    check(claim, known, filter, false);
+  }
+
+  /** An exact answer must be true as of some window that was published while it was made. */
+  private void check(Claim claim, long known, Predicate<Model.Saved> filter, boolean withMarks) {
+    Map<Long, Long> late = new HashMap<>();
+    long all = 0;
+    boolean wasTrue = claim.late == 0 && claim.range.from() > known;
+    for (long window = claim.range.from(); window <= model.latest(); window++) {
+      for (Model.Saved saved : model.savedIn(window)) {
+        long own = layout.windowOf(saved.event().timeMs());
+        if (own < window && claim.range.contains(own) && filter.test(saved)) {
+          late.merge(own, 1L, Long::sum);
+          all++;
+        }
+      }
+      wasTrue |= window >= known && all == claim.late && (!withMarks || marksFit(claim, late));
+    }
+
+    if (claim.exact && claim.late > 0) {
+      scheduler.reach(Rare.LATE_EVENTS_COUNTED);
+    }
+    scheduler.check(
+        claim.exact ? wasTrue : claim.late <= all,
+        Promise.LATE_EVENTS,
+        () -> claim + " from a node that knew window " + known + ", but late are " + late);
+  }
+
+  private boolean marksFit(Claim claim, Map<Long, Long> late) {
+    return LongStream.rangeClosed(claim.range.from(), claim.range.to())
+        .filter(window -> claim.missing.stream().noneMatch(run -> lacks(run, window)))
+        .allMatch(
+            window ->
+                claim.cutShort.stream().anyMatch(run -> run.contains(window))
+                    == isShort(window, late.getOrDefault(window, 0L)));
+  }
+
+  private static boolean lacks(Missing run, long window) {
+    return run.from() <= window && window <= run.to();
+  }
+
+  private boolean isShort(long window, long late) {
+    long onTime = model.savedIn(window).stream().filter(saved -> !saved.redated()).count();
+    return 100 * late > late + onTime
+        || model.published().get((int) (window - model.firstWindow)).result().cutShort();
+  }
+}
