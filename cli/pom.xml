@@ -10,6 +10,70 @@
   <artifactId>magpie-cli</artifactId>
   <description>The magpie command.</description>
 
+  <dependencyManagement>
+    <dependencies>
+      <!-- A node uses only BookKeeper's journal, which loads none of these. The server's tests keep them for stock bookies. -->
+      <dependency>
+        <groupId>org.apache.bookkeeper</groupId>
+        <artifactId>bookkeeper-server</artifactId>
+        <exclusions>
+          <exclusion>
+            <groupId>org.apache.bookkeeper</groupId>
+            <artifactId>bookkeeper-common-allocator</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.apache.bookkeeper</groupId>
+            <artifactId>bookkeeper-proto</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.apache.bookkeeper</groupId>
+            <artifactId>bookkeeper-tools-framework</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.apache.bookkeeper</groupId>
+            <artifactId>circe-checksum</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.apache.bookkeeper</groupId>
+            <artifactId>cpu-affinity</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.apache.bookkeeper</groupId>
+            <artifactId>native-io</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.apache.bookkeeper</groupId>
+            <artifactId>native-library-common</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>com.beust</groupId>
+            <artifactId>jcommander</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>commons-beanutils</groupId>
+            <artifactId>commons-beanutils</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>commons-codec</groupId>
+            <artifactId>commons-codec</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.apache.commons</groupId>
+            <artifactId>commons-collections4</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>org.jctools</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>io.netty</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+    </dependencies>
+  </dependencyManagement>
+
   <dependencies>
     <dependency>
       <groupId>dev.magpie</groupId>

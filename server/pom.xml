@@ -50,6 +50,12 @@
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-aarch_64</classifier>
     </dependency>
+    <!-- Without it, TLS silently falls back to the JDK's slower engine. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <!-- Only to make certificates, which the JDK cannot. -->
     <dependency>
       <groupId>org.bouncycastle</groupId>
@@ -87,6 +93,7 @@
       <artifactId>zstd-jni</artifactId>
       <version>1.6.0-1</version>
     </dependency>
+    <!-- Its journal is the storage engine "bookkeeper". -->
     <dependency>
       <groupId>org.apache.bookkeeper</groupId>
       <artifactId>bookkeeper-server</artifactId>

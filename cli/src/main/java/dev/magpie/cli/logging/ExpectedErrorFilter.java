@@ -28,7 +28,6 @@ public final class ExpectedErrorFilter extends Filter<ILoggingEvent> {
   private static final List<Expected> EXPECTED =
       List.of(
           // The other node has stopped. Magpie logs that once, and not for each connection.
-          new Expected("PerChannelBookieClient$", "", PEER_GONE),
           new Expected("\\.quorum\\.(Learner|Leader|Follower|QuorumCnxManager)", "", PEER_GONE),
           new Expected("ClientCnxnSocketNetty$", "", PEER_GONE + "|SessionExpiredException"),
           // A follower lost its leader as it passed a request on. The next term gets a new thread.

@@ -3,6 +3,8 @@ package dev.magpie.cli.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Version;
+import dev.magpie.server.security.TlsEngines;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +44,25 @@ class ArchiveIT {
     assertThat(dir.resolve("clients/python/src/magpie_client/__init__.py")).exists();
     assertThat(dir.resolve("clients/node/src/index.d.ts")).exists();
     assertThat(dir.resolve("lib"))
-        .isDirectoryNotContaining("glob:**{rocksdb,rxjava,-osx-,-windows-}*.jar");
+        .isDirectoryNotContaining(
+            "glob:**{rocksdb,rxjava,io_uring,jcommander,-osx-,-windows-}*.jar");
+  }
+
+  /** Without BoringSSL a node works too, only more slowly, so no other test would notice. */
+  @Test
+  void withItsLibrariesTlsUsesBoringSsl(@TempDir Path secrets) throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classPath = dir.resolve("lib") + "/*" + File.pathSeparator + "target/test-classes";
+
+    ProcessBuilder probe =
+        new ProcessBuilder(java, "-cp", classPath, TlsEngines.class.getName(), "" + secrets);
+
+    assertThat(Cli.ok(probe).out().lines())
+        .contains(
+            "accepting nodes: OpenSslEngine",
+            "calling nodes: OpenSslEngine",
+            "accepting clients: OpenSslEngine",
+            "library: BoringSSL");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.magpie.cli.e2e;
 
 import dev.magpie.lab.local.LocalNode;
 import dev.magpie.lab.torture.nemesis.ClockedNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,12 @@ import java.util.zip.ZipInputStream;
  * folders.
  */
 final class Fixtures {
+  /** The release's own jars, which are fewer than the tests have. */
+  private static final String RELEASE =
+      Path.of("target/lib/*").toAbsolutePath()
+          + File.pathSeparator
+          + Path.of("target/lib/experiments/*").toAbsolutePath();
+
   private Fixtures() {}
 
   /** The name is like {@code 0.5.0/direct}. */
@@ -38,7 +45,7 @@ final class Fixtures {
     long offsetMs = timeMs - System.currentTimeMillis();
     for (LocalNode node : rig.cluster.nodes()) {
       ClockedNode.setClock(node, offsetMs);
-      node.launchWith(List.of(), List.of(ClockedNode.class.getName()));
+      node.launchWith(List.of(), List.of("-cp", RELEASE, ClockedNode.class.getName()));
     }
     return offsetMs;
   }

@@ -1,6 +1,5 @@
 package dev.magpie.server.contracts.cluster;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -11,11 +10,6 @@ import java.util.function.UnaryOperator;
 public interface Directory {
   /** Cheap: the same object until something changes. */
   ClusterView view();
-
-  /** Unlike the view, it has all that joined before this node's last write to the store. */
-  default CompletableFuture<List<Member>> latestMembers() {
-    return CompletableFuture.completedFuture(List.copyOf(view().members().values()));
-  }
 
   /**
    * Makes this node the log's owner at {@code epoch + 1}, if its epoch is still {@code epoch} (0 if

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
@@ -226,14 +225,6 @@ final class Store {
         version == Documents.ABSENT
             ? create(absolute(path), bytes, CreateMode.PERSISTENT)
             : Op.setData(absolute(path), bytes, version));
-  }
-
-  /** Writes an entry so many times in one step, to raise its version by as much. */
-  CompletableFuture<Boolean> rewrite(String path, byte[] bytes, int version, int times) {
-    return transact(
-        IntStream.range(version, version + times)
-            .mapToObj(each -> Op.setData(absolute(path), bytes, each))
-            .toArray(Op[]::new));
   }
 
   /** Changes an entry only while the others still have those versions too. */

@@ -50,19 +50,6 @@ final class StoredDirectory implements Directory {
   }
 
   @Override
-  public CompletableFuture<List<Member>> latestMembers() {
-    return store
-        .children(MEMBERS)
-        .thenCompose(ids -> store.readAll(MEMBERS, ids))
-        .thenApply(
-            entries ->
-                entries.values().stream()
-                    .filter(Document::exists)
-                    .map(entry -> Json.read(entry.bytes(), Member.class))
-                    .toList());
-  }
-
-  @Override
   public CompletableFuture<Boolean> claim(String log, long epoch) {
     if (!store.session().connected()) {
       return Store.outOfReach();
