@@ -12,6 +12,7 @@ import dev.magpie.protocol.Refusal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,7 +35,7 @@ class ClientWatermarksIT {
     return List.of(new Event(timeMs, "acct", "eu", 1));
   }
 
-  private TreeMap<Long, Batch> bySequence() {
+  private NavigableMap<Long, Batch> bySequence() {
     TreeMap<Long, Batch> batches = new TreeMap<>();
     node.received.forEach(batch -> batches.put(batch.id().sequence(), batch));
     return batches;
@@ -129,7 +130,7 @@ class ClientWatermarksIT {
       assertThat(client.closeWithin(Eventually.LIMIT_MS).saved()).isEqualTo(taken.size() + 1);
     }
 
-    TreeMap<Long, Batch> batches = bySequence();
+    NavigableMap<Long, Batch> batches = bySequence();
     assertThat(batches.lastKey()).as("one number is unused").isEqualTo(batches.size());
     long gap = 0;
     while (batches.containsKey(gap)) {
