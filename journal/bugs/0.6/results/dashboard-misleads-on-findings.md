@@ -18,6 +18,7 @@ Keeping only the merchants' names would not have been enough: the seed also choo
 - On a young cluster it offered a range from before the first window.
 - A focused link in the findings changed its target, since elements are reused by their place.
 - J focused a row behind an open panel, and the disabled "Later" paused a live page.
+- With two nodes down, a sum failed with only "log summaries: no answer came in time".
 - Long charts dropped the ended findings without a word.
 - On a phone, a merchant's charts lay below a long table, and the header and the legend wrapped badly.
 - On the page's own background, five light chips had a contrast of 4.25 to 4.36. Their tint is now 7% in place of 12%.

@@ -278,6 +278,78 @@ class DashboardModulesIT {
   }
 
   @Test
+  void aSumThatFailsWhileNodesAreDownSaysSo() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              test.cluster.down = ["n2", "n3"];
+              const scripted = fetch;
+              window.fetch = async (url, options) => url.includes("v1/rollup")
+                ? Response.json({ detail: "log summaries: no answer came in time" }, { status: 503 })
+                : scripted(url, options);
+              return test.start();
+              """);
+          page.follow("from=990&to=999");
+          page.await(".alert.idle", "no answer for this time", "may need a node that is down");
+        });
+  }
+
+  @Test
+  void aMerchantWhoseEventsHaveExpiredIsNotSaidToHaveNone() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const scripted = fetch;
+              const expired = { from: 900, to: 900, start_ms: 900_000, end_ms: 901_000, status: "partial", windows: 0, events: 0 };
+              window.fetch = async (url, options) => url.includes("v1/query") ? Response.json(expired) : scripted(url, options);
+              return test.start();
+              """);
+          page.follow("at=900&merchant=cafe");
+          page.await("#breakdown", "not kept any longer");
+          assertThat(page.text("#breakdown")).doesNotContain("No requests");
+        });
+  }
+
+  @Test
+  void theBusiestSixteenRegionsGetAChartAndAListOpensTheOthers() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const percentiles = [0.5, 0.99, 0.999].map((q) => ({ q, value_us: 5, lower_us: 5, upper_us: 5 }));
+              const regions = Array.from({ length: 20 }, (_, i) => ({ region: `r${i + 10}`, events: 1000 * (i + 1), percentiles }));
+              for (let window = 1; window <= 1000; window++) test.cluster.oddResults[window] = { regions };
+              return test.start();
+              """);
+          page.await("#region-charts", "r14", "r29");
+          assertThat(page.texts("#region-charts article"))
+              .hasSize(16)
+              .noneMatch(t -> t.contains("r13"));
+          page.run(
+              "Object.assign(document.getElementById('any-region'), { value: 'r10' }).dispatchEvent(new Event('change'))");
+          page.await("#detail-heading", "r10");
+        });
+  }
+
+  @Test
+  void onFlatTrafficNoMerchantIsCalledCertainOrExact() throws Exception {
+    onAPage(
+        page -> {
+          page.run(
+              """
+              const top_merchants = Array.from({ length: 100 }, (_, i) => ({ merchant: `m${i}`, count: 8, lower: 2, upper: 14, certain: false }));
+              test.cluster.oddResults[1000] = { top_merchants, unlisted_upper: 12 };
+              return test.start();
+              """);
+          page.await("#tiles", "of 100 certain", "counts within ±6");
+          assertThat(page.texts("#ranking .yes")).isEmpty();
+          assertThat(page.text("#ranking tbody")).contains("−6 +6").doesNotContain("exact");
+        });
+  }
+
+  @Test
   void longChartsSayThatTheyOmitEndedFindings() throws Exception {
     onAPage(
         page -> {

@@ -10,6 +10,8 @@ public final class LocalPaths {
   private LocalPaths() {}
 
   /**
+   * Returns the path as it is written.
+   *
    * @throws IllegalArgumentException for a URL such as {@code s3://bucket/x}, which the file system
    *     would take for a folder named {@code s3:}
    */

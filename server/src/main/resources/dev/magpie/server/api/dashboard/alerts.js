@@ -278,7 +278,10 @@ export function drawAlerts(scene) {
     marks.map((mark) => ({ partial, "cut-short": cutShort, sampled, delayed, redated })[mark](scene)),
     scene.error &&
       scene.view !== "nodes" &&
-      alert("idle", "There is no answer for this time", [`The reason: ${scene.error}.`]),
+      alert("idle", "There is no answer for this time", [
+        idsDown(status).length > 0 && "It may need a node that is down. Ask again once the nodes are back.",
+        `The reason: ${scene.error}.`,
+      ]),
     live.latest === null &&
       status &&
       alert("idle", "Waiting for the first result", reasons(status)),
