@@ -86,7 +86,7 @@ function spanOf({ from, to }) {
 }
 
 /** @param {Scene} scene */
-function cutShort({ answer: { cut_short, sources } }) {
+function cutShort({ answer: { cut_short, sources, late_events, late_events_exact } }) {
   const meaning =
     "The real traffic may be higher than every figure and bound here. Requests that came later count in a later window.";
   if (Array.isArray(cut_short)) {
@@ -94,6 +94,9 @@ function cutShort({ answer: { cut_short, sources } }) {
     return alert("cut-short", `Cut short: ${counted(windows, "window")} of this range closed too early`, [
       meaning,
       listed(cut_short.map(spanOf), 5),
+      ...(late_events
+        ? [`${late_events_exact ? "" : "At least "}${counted(late_events, "request")} of this time came late.`]
+        : []),
     ]);
   }
   const names = sources.behind_names.map(visible);

@@ -77,6 +77,8 @@ interface Answer extends Windows {
   status: "complete" | "partial";
   events: number;
   redated_events?: number;
+  late_events?: number;
+  late_events_exact?: boolean;
   failed_events?: number;
   sampled_events?: number;
   /** A rollup lists the windows. */
