@@ -22,7 +22,10 @@ Those windows also taught the baseline, whose averages are weighted by events.
 To begin, the missing events count as fast successes. To end, they count as failed, slow, or the surging merchant's. If neither is proven, the change is repeated. A marked window that has its usual events, as most have, is so judged like any other, except that no silence begins.
 
 How much is missing is not a fact that any node has. The usual count stands in for it, and that is the one assumption. If the missing senders carried only unusual traffic, such as a whole surge, that surge ends and begins again when they are back.
-The alternative, that a surge never ends in a marked window, would keep its alert firing for as long as a late sender marks every window.
+The alternative, that a surge never ends in a marked window, would keep its alert firing for as long as the marks last.
+
+My first version never learnt from a marked window. But an application that always records later than the grace now marks every window, where 0.5.0 believed its watermarks. That cluster would never have had a baseline, or a change.
+So after 90 marked windows with events in a row, the mark is ignored until a window has none. The cost is that a real fault can then list a silence. Partial and empty windows are never taken as usual.
 
 Surges that cannot end could pile up, by 100 in each window. No new merchant is looked at while 300 are listed.
 
@@ -44,7 +47,7 @@ Events of the window just before can at most double a count, and a surge needs t
 
 A window teaches nothing if over a tenth of it is a backlog. A backlog's failures and latencies still begin changes. My first design subtracted them too, but overloaded servers are both slow and late, so that would have hidden the very incident.
 
-The 90 counts follow the baseline's other bytes, and only if one of them is not zero. 0.5.0 stops reading before them, so they need no new format. A 0.5.0 publisher drops them, and lateness that is usual is then a backlog for 90 windows.
+The 90 counts, and the count of marks, follow the baseline's other bytes, and only if one of them is not zero. 0.5.0 stops reading before them, so they need no new format. A 0.5.0 publisher drops them, and lateness that is usual is then a backlog for 90 windows.
 
 ## What it gains
 
@@ -61,6 +64,6 @@ The first row is the gain of the rule for marked windows alone, and the second t
 
 ## What remains
 
-- A cluster whose windows are always marked never has a baseline, and so has suspects but no changes. One whose marks begin later is compared with an ageing baseline.
+- A new cluster whose windows are always marked has suspects, but no changes, for its first 93 windows.
 - A surge that is smaller than a backlog is listed only after it.
 - A backlog that takes over 90 windows to deliver becomes the usual traffic.

@@ -41,6 +41,9 @@ public final class Baseline {
 
   private static final int VERSION = 1;
 
+  /** A sender that is always too late marks every window, and must not hide changes for ever. */
+  private static final int MARKS_ARE_USUAL_AFTER = 90;
+
   private final Layout layout;
   private final Map<String, Long> fixedMs;
   private final NavigableMap<String, RegionBaseline> regions = new TreeMap<>();
@@ -51,6 +54,8 @@ public final class Baseline {
   private List<Listed> changes = List.of();
   // The windows from this one on taught nothing.
   private OptionalLong skippedFrom = OptionalLong.empty();
+  // How many windows with events in a row were cut short, up to MARKS_ARE_USUAL_AFTER.
+  private int marked;
   // It is needed only once a window has taught something, and is not stored.
   private long nextWindow;
 
@@ -111,7 +116,11 @@ public final class Baseline {
   }
 
   private WindowQuality qualityOf(WindowResult result, long redated) {
-    boolean mayLackEvents = !result.complete() || result.cutShort();
+    boolean isUsualMark = marked == MARKS_ARE_USUAL_AFTER && result.events() > 0;
+    boolean mayLackEvents = !result.complete() || (result.cutShort() && !isUsualMark);
+    if (result.complete() && result.events() > 0) {
+      marked = result.cutShort() ? Math.min(marked + 1, MARKS_ARE_USUAL_AFTER) : 0;
+    }
     if (!merchants.isSettled()) {
       backlog.takeAsUsual(redated);
     }
@@ -235,11 +244,11 @@ public final class Baseline {
     // 0.4 neither writes nor reads the rest.
     sources.writeLastTo(out);
     changes.forEach(listed -> out.unsigned(listed.skipped()));
-    if (backlog.isBlank()) {
+    if (marked == 0 && backlog.isBlank()) {
       skippedFrom.ifPresent(out::signed);
     } else {
       // 0.5 reads this number and no more. To skip from the next window on is to skip none.
-      backlog.writeTo(out.signed(skippedFrom.orElse(nextWindow)));
+      backlog.writeTo(out.signed(skippedFrom.orElse(nextWindow)).unsigned(marked));
     }
     return out.toBytes();
   }
@@ -275,6 +284,7 @@ public final class Baseline {
     baseline.changes = listed;
     baseline.skippedFrom = in.hasMore() ? OptionalLong.of(in.signed()) : OptionalLong.empty();
     if (in.hasMore()) {
+      baseline.marked = (int) in.unsigned();
       baseline.backlog.readFrom(in);
     }
     return baseline;

@@ -116,7 +116,7 @@ class BacklogTest {
     assertThat(silent.usual()).isCloseTo(before.usual() / 9, withinPercentage(20));
   }
 
-  /** That release stops reading where the counts of redated events begin. */
+  /** That release stops reading before the count of marks and the 90 counts of redated events. */
   @Test
   void aBaselineWithRedatedEventsMeansTheSameToTheLastRelease() {
     Windows kept = settled();
@@ -126,7 +126,7 @@ class BacklogTest {
     }
     byte[] bytes = handedOver.baseline.toBytes();
     handedOver.baseline =
-        Baseline.fromBytes(Arrays.copyOf(bytes, bytes.length - 90), Windows.LAYOUT, Map.of());
+        Baseline.fromBytes(Arrays.copyOf(bytes, bytes.length - 91), Windows.LAYOUT, Map.of());
 
     for (Windows windows : List.of(kept, handedOver)) {
       windows.run(90, 100, r -> r.dropped = r.region == 2);

@@ -137,6 +137,35 @@ class MarkedWindowsTest {
     assertThat(listed).isBetween(3 * WindowResult.TOP, 4 * WindowResult.TOP);
   }
 
+  @Test
+  void aClusterWhoseWindowsAreAlwaysMarkedGetsABaseline() {
+    Windows windows = marked(new Windows(BaselineTest.MIX, 1));
+    Consumer<Request> late = r -> r.late = r.source < 10 ? 3 : 0;
+    windows.run(50, EVENTS / 10, late);
+    windows.readBaselineBack();
+    assertThat(windows.run(40 + 6, EVENTS / 10, late))
+        .flatExtracting(WindowResult::changes)
+        .isEmpty();
+
+    // An outage is still no silence.
+    assertThat(windows.next(0, USUAL).changes()).isEmpty();
+    assertThat(findingsIn(windows.next(EVENTS / 10, late.andThen(r -> r.failed |= r.region == 1))))
+        .contains("region_failing r1");
+  }
+
+  @Test
+  void marksAreNoLongerUsualAfterAWindowWithoutOne() {
+    Windows windows = marked(settled());
+    windows.run(100, EVENTS / 10, USUAL);
+    Consumer<Request> silent = r -> r.dropped = r.region == 2;
+    assertThat(findingsIn(windows.next(EVENTS / 10, silent))).contains("region_silent r2");
+    windows.beforeAssessment = result -> result;
+    windows.next(EVENTS / 10, USUAL);
+
+    assertThat(findingsIn(marked(windows).next(EVENTS / 10, silent)))
+        .doesNotContain("region_silent r2");
+  }
+
   private static Windows marked(Windows windows) {
     windows.beforeAssessment = BaselineTest::cutShort;
     return windows;
