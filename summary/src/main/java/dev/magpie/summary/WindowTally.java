@@ -18,7 +18,11 @@ public final class WindowTally {
 
   /** Takes windows in any order. Not thread-safe. */
   public static final class Recorder {
+    /** A window takes about a hundred bytes until it is packed. */
+    private static final int MAX_UNPACKED = 1024;
+
     private final SortedMap<Long, long[]> counts = new TreeMap<>();
+    private WindowTally packed = NONE;
 
     // Most events are of the same window as the one before.
     private long lastWindow;
@@ -26,6 +30,10 @@ public final class WindowTally {
 
     public void add(long window, long count) {
       if (last.length == 0 || window != lastWindow) {
+        if (counts.size() >= MAX_UNPACKED) {
+          packed = summarize();
+          counts.clear();
+        }
         lastWindow = window;
         last = counts.computeIfAbsent(window, first -> new long[1]);
       }
@@ -33,13 +41,13 @@ public final class WindowTally {
     }
 
     public long heapBytes() {
-      return 96L * counts.size();
+      return 96L * counts.size() + packed.bytes.length;
     }
 
     public WindowTally summarize() {
       Builder all = new Builder();
       counts.forEach((window, count) -> all.add(window, count[0]));
-      return all.build();
+      return packed.plus(all.build());
     }
   }
 

@@ -63,6 +63,7 @@ class LateEventsTest {
     assertThat(record.tooLate()).isEqualTo(new LateEvents.Strays(91_359, -100_000, -8642));
     assertThat(record.early()).isEqualTo(new LateEvents.Strays(99_999, 1, 99_999));
     assertThat(record.heapBytes()).isLessThan(256 << 10);
+    assertThat(recorder.heapBytes()).isLessThan(384 << 10);
   }
 
   @Test

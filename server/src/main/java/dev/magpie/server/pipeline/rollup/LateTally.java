@@ -22,10 +22,9 @@ final class LateTally {
    * What one merchant has of a part's late events.
    *
    * @param events at least so many are its own
-   * @param exact whether those are all
    * @param uncounted at most so many of its own count after the part
    */
-  record Share(long events, boolean exact, long uncounted, List<Run> cutShort) {}
+  record Share(long events, long uncounted, List<Run> cutShort) {}
 
   /** Of some late events: how many there are, and how many of those count after their part. */
   private record Count(long all, long after) {
@@ -51,7 +50,7 @@ final class LateTally {
     private Part(RangeSummary summary, LateEvents own) {
       from = summary.from();
       to = summary.to();
-      marked = join(summary.cutShort(), RangeSummary.within(lookahead.cutShort(), from, to));
+      marked = summary.cutShort();
       onTime = own.onTime();
       overOnePercent = own.settledShort();
       events = new Count(own.settled(), 0);
@@ -83,7 +82,12 @@ final class LateTally {
     }
 
     List<Run> cutShort() {
-      return join(marked, overOnePercent);
+      return join(marks(), overOnePercent);
+    }
+
+    /** Those that hold whoever's events are asked about. */
+    private List<Run> marks() {
+      return join(marked, RangeSummary.within(otherMarks, from, to));
     }
 
     /** At most so many of the merchant's events count after the part. */
@@ -104,30 +108,32 @@ final class LateTally {
       boolean isShort = LateEvents.cutShort(own.all, counted - (own.all - own.after));
       return new Share(
           own.all,
-          exact,
           uncountedOf(merchant),
-          join(marked, isShort && byAll.isEmpty() ? List.of(new Run(from, to)) : byAll));
+          join(marks(), isShort && byAll.isEmpty() ? List.of(new Run(from, to)) : byAll));
     }
   }
 
   private final WindowRuns span;
-  private final Lookahead lookahead;
+
   private final long horizon;
   private final Predicate<String> isWanted;
 
   // Those that later parts may still hold late events of.
   private final Queue<Part> open = new ArrayDeque<>();
   private final List<Run> cutShort = new ArrayList<>();
+  private final Map<String, Long> wanted = new HashMap<>();
   private long events;
+  private long namedEvents;
   private boolean exact;
+  private List<Run> otherMarks = List.of();
 
   /** {@code isWanted} picks the merchants whose {@link Share}s may be asked for. */
-  LateTally(WindowRuns span, Lookahead lookahead, long windowMs, Predicate<String> isWanted) {
+  LateTally(WindowRuns span, long windowMs, Predicate<String> isWanted) {
     this.span = span;
-    this.lookahead = lookahead;
+
     this.horizon = LateEvents.horizonOf(windowMs);
     this.isWanted = isWanted;
-    this.exact = lookahead.exact() && span.firstExpired() == LateEvents.NO_WINDOW;
+    this.exact = span.firstExpired() == LateEvents.NO_WINDOW;
   }
 
   Part add(RangeSummary summary) {
@@ -142,12 +148,22 @@ final class LateTally {
     return part;
   }
 
-  void finish() {
+  void finish(Lookahead lookahead) {
+    exact &= lookahead.exact();
+    otherMarks = RangeSummary.within(lookahead.cutShort(), span.keptFrom(), span.keptEnd() - 1);
     credit(lookahead.late(), lookahead.named());
     closeBefore(Long.MAX_VALUE);
   }
 
   private void credit(WindowTally held, SortedMap<LateEvents.Key, Long> names) {
+    LateEvents.within(names, span.from(), span.to())
+        .forEach(
+            (key, count) -> {
+              namedEvents += count;
+              if (isWanted.test(key.merchant())) {
+                wanted.merge(key.merchant(), count, Long::sum);
+              }
+            });
     long inRange = held.within(span.from(), span.to()).total();
     if (inRange > 0) {
       events += inRange;
@@ -172,8 +188,17 @@ final class LateTally {
     return exact;
   }
 
+  /** At least so many of them are this merchant's. */
+  long eventsOf(String merchant) {
+    return wanted.getOrDefault(merchant, 0L);
+  }
+
+  boolean isExactForEachMerchant() {
+    return exact && namedEvents == events;
+  }
+
   List<Run> cutShort() {
-    return cutShort;
+    return join(cutShort, otherMarks);
   }
 
   private static List<Run> join(List<Run> some, List<Run> others) {

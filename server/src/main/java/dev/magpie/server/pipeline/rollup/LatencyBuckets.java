@@ -22,7 +22,7 @@ public record LatencyBuckets(Map<String, List<Long>> byRegion) {
   record Of(WindowRuns span) implements Question<LatencyBuckets> {
     @Override
     public CompletableFuture<LatencyBuckets> answer(
-        Context context, ArchiveWalk walk, Lookahead later) {
+        Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
       LatencyBuckets sum = new LatencyBuckets(new TreeMap<>());
       return walk.forEach(
               span.parts(Hours.of(context)),

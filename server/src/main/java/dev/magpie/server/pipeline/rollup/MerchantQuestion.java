@@ -27,14 +27,14 @@ record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
 
   @Override
   public CompletableFuture<MerchantHistory> answer(
-      Context context, ArchiveWalk walk, Lookahead later) {
+      Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
     Layout layout = context.layout();
     Grid grid = Grid.of(span, leastStep, Hours.of(context));
     byte[] name = merchant.getBytes(UTF_8);
     int column = layout.columnOf(name, 0, name.length);
     List<Counted> parts = new ArrayList<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
-    LateTally late = new LateTally(span, later, layout.windowMs(), merchant::equals);
+    LateTally late = new LateTally(span, layout.windowMs(), merchant::equals);
     return walk.forEach(
             grid.parts(),
             part -> {
@@ -42,11 +42,9 @@ record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
               parts.add(
                   new Counted(pointOf(layout, part, part.countOf(name, column)), late.add(part)));
             })
-        .thenApply(
-            done -> {
-              late.finish();
-              return historyOf(layout, grid, parts, span.missing(gaps), late);
-            });
+        .thenCompose(done -> later)
+        .thenAccept(late::finish)
+        .thenApply(done -> historyOf(layout, grid, parts, span.missing(gaps), late));
   }
 
   @Override
@@ -106,13 +104,11 @@ record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
       Layout layout, Grid grid, List<Counted> parts, List<Rollup.Missing> missing, LateTally late) {
     Map<Long, Point> byNumber = new TreeMap<>();
     List<RangeSummary.Run> cutShort = new ArrayList<>();
-    boolean exact =
-        late.isExact()
-            && late.events() == parts.stream().mapToLong(part -> part.late.events()).sum();
+
     for (Counted part : parts) {
       LateTally.Share share = part.late.shareOf(merchant, part.point.upper());
       RangeSummary.extendRuns(cutShort, share.cutShort());
-      exact &= share.exact();
+
       byNumber.merge(
           grid.pointAt(part.point.from()),
           withLateEvents(part.point, share),
@@ -130,8 +126,8 @@ record MerchantQuestion(WindowRuns span, String merchant, Step leastStep)
         span.windowsWithout(missing),
         missing,
         WindowRuns.windowsOf(cutShort),
-        points.stream().mapToLong(Point::lateEvents).sum(),
-        exact,
+        late.eventsOf(merchant),
+        late.isExactForEachMerchant(),
         grid.step(),
         points.stream().mapToLong(Point::count).sum(),
         points.stream().mapToLong(Point::lower).sum(),

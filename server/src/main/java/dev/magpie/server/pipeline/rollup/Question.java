@@ -17,7 +17,8 @@ interface Question<A> {
     return true;
   }
 
-  CompletableFuture<A> answer(Context context, ArchiveWalk walk, Lookahead later);
+  CompletableFuture<A> answer(
+      Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later);
 
   Lacks lacksIn(A answer);
 

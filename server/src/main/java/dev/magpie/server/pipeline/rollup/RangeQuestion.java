@@ -15,9 +15,10 @@ import java.util.concurrent.CompletableFuture;
 /** The top merchants and the percentiles of a range. */
 record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Question<Rollup> {
   @Override
-  public CompletableFuture<Rollup> answer(Context context, ArchiveWalk walk, Lookahead later) {
+  public CompletableFuture<Rollup> answer(
+      Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
     RangeMerger merger = new RangeMerger(context);
-    LateTally late = new LateTally(span, later, context.layout().windowMs(), merchant -> false);
+    LateTally late = new LateTally(span, context.layout().windowMs(), merchant -> false);
     return walk.forEach(
             span.parts(Hours.of(context)),
             part -> {
@@ -26,14 +27,14 @@ record RangeQuestion(WindowRuns span, LatencyQuestion latencies) implements Ques
             })
         .thenCompose(
             done -> {
-              late.finish();
               boolean empty = merger.isEmpty();
               RangeSummary root =
                   empty ? RangeSummary.unknown(context.foldSettings(), span.from()) : merger.fold();
               List<Missing> missing = span.missing(empty ? List.of() : root.gaps());
               return publishedRegions(root, walk)
-                  .thenApply(
-                      published ->
+                  .thenCombine(
+                      later.thenAccept(late::finish),
+                      (published, finished) ->
                           rollupOf(
                               context, root, missing, late, latencies.answer(root, published)));
             });

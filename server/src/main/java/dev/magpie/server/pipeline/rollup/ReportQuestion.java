@@ -38,7 +38,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
 
   @Override
   public CompletableFuture<MerchantReport> answer(
-      Context context, ArchiveWalk walk, Lookahead later) {
+      Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
     Layout layout = context.layout();
     Grid grid = Grid.of(span, step, Hours.of(context));
     checkSize(grid, layout);
@@ -55,8 +55,11 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
                       layout,
                       grid,
                       top.stream().map(KeyCount::key).toList(),
-                      new LateTally(span, later, layout.windowMs(), listed::contains));
-              return walk.forEach(grid.parts(), table::add).thenApply(done -> table.toReport(span));
+                      new LateTally(span, layout.windowMs(), listed::contains));
+              return walk.forEach(grid.parts(), table::add)
+                  .thenCompose(done -> later)
+                  .thenAccept(table.late::finish)
+                  .thenApply(done -> table.toReport(span));
             });
   }
 
@@ -145,7 +148,7 @@ record ReportQuestion(WindowRuns span, Step step, int merchants, boolean asCsv)
     }
 
     MerchantReport toReport(WindowRuns span) {
-      late.finish();
+
       List<Rollup.Missing> missing = span.missing(gaps);
       List<MerchantReport.Point> points = new ArrayList<>();
       for (int i = 0; i < columns.size(); i++) {

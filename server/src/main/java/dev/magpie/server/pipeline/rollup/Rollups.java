@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Answers questions about ranges of windows. Thread-safe.
@@ -250,7 +251,9 @@ public final class Rollups {
 
   private CompletableFuture<Answer> share(Question<?> question) {
     WindowRuns span = question.span();
-    boolean looksAhead = question.tellsOfLateEvents() && span.publishedEnd() == span.end();
+    boolean hasExpired = span.expiredFrom() == span.from() && span.keptFrom() == span.end();
+    boolean looksAhead =
+        question.tellsOfLateEvents() && !hasExpired && span.publishedEnd() == span.end();
     Posed posed =
         new Posed(
             question,
@@ -291,11 +294,7 @@ public final class Rollups {
     loop.after(
         archive.borrowing(
             ReportQuestion.roomIn(context.heap()) + LogStore.MAX_ENTRY_BYTES,
-            loan ->
-                lookAhead(posed, new ArchiveWalk(archive, loan, askedMs))
-                    .thenComposeAsync(
-                        later -> answer(posed, later, new ArchiveWalk(archive, loan, askedMs)),
-                        loop)),
+            loan -> answer(posed, () -> new ArchiveWalk(archive, loan, askedMs))),
         answer -> {
           finish(posed);
           outcome.complete(answer);
@@ -319,25 +318,37 @@ public final class Rollups {
                     : completedFuture(Optional.empty()));
   }
 
-  private CompletableFuture<Answer> answer(
-      Posed posed, Optional<Lookahead> read, ArchiveWalk walk) {
+  /**
+   * The later windows are read beside the range's own, unless they may show that a known answer
+   * still holds, or the heap is too small for both reads.
+   */
+  private CompletableFuture<Answer> answer(Posed posed, Supplier<ArchiveWalk> walks) {
     Question<?> question = posed.question;
-    Lookahead later = read.orElseGet(() -> Lookahead.unread(question.span()));
     Known known = answers.getIfPresent(question);
-    return (known != null && known.later.equals(later)
-            ? completedFuture(known.answer)
-            : encode(question, later, walk))
-        .thenApply(
-            answer -> {
-              if (answer.isFinal() && read.isPresent()) {
-                answers.put(question, new Known(posed, later, answer));
-              }
-              return answer;
-            });
+    CompletableFuture<Optional<Lookahead>> read = lookAhead(posed, walks.get());
+    CompletableFuture<Lookahead> later =
+        read.thenApplyAsync(
+            found -> found.orElseGet(() -> Lookahead.unread(question.span())), loop);
+    CompletableFuture<Answer> answer =
+        known == null && archive.readsAtOnce() == Block.CHILDREN
+            ? encode(question, later, walks.get())
+            : later.thenCompose(
+                found ->
+                    known != null && known.later.equals(found)
+                        ? completedFuture(known.answer)
+                        : encode(question, later, walks.get()));
+    return answer.thenCombine(
+        read,
+        (made, found) -> {
+          if (made.isFinal() && found.isPresent()) {
+            answers.put(question, new Known(posed, found.get(), made));
+          }
+          return made;
+        });
   }
 
   private <A> CompletableFuture<Answer> encode(
-      Question<A> question, Lookahead later, ArchiveWalk walk) {
+      Question<A> question, CompletableFuture<Lookahead> later, ArchiveWalk walk) {
     return question
         .answer(context, walk, later)
         .thenApply(value -> new Answer(question.encode(value), question.lacksIn(value)));

@@ -47,12 +47,13 @@ record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies
   }
 
   @Override
-  public CompletableFuture<Series> answer(Context context, ArchiveWalk walk, Lookahead later) {
+  public CompletableFuture<Series> answer(
+      Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
     Layout layout = context.layout();
     Grid grid = Grid.of(span, leastStep, Hours.of(context));
     List<Draft> drafts = new ArrayList<>();
     List<RangeSummary.Gap> gaps = new ArrayList<>();
-    LateTally late = new LateTally(span, later, layout.windowMs(), merchant -> false);
+    LateTally late = new LateTally(span, layout.windowMs(), merchant -> false);
     List<LateTally.Part> parts = new ArrayList<>();
     RangeMerger merger = new RangeMerger(context);
     return walk.forEach(
@@ -70,9 +71,10 @@ record SeriesQuestion(WindowRuns span, Step leastStep, LatencyQuestion latencies
                 throw tooManyRegions();
               }
             })
+        .thenCompose(done -> later)
+        .thenAccept(late::finish)
         .thenApply(
             done -> {
-              late.finish();
               List<Series.Point> points = drafts.stream().map(Draft::withLateEvents).toList();
               List<Rollup.Missing> missing = span.missing(gaps);
               return new Series(

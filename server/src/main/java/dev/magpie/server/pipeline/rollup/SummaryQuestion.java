@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 record SummaryQuestion(WindowRuns span) implements Question<StoredSummary> {
   @Override
   public CompletableFuture<StoredSummary> answer(
-      Context context, ArchiveWalk walk, Lookahead later) {
+      Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later) {
     RangeMerger merger = new RangeMerger(context);
     return walk.forEach(span.parts(Hours.of(context)), merger::add)
         .thenApply(

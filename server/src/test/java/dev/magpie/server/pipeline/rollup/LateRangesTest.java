@@ -123,6 +123,15 @@ class LateRangesTest {
   }
 
   @Test
+  void eventsFromBeforeTheClustersFirstWindowAreLateForThatTime() {
+    publishLate(first - 5, "small", 3);
+
+    assertThat(rollup(first - 9, first - 2).lateEvents()).isEqualTo(3);
+    assertThat(history("small", first - 9, first, "1").lateEvents()).isEqualTo(3);
+    assertThat(history("big", first - 9, first, "1").lateEvents()).isZero();
+  }
+
+  @Test
   void lateEventsOfTooManyMerchantsToNameAreInEachOnesUpperBound() {
     publish(2);
     publishWith(IntStream.range(0, 600).mapToObj(i -> new Key(first, "m" + i)).toList());
