@@ -17,7 +17,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A healthy node takes a new sender's first batch just before a window's end, and cannot reach the
@@ -56,10 +55,7 @@ class NewSenderFaultScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The window closes before a node can tell a silent link from a slow answer",
-      withExceptions = AssertionError.class)
-  void soDoesOneThatEndsJustAfterTheBatchWentIntoASilentLink() {
+  void aWindowThatEndsJustAfterTheBatchWentIntoASilentLinkCountsItOrIsMarked() {
     judge(0, Fault.CUT_LINK, -100, -40, false);
   }
 

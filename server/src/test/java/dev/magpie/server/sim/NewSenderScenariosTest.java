@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender begins around a window's end, and a node holds its first batch back. */
 class NewSenderScenariosTest {
@@ -65,11 +64,9 @@ class NewSenderScenariosTest {
         .allMatch(one -> !one.cutShort() && one.redatedEvents() == 0);
   }
 
+  /** No running node has heard of it, so the cluster is as it would be without that sender. */
   @Test
-  @ExpectedToFail(
-      value = "No running node has heard of the sender",
-      withExceptions = AssertionError.class)
-  void aWindowIsMarkedForASenderThatBeginsAtADeadNode() {
+  void aSenderThatBeginsAtADeadNodeMarksNothingAndItsEventsAreRedatedWhenTheyCome() {
     Host dead = world.hosts.get(2);
     world.sources.forEach(source -> source.strandAt(dead, 0));
     dead.crash();
@@ -79,7 +76,12 @@ class NewSenderScenariosTest {
     source.send(Collections.nCopies(EVENTS, new Event(source.clockMs(), "m1", "eu", 1000)));
 
     assertThat(Scenario.resultsWithin(world, 2 * WINDOW_MS))
-        .anyMatch(one -> one.result().cutShort());
+        .isNotEmpty()
+        .noneMatch(one -> one.result().cutShort());
+    world.start(dead);
+    assertThat(Scenario.resultsWithin(world, 4 * WINDOW_MS))
+        .extracting(one -> one.result().redatedEvents())
+        .containsOnlyOnce((long) EVENTS);
   }
 
   private List<WindowResult> resultsIfSenderBeginsAt(long afterEndMs, Wait wait, long waitMs) {

@@ -117,12 +117,15 @@ final class OwnerRoutes {
 
   /**
    * A window may close long before a silent link has failed, so a report does not wait for that.
+   * Nothing else makes a window await a new session, so its first batch goes both ways at once.
    */
   CompletableFuture<Groups.Noted> ask(AnnouncedBatches.Report report, long timeoutMs) {
     RelayReport relayed = new RelayReport(report);
     CompletableFuture<Groups.Noted> answer = ask(report.group(), report, relayed, timeoutMs).copy();
+    boolean hasNewSession =
+        report.batches().stream().anyMatch(one -> one.id() != null && one.id().sequence() == 0);
     loop.schedule(
-        REPORT_MS,
+        hasNewSession ? 0 : REPORT_MS,
         () -> {
           Member owner = context.directory().view().ownerOf(Context.groupLog(report.group()));
           if (!answer.isDone() && owner != null) {

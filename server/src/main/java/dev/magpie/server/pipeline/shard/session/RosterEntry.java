@@ -23,6 +23,9 @@ final class RosterEntry {
 
   long latestMs;
 
+  /** How old its newest event was when the last batch with events came, if since the last seal. */
+  long lagMs;
+
   /**
    * It may be backing off until this time, and so is unaffirmed in the windows that begin before.
    */
@@ -60,6 +63,7 @@ final class RosterEntry {
       events += batch.size();
       beganMs = Math.min(beganMs, endedMs);
       latestMs = Math.max(latestMs, endedMs);
+      lagMs = nowMs - latestMs;
       late |= Math.max(0, batch.earliestMs()) / 2 + endedMs / 2 < openMs;
     }
   }
@@ -84,6 +88,7 @@ final class RosterEntry {
   void noteSeal(long below, Layout layout, boolean calm, boolean unhindered) {
     weight = events > 0 ? Roster.faded(weight, events) : weight;
     events = 0;
+    lagMs = 0;
     punctual = !late && (punctual || calm);
     late = false;
     silentMs += layout.windowMs();
