@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A window's published answer. All of it speaks of the shards that are not missing.
  *
- * @param cutShort whether it closed without events that were known or assumed to be coming. The
+ * @param cutShort whether it closed before its senders were shown to have sent all events. The
  *     results of 0.3 and before do not say
  * @param suspects worst first
  * @param changes what differs from the baseline, as of this window
