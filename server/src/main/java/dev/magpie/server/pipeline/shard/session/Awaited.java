@@ -7,8 +7,8 @@ package dev.magpie.server.pipeline.shard.session;
  * @param unmarked whether some send no watermarks, and so can never be done
  * @param late whether some send watermarks, and are not done
  * @param heldUp whether the watermark of one that had been punctual has yet to reach the end
- * @param quiet whether one that had been punctual sends no watermarks, and has sent nothing that
- *     was made after the end. It may be waiting for a receipt, or have nothing to send
+ * @param quiet whether one that had been punctual sends no watermarks, and has sent nothing since
+ *     the end, or lacks an earlier batch. It may be waiting for a receipt, or have nothing to send
  * @param overtaken whether a batch of a late one is missing, though a later one has come
  * @param stuck whether that one had been punctual, and no window has given its batch up
  */

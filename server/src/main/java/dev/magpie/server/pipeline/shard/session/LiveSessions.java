@@ -106,7 +106,7 @@ final class LiveSessions {
         quiet |=
             !progress.sendsWatermarks()
                 && progress.wasPunctual()
-                && (progress.heardWindow() <= window || session.newestMs() < layout.endOf(window));
+                && (progress.heardWindow() <= window || progress.awaitsBatch());
         if (progress.sendsWatermarks() && !progress.isDoneWith(window, layout)) {
           late = true;
           overtaken |= progress.lacksBatch();
