@@ -26,3 +26,13 @@ A design review of 0.5.0 estimated that seven small limiters could become one an
 
 The review's 150 lines would have come from dropping the sample, and only replaying a real log. That was not done, since a replay can begin only after a window of real traffic.
 In [early measurements](../ingest/beat-and-warm-up.md#the-jit), the first window under load had its result after 0.70 to 0.76 s with the sample, and after 0.96 to 1.09 s before it was added. The sample is also the only thing that warms the second round.
+
+A first takeover was timed before and after the merge, in turns, with `magpie bench --mode pause --rate 400k --sources 200 --warmup 30s --duration 10s --seed 142`. That pauses the publisher 80 ms before a window's end.
+Three nodes and the load shared four cores of a busy machine, so only a large difference could show. Every answer was right.
+
+| Result after, ms | Run 1 | Run 2 | Run 3 | Median |
+|---|--:|--:|--:|--:|
+| Before | 771 | 860 | 900 | 860 |
+| After | 850 | 1,409 | 749 | 850 |
+
+The slow run was not traced. A first attempt measured nothing, since its seeds paused the node after the result was out.
