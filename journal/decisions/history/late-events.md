@@ -41,14 +41,20 @@ These times are from one node over logs in memory, with 200 events a window and 
 
 | Windows | Range | After a restart | Again, after one more window |
 |---|---|--:|--:|
-| 10 s, three days published | the last five windows | 18 to 27 ms | 2.5 to 3.4 ms |
-| | one hour, two days ago | 11 to 37 ms | 4 to 17 ms |
-| | two days | 44 to 67 ms | 2.0 to 2.4 ms |
-| 30 minutes, 400 days published | one hour, 399 days ago | 12 to 63 ms | 2 to 18 ms |
-| | 399 days | 5 to 53 ms | 1.4 to 3.7 ms |
+| 10 s, three days published | the last five windows | 5 to 30 ms | 2 to 39 ms |
+| | one hour, two days ago | 12 to 95 ms | 3 to 36 ms |
+| | two days | 57 to 93 ms | 4 to 15 ms |
+| 30 minutes, 400 days published | one hour, 399 days ago | 2 to 4 ms | 2 to 8 ms |
+| | 399 days | 7 to 27 ms | 2 to 12 ms |
 
-The worst case is a chart of 400 days by the day with late events in every 10 s window. Crediting and judging its 3.5 million windows took 0.40 to 0.51 s.
+The worst case is a chart of 400 days by the day with late events in every 10 s window. Crediting and judging its 3.5 million windows took 0.21 to 0.33 s, and 0.40 to 0.51 s in an earlier run.
 Not measured: the first read of an old range on a real cluster, which now also fetches up to a few dozen later summaries.
+
+## A wrong guess
+
+At first an answer read the later windows, and only then its own. That seemed harmless, since the later ones are nearly always cached. But each new window is not.
+With 700 ms for each read of a log, `RetentionScenariosTest.aRollupWhoseWindowExpiresMeanwhileSaysSoAndIsNotRefused` showed a queue of one-window rollups falling behind.
+Both are now read side by side, unless a cached answer may still hold or the heap is small. A range that has expired whole reads no later windows. The two changes were not tried singly.
 
 ## Limits that were accepted
 

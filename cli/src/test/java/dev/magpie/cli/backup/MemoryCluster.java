@@ -222,14 +222,14 @@ final class MemoryCluster implements AutoCloseable {
                 .withFlagged(0, Failures.NONE, doubts));
     Layout layout = context.layout();
     String result =
-        "{'window':%d,'start_ms':%d,'end_ms':%d,'events':%d,'redated_events':%d,'padding':'%s'}"
+        "{'window':%d,'start_ms':%d,'end_ms':%d,'events':%d,%s'padding':'%s'}"
             .replace('\'', '"')
             .formatted(
                 window,
                 layout.startOf(window),
                 layout.endOf(window),
                 summary.events(),
-                late.size(),
+                late.isEmpty() ? "" : "\"redated_events\":" + late.size() + ",",
                 padding);
     synchronized (loop) {
       stores.add(Context.RESULTS_LOG, publisher.nextEntry(result, summary));
