@@ -11,7 +11,7 @@ import dev.magpie.protocol.Series;
 import dev.magpie.protocol.Timestamps;
 import dev.magpie.server.Context;
 import dev.magpie.server.pipeline.publish.ArchiveRig;
-import dev.magpie.summary.LateEvents.Key;
+import dev.magpie.summary.LateEvents;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -134,7 +134,7 @@ class LateRangesTest {
   @Test
   void lateEventsOfTooManyMerchantsToNameAreInEachOnesUpperBound() {
     publish(2);
-    publishWith(IntStream.range(0, 600).mapToObj(i -> new Key(first, "m" + i)).toList());
+    publishWith(IntStream.range(0, 600).mapToObj(i -> new LateEvents.Key(first, "m" + i)).toList());
 
     MerchantHistory unnamed = history("m599", first, first + 1, "1");
     assertThat(unnamed.lateEventsExact()).isFalse();
@@ -163,11 +163,11 @@ class LateRangesTest {
   }
 
   private void publishLate(long ownWindow, String merchant, int events) {
-    publishWith(Collections.nCopies(events, new Key(ownWindow, merchant)));
+    publishWith(Collections.nCopies(events, new LateEvents.Key(ownWindow, merchant)));
   }
 
   /** Beside 200 events that are on time, of which two are the small merchant's. */
-  private void publishWith(List<Key> late) {
+  private void publishWith(List<LateEvents.Key> late) {
     rig.publish(
         shard ->
             IntStream.range(0, 200).forEach(i -> shard.add(i < 2 ? "small" : "big", "eu", 900)),
