@@ -7,14 +7,23 @@ import java.util.Map;
 
 /** Holds each complete result's {@code cut_short} against the events that receipts took from it. */
 final class CutShortCheck {
-  /** Twice the share that marks a window, since the cluster can only estimate it. */
+  /**
+   * Twice the share that marks a window, since the cluster weighs senders by their recent events.
+   */
   private static final double SHORT = 0.02;
 
   /** Half that share. So few untimely events are no cause for a mark. */
   private static final double WHOLE = 0.005;
 
-  /** For so long after a fault, a sender that has ended may be taken to be backing off. */
+  /**
+   * For so long after the cluster is healthy again, a sender without watermarks affirms nothing.
+   */
   private static final long BACK_OFF_MS = 60_000;
+
+  /**
+   * From the end of a fault until its node serves again, and senders have brought their backlog.
+   */
+  private static final long RECOVERY_MS = 11_000;
 
   private final Findings findings;
   private final Map<Long, Long> lacks = new HashMap<>();
@@ -62,7 +71,8 @@ final class CutShortCheck {
           timeline.faults().stream()
               .anyMatch(
                   fault ->
-                      fault.atMs() <= window.shownMs() && startMs <= fault.endMs() + BACK_OFF_MS);
+                      fault.atMs() <= window.shownMs()
+                          && startMs <= fault.endMs() + RECOVERY_MS + BACK_OFF_MS);
       if (result.cutShort() ? isWhole && !metAFault : lack > SHORT * (result.events() + lack)) {
         findings.broken(
             Promise.MARKED,
