@@ -28,7 +28,6 @@ import dev.magpie.server.sim.Model.Published;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -350,17 +349,14 @@ class CutShortScenariosTest {
     world.scheduler.runFor(2 * WINDOW_MS);
     runUntilWindowEnd(1000);
     fleet.senders.get(0).dead = true;
-    AtomicInteger turn = new AtomicInteger();
-    world.scheduler.every(
-        3 * WINDOW_MS,
-        () -> {
-          Host host = world.hosts.get(turn.getAndIncrement() % 3);
-          host.crash();
-          world.start(host);
-        });
+    for (int turn = 1; turn <= 6; turn++) {
+      Host host = world.hosts.get(turn % 3);
+      world.scheduler.after(4 * turn * WINDOW_MS, host::crash);
+      world.scheduler.after((4 * turn + 1) * WINDOW_MS, () -> world.start(host));
+    }
 
     assertThat(results(7 * WINDOW_MS)).allMatch(WindowResult::cutShort);
-    world.scheduler.runFor(4 * WINDOW_MS);
+    world.scheduler.runFor(8 * WINDOW_MS);
     assertNoneIsCutShort(9 * WINDOW_MS);
   }
 

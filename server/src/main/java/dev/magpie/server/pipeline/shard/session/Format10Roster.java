@@ -3,7 +3,6 @@ package dev.magpie.server.pipeline.shard.session;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.Layout;
-import dev.magpie.server.pipeline.shard.session.Sessions.Key;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +16,14 @@ final class Format10Roster {
   private Format10Roster() {}
 
   /** 0.5.0 knows the senders without watermarks by their sources alone. */
-  static void write(Map<Key, RosterEntry> entries, Checkpoint checkpoint, Layout layout) {
-    Map<Key, RosterEntry> joined = new HashMap<>();
+  static void write(Map<Sessions.Key, RosterEntry> entries, Checkpoint checkpoint, Layout layout) {
+    Map<Sessions.Key, RosterEntry> joined = new HashMap<>();
     entries.forEach(
         (key, one) -> {
           RosterEntry sum =
               joined.computeIfAbsent(
-                  one.watermarks ? key : new Key(key.source(), ""), unused -> new RosterEntry());
+                  one.watermarks ? key : new Sessions.Key(key.source(), ""),
+                  unused -> new RosterEntry());
           sum.silentMs = sum.weight == 0 ? one.silentMs : Math.min(sum.silentMs, one.silentMs);
           sum.weight += one.recentEvents();
           sum.latestMs = Math.max(sum.latestMs, one.latestMs);
@@ -60,7 +60,7 @@ final class Format10Roster {
   }
 
   /** Null for a session that has ended or left. */
-  static @Nullable RosterEntry read(Key key, ByteSource in, Layout layout) {
+  static @Nullable RosterEntry read(Sessions.Key key, ByteSource in, Layout layout) {
     RosterEntry entry = new RosterEntry();
     entry.watermarks = !key.session().isEmpty();
     entry.firstHeardMs = 0;
