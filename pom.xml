@@ -32,6 +32,8 @@
 
   <properties>
     <argLine/>
+    <checks.errorProneOption/>
+    <checks.failOnWarning>true</checks.failOnWarning>
     <!-- The last that runs on Java 17. -->
     <google-java-format.version>1.28.0</google-java-format.version>
     <jazzer.version>0.30.0</jazzer.version>
@@ -216,6 +218,12 @@
       <artifactId>junit-jupiter</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- For scripts/full, which starts the tests' JVMs itself. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
@@ -287,12 +295,12 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <failOnWarning>true</failOnWarning>
+              <failOnWarning>${checks.failOnWarning}</failOnWarning>
               <compilerArgs>
                 <arg>-Xlint:all,-processing,-serial,-classfile,-path,-try</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.magpie -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF</arg>
+                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.magpie -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF ${checks.errorProneOption}</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>
@@ -331,6 +339,14 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <!-- For scripts/full/maven, once the checks have failed: lists the findings of all modules. -->
+    <profile>
+      <id>all-warnings</id>
+      <properties>
+        <checks.errorProneOption>-XepAllErrorsAsWarnings</checks.errorProneOption>
+        <checks.failOnWarning>false</checks.failOnWarning>
+      </properties>
     </profile>
     <profile>
       <id>java-25</id>

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The whole way from an event to an answer, when nothing fails. */
-@EndToEnd
+@EndToEnd(cores = 3)
 class AnswersIT {
   private static final List<String> AWKWARD_NAMES =
       List.of("a,b", "say \"hi\"", "two\nlines", " 商户 🐦 ", "x".repeat(128), "#1");

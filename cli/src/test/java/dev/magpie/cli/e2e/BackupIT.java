@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-@EndToEnd
+@EndToEnd(cores = 3)
 class BackupIT {
   private static final long HOUR = 3600;
 

@@ -22,7 +22,7 @@ import org.openqa.selenium.Keys;
  * The dashboard's modules in Chromium, with no cluster. scripted-cluster.js makes up the answers
  * and holds the clock still, so the outcomes do not depend on the machine's speed.
  */
-@EndToEnd
+@EndToEnd(cores = 2)
 class DashboardModulesIT {
   private static final Map<String, String> TYPES =
       Map.of("html", "text/html", "js", "text/javascript", "css", "text/css");

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every kind of answer allows for spans that may repeat a request. */
-@EndToEnd
+@EndToEnd(cores = 3)
 class DoubtfulSpansIT {
   private static final String EXPORT =
       """

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands load and bench. Nothing here asserts a speed. */
-@EndToEnd
+@EndToEnd(cores = 3)
 class LoadIT {
   private static final String SMALL = "--rate 5k --sources 20 --duration 2s --batch-interval 100ms";
 

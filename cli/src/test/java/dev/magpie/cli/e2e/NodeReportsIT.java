@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-@EndToEnd
+@EndToEnd(cores = 2)
 class NodeReportsIT {
   @Test
   void aClusterThatIsGoneHasLeftItsLogsAndThreads() throws Exception {

@@ -11,7 +11,7 @@ import dev.magpie.protocol.Json;
 import org.junit.jupiter.api.Test;
 
 /** One node's file differs from the other's in settings that a node may join with. */
-@EndToEnd
+@EndToEnd(cores = 3)
 class OddFileIT {
   private static final long RETENTION_MS = 3_600_000;
   private static final String EXPORT =

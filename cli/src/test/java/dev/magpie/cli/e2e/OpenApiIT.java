@@ -26,7 +26,7 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 
 /** Calls every operation of a secured cluster, and holds each answer to {@code /openapi.json}. */
-@EndToEnd
+@EndToEnd(cores = 3)
 class OpenApiIT {
   @Test
   void everyOperationAnswersAsDescribed() throws Exception {

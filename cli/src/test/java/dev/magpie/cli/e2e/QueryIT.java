@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Queries and filtered replays of a running cluster. */
-@EndToEnd
+@EndToEnd(cores = 3)
 class QueryIT {
   private static final String ODD = "a/b ?&=+%";
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** From the release archive and a list of hosts to a secured cluster, with nothing else. */
-@EndToEnd
+@EndToEnd(cores = 3)
 class ReleaseIT {
   // What a runtime has, without any of a JDK's tools.
   private static final String JRE =

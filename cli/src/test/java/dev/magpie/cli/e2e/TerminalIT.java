@@ -22,7 +22,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The command as a person meets it, on a real pseudo-terminal, and as a script does. */
-@EndToEnd
+@EndToEnd(cores = 3)
 @EnabledIf("hasTerminal")
 class TerminalIT {
   private static final String ESCAPE = "\033";

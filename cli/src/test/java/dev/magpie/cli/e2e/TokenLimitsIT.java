@@ -21,7 +21,7 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 
 /** One token's holder cannot lock out another's. At spread 1, every group sees every source. */
-@EndToEnd
+@EndToEnd(cores = 3)
 @SuppressWarnings("NullAway.Init")
 class TokenLimitsIT {
   private static final String EVENTS = "/v1/events";

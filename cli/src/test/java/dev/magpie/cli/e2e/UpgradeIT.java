@@ -46,7 +46,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Starts on the data folders that clusters of earlier releases left behind. {@code
  * WriteFixture.java}, beside them in the resources, tells how they were made.
  */
-@EndToEnd
+@EndToEnd(cores = 3)
 class UpgradeIT {
   private static final int FIXTURES_FIRST_PORT = 7401;
   private static final Pattern FIXTURES_PORT = Pattern.compile("\\b74[01]\\d\\b");

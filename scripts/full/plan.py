@@ -1,0 +1,98 @@
+"""The stages of the full run: what each does, what it waits for, and which test classes it takes."""
+
+import os
+from dataclasses import dataclass, field
+
+CORES = len(os.sched_getaffinity(0))
+
+# Work that no clock judges runs on the processor time that the other tests leave.
+IDLE = ("chrt", "--idle", "0")
+LOW = ("nice", "-n", "19")
+
+# With the JVM's own settings, compiling takes more processor time than the simulation does.
+# See journal/decisions/testing/overlapping-stages.md.
+FRUGAL_JVM = (
+    "-XX:FreqInlineSize=125",
+    "-XX:InlineSmallCode=1000",
+    "-XX:+UseParallelGC",
+    f"-XX:ParallelGCThreads={min(CORES, 4)}",
+    "-Xmn768m",
+    "-Xmx6g",
+)
+
+
+@dataclass(frozen=True)
+class Stage:
+    """A stage begins when those in `after` have ended. To take back an overlap, add a name there."""
+
+    name: str
+    after: tuple[str, ...] = ()
+    priority: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class Command(Stage):
+    line: str = ""
+    programs: tuple[str, ...] = ()  # It is skipped if one is missing.
+
+
+@dataclass(frozen=True)
+class Tests(Stage):
+    """A class belongs to the first stage with a pattern that matches MODULE:CLASS."""
+
+    patterns: tuple[str, ...] = ()
+    jvms: int = 1
+    java_options: tuple[str, ...] = ()
+    # Its classes share one JVM, in which @EndToEnd hands out the cores.
+    together: bool = False
+    # The cores that a running class keeps from the end-to-end tests, by the first pattern that matches.
+    cores: dict[str, int] = field(default_factory=dict)
+
+
+TOOLS = ("tools",)
+BUILT = ("tools", "build")
+
+STAGES: list[Stage] = [
+    Command("tools", line="scripts/full/install-tools"),
+    # Two Mavens must not download into one repository at once, so these four take turns.
+    Command("build", line="scripts/full/maven build"),
+    Command("last-release", ("build",), line="scripts/full/maven last-release"),
+    Command("format", ("last-release",), LOW, "scripts/full/maven format"),
+    Command("error-prone", ("format",), LOW, "scripts/full/maven error-prone"),
+    Command("models", TOOLS, LOW, "scripts/models", ("cc", "spin")),
+    Command("lint-js", TOOLS, LOW, "scripts/lint-js", ("npm",)),
+    Command("lint-python", TOOLS, LOW, "scripts/lint-python", ("flake8", "mypy")),
+    Command("chart", TOOLS, (), "scripts/check-chart", ("helm",)),
+    Command("node-client", TOOLS, (), "npm test --prefix clients/node --silent -- --test-reporter=dot", ("npm",)),
+    Command("python-client", TOOLS, (), "PYTHONPATH=clients/python/src python3 -B -m unittest discover -s clients/python/tests"),
+    Command("audit", TOOLS, (), "python3 -B -m unittest discover -s audit -p 'test_*.py'"),
+    Tests("end-to-end", BUILT + ("last-release",), patterns=("cli:*IT",), together=True),
+    Tests(
+        "deterministic",
+        BUILT,
+        IDLE,
+        patterns=(
+            "summary:*",
+            "protocol:*",
+            "server:*.server.sim.*",
+            "server:*.server.pipeline.*",
+            "server:*.server.failover.*",
+            "cli:*.backup.BackupSequencesTest",
+        ),
+        jvms=max(1, CORES // 2),
+        java_options=FRUGAL_JVM,
+    ),
+    # Voters as processes of their own. The JVM runs one such test for every four of its cores.
+    Tests("voter-processes", BUILT, patterns=("server:*IT",), java_options=(f"-XX:ActiveProcessorCount={min(CORES, 8)}",), cores={"*": 8}),
+    Tests(
+        "real-time",
+        BUILT,
+        patterns=("*",),
+        jvms=max(1, CORES // 2),
+        # Most wait for longer than they compute. The first two run their tests side by side.
+        cores={"*.FormerVotersTest": 4, "*.VoterSearchTest": 4, "*": 1},
+    ),
+]
+
+# With fewer cores, an overlap would only starve the tests that depend on time.
+OVERLAP_FROM_CORES = 16
