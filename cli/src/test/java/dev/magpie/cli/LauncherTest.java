@@ -109,6 +109,21 @@ class LauncherTest {
     assertThat(launch(folder, "cache", "")).contains("-XX:+UseSerialGC");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "JAVA_TOOL_OPTIONS, -XX:+UseZGC, false",
+    "JDK_JAVA_OPTIONS, -Xss1m -XX:+UseParallelGC, false",
+    "MAGPIE_JAVA_OPTS, -XX:+UseSerialGC, false",
+    "JAVA_TOOL_OPTIONS, -XX:+UseG1GC, true",
+    "MAGPIE_JAVA_OPTS, -XX:+UseContainerSupport -XX:ParallelGCThreads=2, true"
+  })
+  void theLauncherAddsItsCollectorUnlessAnotherIsChosen(
+      String variable, String options, boolean added, @TempDir Path folder) throws Exception {
+    String launched = launch(folder, "cache", Map.of(variable, options));
+    assertThat(launched).contains("dev.magpie.cli.Magpie");
+    assertThat(launched.contains("-XX:+UseG1GC -XX:MaxGCPauseMillis")).isEqualTo(added);
+  }
+
   @Test
   void theHeapLeavesRoomWithinAContainersLimit(@TempDir Path folder) throws Exception {
     assertThat(launchWithin("1073741824", folder)).contains("-Xms384m -Xmx682m ");
@@ -140,8 +155,13 @@ class LauncherTest {
     assertThat(launch(folder, "cache", option + folder)).containsOnlyOnce(option);
   }
 
-  /** Starts the folder's node with a "JVM" that only prints its options. Gives all output. */
   private static String launch(Path folder, String cache, String javaOptions) throws Exception {
+    return launch(folder, cache, Map.of("MAGPIE_JAVA_OPTS", javaOptions));
+  }
+
+  /** Starts the folder's node with a "JVM" that only prints its options. Gives all output. */
+  private static String launch(Path folder, String cache, Map<String, String> variables)
+      throws Exception {
     Path java = Files.createDirectories(folder.resolve("bin")).resolve("java");
     if (!Files.exists(java)) {
       Files.createSymbolicLink(java, Path.of("/bin/echo"));
@@ -151,7 +171,7 @@ class LauncherTest {
         new ProcessBuilder("src/release/magpie", "node", "--config", config.toString());
     launcher.environment().put("JAVA_HOME", folder.toString());
     launcher.environment().put("CACHE_DIRECTORY", folder.resolve(cache).toString());
-    launcher.environment().put("MAGPIE_JAVA_OPTS", javaOptions);
+    launcher.environment().putAll(variables);
     launcher.environment().put("PATH", folder.resolve("bin") + ":" + System.getenv("PATH"));
     launcher.environment().put("LC_ALL", "C.UTF-8");
     return new String(

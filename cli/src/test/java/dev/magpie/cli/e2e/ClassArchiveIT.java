@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The launcher's archive of classes makes starts faster, and can never prevent one. */
-@EndToEnd(lengthy = true)
+@EndToEnd(lengthy = true, cores = 3)
 class ClassArchiveIT {
   @Test
   void nodesThatStartTogetherMakeOneAndDoWithoutItIfItIsDamaged(@TempDir Path cache)
@@ -37,6 +37,18 @@ class ClassArchiveIT {
         Files.write(archive, damaged);
         assertThat(filesMappedAfterARestart(rig)).doesNotContain(archive.toString());
       }
+    }
+  }
+
+  /** This option stands for all that change the layout of objects, as compact headers do. */
+  @Test
+  void anArchiveSuitsTheLayoutOfObjectsThatTheOperatorChose(@TempDir Path cache) throws Exception {
+    try (Rig rig = new Rig(1, 16)) {
+      rig.cluster.setJavaOptions(List.of("-Xmx512m", "-XX:ObjectAlignmentInBytes=16"));
+      rig.node(1).setEnvironment(Map.of("CACHE_DIRECTORY", cache.toString()));
+      rig.cluster.start();
+      eventually(() -> assertThat(archivesIn(cache)).hasSize(1));
+      assertThat(filesMappedAfterARestart(rig)).contains(archivesIn(cache).get(0).toString());
     }
   }
 
