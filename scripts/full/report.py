@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 SLOWEST_CLASSES = 30
-OUTPUT_LINES = 1000
+OUTPUT_LINES = 5000
 LISTED_OF_A_CLASS = 3
 # The reason that Worker.java gives for a test that has failed as @ExpectedToFail says.
 KNOWN_ISSUE = "a known issue"

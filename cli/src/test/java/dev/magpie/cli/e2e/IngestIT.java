@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a receipt and each refusal promise. At spread 1 a batch is split among all the owners. */
-@EndToEnd(cores = 3)
+@EndToEnd
 class IngestIT {
   @Test
   void aBatchIsSavedOnceHoweverItArrives() throws Exception {
