@@ -50,3 +50,4 @@ The timer stays for three or more voters that all start, where it gives other no
 ## Tests
 
 `SeatGrowthTest`. Its `aFirstVoterThatNobodyReachesDoesNotServeThePast` was expected to fail, and passes now.
+The new cases failed with the two waits removed. Each of these, when taken out, also failed its own case: the other machine, the known members, the question to members of 0.5, the saving of grown seats, and the exception for a second growth.
