@@ -41,6 +41,8 @@ It had a side effect: `load` simulates a stalled sender with a clock that blocks
 | Skip a number, and call it settled as usual | A wrong first guess. `settled_below` passes the gap with the next receipt, and the cluster then forgets it, often before the window closes. |
 | Skip a number, and keep it open for a minute | Chosen. 0.5.0 nodes understand it too. For that minute, windows close at the grace and not earlier. |
 
+On one real node with windows of 5 s, a Python client dropped about 2,700 events in a burst. That window alone was marked, by this release and by 0.5.0 alike (one run each).
+
 ## What remains
 
 No client can foresee the first late event. The cluster learns of it when that event undercuts the watermark.

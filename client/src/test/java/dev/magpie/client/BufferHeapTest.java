@@ -41,9 +41,16 @@ class BufferHeapTest {
     MagpieClient client = MagpieClient.builder("s", arguments[0]).build();
     int regions = Integer.parseInt(arguments[1]);
     int accepted = 0;
-    while (client.record("acct_0123456789abcdef0123", "r" + accepted % regions, 8265)) {
-      accepted++;
+    // A batch shrinks when it is encoded, so room can appear just after an event was dropped.
+    for (int before = -1; accepted > before; ) {
+      before = accepted;
+      while (client.record("acct_0123456789abcdef0123", "r" + accepted % regions, 8265)) {
+        accepted++;
+      }
+      if (client.stats().bufferedBytes() > 31 << 20) {
+        System.exit(0);
+      }
     }
-    System.exit(client.stats().bufferedBytes() > 31 << 20 ? 0 : 1);
+    System.exit(1);
   }
 }
