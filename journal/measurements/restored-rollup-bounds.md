@@ -1,4 +1,6 @@
-# A restored rollup has another top list, within the same bounds
+# A restored rollup can have another top list, but its bounds hold
+
+Status: a measurement. Every bound of four restored rollups held.
 
 A stress test of 0.5.0 saw a restored rollup with the original's total, but a top list that was not identical. It did not check the bounds.
 

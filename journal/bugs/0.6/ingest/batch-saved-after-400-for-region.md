@@ -25,10 +25,10 @@ The earlier reasoning was that refusing both "would lose events in plain use". T
 ## Cost
 
 Each such refusal writes an entry without events, and needs the batch's groups to be up; otherwise the answer is 503. The entry is one that 0.5.0 already knows, so the fix needs no new format.
-In a cluster that is still at format 8 or 9, the withdrawal uses the number up, since those formats cannot leave it free.
 
 An OpenTelemetry export has no number and cannot be withdrawn. Its spans are known by their fingerprints, so a delayed try cannot make them count twice.
 
 ## Tests
 
 In `RegionScenariosTest`, `aTryThatIsDelayedUntilItsRegionIsAllowedIsNotSavedAfterARefusal` was an expected failure, and now passes. `aBatchThatMayDifferIsWithdrawnBeforeItsUnlistedRegionIsRefused` and `aBatchWithAnUnlistedRegionCanBeMendedUnderItsNumber` are new.
+`IngestIT` repeated a refused batch once its region had room, and expected a receipt. It now expects the 409, and the receipt under a new number.

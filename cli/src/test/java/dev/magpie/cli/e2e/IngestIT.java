@@ -136,7 +136,10 @@ class IngestIT {
     assertThat(Cli.ok("regions", "--url", url).out().lines()).containsOnly("eu", "us/east 1");
 
     Cli.ok("regions", "retire", "us/east 1", "--url", url);
-    rig.save(rig.node(3), id, mixed);
+    // The 400 stays true although the region has room now, so its events need a new number.
+    assertThat(refusal(rig, id, mixed))
+        .matches(refusal -> refusal.status() == 409 && "withdrawn".equals(refusal.field()));
+    rig.save(rig.node(3), new BatchId("api", "regions", 3), mixed);
 
     assertThat(Cli.ok("regions", "fix", "--limit", 9, "--url", url).out().lines())
         .containsOnly("eu", "asia");
