@@ -68,3 +68,17 @@ In each case the cluster sees exactly what it sees in a run whose window is comp
 
 We tried to break these arguments. One case gave way: a new session's first batch that enters a silent link just before the end. A running node has that batch, so it was merely costly. The node now announces a first batch at once, both directly and through a third node.
 
+## The figures
+
+On real nodes, [no short window of 101 was unmarked](../../../docs/benchmarks/cut-short.md). Of the complete ones, none of 116 was marked with watermarks, and 92 of 114 without.
+[The script](../../measurements/cut-short-on-real-nodes.py) ran once for each row. The run with watermarks and six faults, and the upgrade without watermarks, came before the change for short waits.
+The first run of six faults without watermarks came before it too. It marked all 16 short windows and 82 of 92 complete ones, among them the five before any fault. After the change it marked only the very first of those five.
+
+In the simulation, seeds 62000 to 62199 were new to both judges, and all passed. So had 61000 to 61199 with the first build.
+
+| Senders | Short and unmarked | Short and marked | Complete and unmarked | Complete, and marked in or after a fault | Complete, and marked next to a missing batch |
+|---|--:|--:|--:|--:|--:|
+| Steady, two in five with watermarks | 0 | 307 | 2,126 | 1,434 | 5 |
+| Uneven, without watermarks, beside a node that stays down | 0 | 508 | 1,340 | 3,723 | 0 |
+
+The CPU cost was not measured.
