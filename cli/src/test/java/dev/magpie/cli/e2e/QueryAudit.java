@@ -10,6 +10,7 @@ import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.WindowResult;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -78,13 +79,46 @@ record QueryAudit(Rig rig, long from, long to) {
           .isBetween(one.lower(), one.upper());
     }
     answer.regions().forEach(region -> checkRegion(region, rows));
+
+    Map<Long, Long> lateByWindow = lateEvents(wanted);
+    assertThat(answer.lateEvents())
+        .as(path)
+        .isEqualTo(lateByWindow.values().stream().mapToLong(late -> late).sum());
     for (long window = from; window <= to; window++) {
       long judged = window;
       assertThat(
               answer.cutShort().stream()
                   .anyMatch(run -> run.from() <= judged && judged <= run.to()))
-          .isEqualTo(rig.sameOnEveryNode(window).cutShort());
+          .as("whether %s lists window %d", path, window)
+          .isEqualTo(
+              rig.sameOnEveryNode(window).cutShort()
+                  || lateByWindow.getOrDefault(window, 0L) * 99 > onTimeIn(window, wanted));
     }
+  }
+
+  /** By their own window. The range reaches to the last window with events, so it has them all. */
+  private Map<Long, Long> lateEvents(Predicate<Row> wanted) {
+    Map<Long, Long> late = new HashMap<>();
+    for (long window = from; window <= to; window++) {
+      for (Map.Entry<Row, Integer> row : rig.receipts.rowsOf(window).entrySet()) {
+        long own = ownWindowOf(row.getKey());
+        if (from <= own && own < window && wanted.test(row.getKey())) {
+          late.merge(own, (long) row.getValue(), Long::sum);
+        }
+      }
+    }
+    return late;
+  }
+
+  private long onTimeIn(long window, Predicate<Row> wanted) {
+    return rig.receipts.rowsOf(window).entrySet().stream()
+        .filter(row -> ownWindowOf(row.getKey()) == window && wanted.test(row.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  private long ownWindowOf(Row row) {
+    return rig.layout.windowOf(row.event().timeMs());
   }
 
   private static void checkRegion(WindowResult.Region region, List<Row> rows) {
