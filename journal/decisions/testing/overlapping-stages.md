@@ -25,7 +25,7 @@ One run reported them all, and failed. A build that fails skips the Java tests, 
 It still shares caches and memory bandwidth. Only listed packages run so: a class elsewhere counts as depending on time.
 
 The other tests share one budget of cores. An end-to-end fault test keeps five. Eighteen classes that are not about faults take two or three, and passed on two each, but for a metric that `PrometheusIT` missed.
-`IngestIT` was to be one more. It failed with "the batch was withdrawn", and we blamed its two cores. But it failed alike when it ran alone. It keeps five until it has passed on fewer.
+`IngestIT` was to be one more. It failed with "the batch was withdrawn", and we blamed its two cores. But it failed alike when it ran alone: the cause was a change to refused batches. It keeps five until it has passed on fewer.
 A real-time unit test takes one core. These used 48 minutes of CPU time in all, or about half a core each while they ran.
 
 The server's tests claim single ports at random, and held up to 7,854. An end-to-end cluster needs 24 or more in a row, and would have found none among them. So those claims now end at port 26,000.
