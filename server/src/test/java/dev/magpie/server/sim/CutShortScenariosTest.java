@@ -351,8 +351,8 @@ class CutShortScenariosTest {
     fleet.senders.get(0).dead = true;
     for (int turn = 1; turn <= 6; turn++) {
       Host host = world.hosts.get(turn % 3);
-      world.scheduler.after(4 * turn * WINDOW_MS, host::crash);
-      world.scheduler.after((4 * turn + 1) * WINDOW_MS, () -> world.start(host));
+      world.scheduler.after(4L * turn * WINDOW_MS, host::crash);
+      world.scheduler.after((4L * turn + 1) * WINDOW_MS, () -> world.start(host));
     }
 
     assertThat(results(7 * WINDOW_MS)).allMatch(WindowResult::cutShort);
