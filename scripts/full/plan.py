@@ -77,7 +77,6 @@ STAGES: list[Stage] = [
             "server:*.server.sim.*",
             "server:*.server.pipeline.*",
             "server:*.server.failover.*",
-            "cli:*.backup.BackupSequencesTest",
         ),
         jvms=max(1, CORES // 2),
         java_options=FRUGAL_JVM,
@@ -89,8 +88,8 @@ STAGES: list[Stage] = [
         BUILT,
         patterns=("*",),
         jvms=max(1, CORES // 2),
-        # Most wait for longer than they compute. The first two run their tests side by side.
-        cores={"*.FormerVotersTest": 4, "*.VoterSearchTest": 4, "*": 1},
+        # Most wait for longer than they compute. The first three run their tests side by side.
+        cores={"*.FormerVotersTest": 4, "*.VoterSearchTest": 4, "*.BackupSequencesTest": 4, "*": 1},
     ),
 ]
 

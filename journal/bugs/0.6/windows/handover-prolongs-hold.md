@@ -27,3 +27,8 @@ The new owner adds five times its own gap to the logged time. A log in format 10
 `OldEventsScenariosTest` stops all nodes for 15 s, and 35 s later restarts one after another. With the guess, results were still 27 to 34 s late 90 s after the outage, in four seeds of four. Now the last window before that time is 0.5 s late in each.
 
 The first form of that test moved only one log, and passed with the bug in place. Why that log was not held was not traced. The test now moves every log.
+
+## A rule that went with it
+
+In 0.5.0 a node that had just restarted declined offered logs while results were late, since it would have waited for the senders afresh. That rule only corrected the guess.
+With the logged allowance, its scenario in `StutterScenariosTest` passes without it, which `FailoverRulesTest` reported. So the rule is deleted, and the scenario stays. Until an upgrade is finalized, the guess still applies, so such a result can be later than in 0.5.0. That was not measured.

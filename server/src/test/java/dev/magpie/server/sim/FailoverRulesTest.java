@@ -189,12 +189,6 @@ class FailoverRulesTest {
             "leftMs < SHORTEST_HOLD_MS",
             "true"),
         new Rule(
-            "a node that is not calm declines offers while results are late",
-            "Stutter.aNodeThatRestarts",
-            CONTROLLER,
-            "!mayMissDeadline()",
-            "true"),
-        new Rule(
             "slow compute threads may hold a window only for so long",
             "SlowCompute.aSecondHang",
             OWNED,
