@@ -48,6 +48,7 @@ The last row is the price. The old rule passed these runs, but missed short wind
 
 - **Every takeover counted as a fault,** so that no doubt had to pass between owners. But logs move back some seconds after a node returns, and the marks outlasted the fault's minute in 5 of 44 simulated runs. A planned move in a healthy cluster would have marked a minute too.
 - **Any batch that a node held for 300 ms counted for a minute,** as in the sketch. The simulation passed. On real nodes, cold processes hold their first batches that long, and [a new cluster's first windows were marked](../../bugs/0.6/windows/new-cluster-marks-windows.md). Such a wait now marks only the window that it holds up.
+- **An exporter became punctual at any seal without a fault.** While windows wait behind a backlog, even a sender that is always late keeps up with them, and it then held further windows. One seed of `ExportScenariosTest` found that. Only a seal that is on time now makes it punctual. This came after all the runs below.
 - **A guess about a failing scenario.** A window closed too early for a sender without watermarks in 1 of 24 salts, before and after the change that exposed it. We first took it that an old batch had made the sender pass for being back. A trace showed that its newest batch had overtaken its backlog. A gap in its numbers now keeps the window waiting.
 
 ## Beside 0.5.0

@@ -82,7 +82,7 @@ final class RosterEntry {
   }
 
   /**
-   * @param calm whether no fault has been noted since the closed windows began
+   * @param calm whether the windows closed on time, and no fault has been noted since they began
    * @param unhindered whether nothing can have kept this sender away in that time
    */
   void noteSeal(long below, Layout layout, boolean calm, boolean unhindered) {

@@ -73,7 +73,11 @@ final class GroupOfSenders {
   }
 
   void seal() {
-    sessions.senders().noteSeal(window, window + 1);
+    seal(true);
+  }
+
+  void seal(boolean onTime) {
+    sessions.senders().noteSeal(window, window + 1, onTime);
     sessions.age(++window);
   }
 
