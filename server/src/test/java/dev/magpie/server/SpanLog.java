@@ -4,7 +4,7 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.Version;
-import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SavedBatches;
 import dev.magpie.server.pipeline.shard.session.SpanJudge.NewSpans;
 import dev.magpie.server.pipeline.shard.session.SpanSearch;
 import java.util.ArrayList;
@@ -25,34 +25,34 @@ public final class SpanLog {
     this.stride = stride;
   }
 
-  public void add(Sessions sessions, Batch batch, OpenWindows open) {
-    sessions.add(batch, open, (long) stride * entries.size());
+  public void add(SavedBatches memory, Batch batch, OpenWindows open) {
+    memory.add(batch, open, (long) stride * entries.size());
     entries.add(batch.spans());
   }
 
-  public NewSpans newSpansOf(Sessions sessions, Batch batch, OpenWindows open) {
-    return newSpansOf(sessions, batch, open, Version.RELEASE.newestFormat());
+  public NewSpans newSpansOf(SavedBatches memory, Batch batch, OpenWindows open) {
+    return newSpansOf(memory, batch, open, Version.RELEASE.newestFormat());
   }
 
-  public NewSpans newSpansOf(Sessions sessions, Batch batch, OpenWindows open, int format) {
-    return sessions.spans().judge(batch, searched(sessions, batch), open, format);
+  public NewSpans newSpansOf(SavedBatches memory, Batch batch, OpenWindows open, int format) {
+    return memory.spans().judge(batch, searched(memory, batch), open, format);
   }
 
-  public Batch withWinners(Sessions sessions, Batch batch) {
-    return sessions.spans().arbitrate(batch, searched(sessions, batch), Version.FORMAT).toSave();
+  public Batch withWinners(SavedBatches memory, Batch batch) {
+    return memory.spans().arbitrate(batch, searched(memory, batch), Version.FORMAT).toSave();
   }
 
-  public boolean hasSaved(Sessions sessions, Batch batch) {
-    return sessions.spans().hasSaved(searched(sessions, batch));
+  public boolean hasSaved(SavedBatches memory, Batch batch) {
+    return memory.spans().hasSaved(searched(memory, batch));
   }
 
   public long scannedEntries() {
     return scannedEntries;
   }
 
-  private SpanSearch searched(Sessions sessions, Batch batch) {
+  private SpanSearch searched(SavedBatches memory, Batch batch) {
     SpanSearch search = new SpanSearch(batch.id().source(), batch.spans());
-    sessions.spans().direct(search);
+    memory.spans().direct(search);
     for (long entry : List.copyOf(search.missing())) {
       scannedEntries++;
       search.scan(entry, List.of(entries.get((int) (entry / stride))));

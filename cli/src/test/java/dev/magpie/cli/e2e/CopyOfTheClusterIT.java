@@ -1,5 +1,8 @@
 package dev.magpie.cli.e2e;
 
+import dev.magpie.server.pipeline.shard.GroupRequests;
+import dev.magpie.server.pipeline.shard.Noted;
+
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,7 +44,7 @@ class CopyOfTheClusterIT {
 
       eventually(
           () ->
-              assertThatThrownBy(() -> copy.ask(address, new Groups.SealedQuery(0), 5000).get())
+              assertThatThrownBy(() -> copy.ask(address, new GroupRequests.SealedQuery(0), 5000).get())
                   .hasMessageContaining("knows no member at elsewhere:7501"));
     }
   }

@@ -106,7 +106,7 @@ class PlantedBugsTest {
             List.of(SAVED_ONCE),
             new Edit(
                 SERVER + "pipeline/shard/GroupState.java",
-                "sessions.add(batch, entry.open(), next);",
+                "saved.add(batch, entry.open(), next);",
                 "")),
         new Bug(
             "sealing early although a sender is late",

@@ -20,7 +20,7 @@ import dev.magpie.protocol.Withdrawal;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.node.Core;
-import dev.magpie.server.pipeline.shard.Groups;
+import dev.magpie.server.pipeline.shard.GroupRequests;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +54,7 @@ class RegionScenariosTest {
 
   private void assertSecondGroupLacks(Batch batch) {
     int second = LAYOUT.groupOf(LAYOUT.rowStartOf(SOURCE) + 1);
-    Groups.SavedQuery query = Groups.SavedQuery.of(second, batch);
+    GroupRequests.SavedQuery query = GroupRequests.SavedQuery.of(second, batch);
     var answer = core().context().askOwner(Context.groupLog(second), query, FRESH_MS);
     world.scheduler.runFor(FRESH_MS);
     assertThat(requireNonNull(answer.getNow(null)).saved()).isFalse();
@@ -344,8 +344,9 @@ class RegionScenariosTest {
     var unused = requireNonNull(world.ownerOf(log).core()).groups().save(group, batch);
     world.scheduler.runFor(100);
 
-    Groups.SavedQuery query = new Groups.SavedQuery(group, id, batch.label(), new byte[0]);
-    List<CompletableFuture<Groups.Saved>> answers = new ArrayList<>();
+    GroupRequests.SavedQuery query =
+        new GroupRequests.SavedQuery(group, id, batch.label(), new byte[0]);
+    List<CompletableFuture<GroupRequests.Saved>> answers = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
       for (int i = 0; i < 500; i++) {
         answers.add(core().context().askOwner(log, query, 100));

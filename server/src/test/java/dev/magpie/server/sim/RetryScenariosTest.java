@@ -15,7 +15,7 @@ import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.node.Core;
-import dev.magpie.server.pipeline.shard.Groups;
+import dev.magpie.server.pipeline.shard.GroupRequests;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -120,7 +120,7 @@ class RetryScenariosTest {
     Core deposed = requireNonNull(owner.core());
     deposed.groups().save(group, Batch.of(batch.id(), List.of(new Event(0, SHOP, "eu", 2))));
     world.scheduler.runFor(40);
-    Groups.SavedQuery query = Groups.SavedQuery.of(group, batch);
+    GroupRequests.SavedQuery query = GroupRequests.SavedQuery.of(group, batch);
     CompletableFuture<Throwable> failure =
         deposed
             .context()

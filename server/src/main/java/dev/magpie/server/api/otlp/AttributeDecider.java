@@ -12,7 +12,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.contracts.runtime.SharedQuestion;
-import dev.magpie.server.pipeline.shard.Groups;
+import dev.magpie.server.pipeline.shard.GroupRequests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +52,8 @@ public final class AttributeDecider {
 
   /** Asks a node to pass the wish on to its group's owner. */
   @Peers.Named("otlp.relay-attributes")
-  public record Relay(Groups.ExtendAttributes wish) implements Peers.Request<AttributeSchedule> {}
+  public record Relay(GroupRequests.ExtendAttributes wish)
+      implements Peers.Request<AttributeSchedule> {}
 
   private final Context context;
   private final Loop loop;
@@ -106,8 +107,8 @@ public final class AttributeDecider {
 
   private CompletableFuture<Guidance> extend() {
     long spanMs = latestSpanMs.get();
-    Groups.ExtendAttributes wish =
-        new Groups.ExtendAttributes(
+    GroupRequests.ExtendAttributes wish =
+        new GroupRequests.ExtendAttributes(
             DECIDING_GROUP,
             decided(),
             spanMs + LEAD_MS / 2,
@@ -119,7 +120,8 @@ public final class AttributeDecider {
   }
 
   /** Every second try goes through third nodes, or one bad link would stop all groups' exports. */
-  private CompletableFuture<AttributeSchedule> ask(Groups.ExtendAttributes wish, int earlierTries) {
+  private CompletableFuture<AttributeSchedule> ask(
+      GroupRequests.ExtendAttributes wish, int earlierTries) {
     ClusterView view = context.directory().view();
     Member owner = view.ownerOf(Context.groupLog(wish.group()));
     List<Member> others =
@@ -138,7 +140,7 @@ public final class AttributeDecider {
    * once, and if all of them fail, the next try asks others, also in a later extension.
    */
   private CompletableFuture<AttributeSchedule> askThrough(
-      List<Member> others, Groups.ExtendAttributes wish) {
+      List<Member> others, GroupRequests.ExtendAttributes wish) {
     List<CompletableFuture<AttributeSchedule>> answers = new ArrayList<>();
     for (int i = 0; i < Math.min(RELAYS_AT_ONCE, others.size()); i++) {
       Member relay = others.get(Math.floorMod(firstRelay.get() + i, others.size()));
@@ -149,7 +151,7 @@ public final class AttributeDecider {
             (schedule, failure) -> firstRelay.addAndGet(failure == null ? 0 : answers.size()));
   }
 
-  private CompletableFuture<AttributeSchedule> askOwner(Groups.ExtendAttributes wish) {
+  private CompletableFuture<AttributeSchedule> askOwner(GroupRequests.ExtendAttributes wish) {
     return context
         .askOwner(Context.groupLog(wish.group()), wish, ASK_TIMEOUT_MS)
         .exceptionally(

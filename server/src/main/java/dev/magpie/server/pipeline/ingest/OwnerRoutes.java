@@ -12,7 +12,8 @@ import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.pipeline.shard.AnnouncedBatches;
 import dev.magpie.server.pipeline.shard.Arbitrate;
-import dev.magpie.server.pipeline.shard.Groups;
+import dev.magpie.server.pipeline.shard.GroupRequests;
+import dev.magpie.server.pipeline.shard.Noted;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -55,20 +56,22 @@ final class OwnerRoutes {
   record RelayForward(Forward forward) implements Peers.BulkyRequest<Forward.Outcomes> {}
 
   @Peers.Named("ingest.relay-limit-query")
-  record RelayLimitQuery(Groups.LimitQuery query) implements Peers.Request<Groups.Limit> {}
+  record RelayLimitQuery(GroupRequests.LimitQuery query)
+      implements Peers.Request<GroupRequests.Limit> {}
 
   @Peers.Named("ingest.relay-saved-query")
-  record RelaySavedQuery(Groups.SavedQuery query) implements Peers.Request<Groups.Saved> {}
+  record RelaySavedQuery(GroupRequests.SavedQuery query)
+      implements Peers.Request<GroupRequests.Saved> {}
 
   @Peers.Named("ingest.relay-sequence-query")
-  record RelaySequenceQuery(Groups.SequenceQuery query)
-      implements Peers.Request<Groups.NextSequence> {}
+  record RelaySequenceQuery(GroupRequests.SequenceQuery query)
+      implements Peers.Request<GroupRequests.NextSequence> {}
 
   @Peers.Named("ingest.relay-arbitrate")
   record RelayArbitrate(Arbitrate request) implements Peers.BulkyRequest<Arbitrate.Outcome> {}
 
   @Peers.Named("ingest.relay-announcements")
-  record RelayReport(AnnouncedBatches.Report report) implements Peers.Request<Groups.Noted> {}
+  record RelayReport(AnnouncedBatches.Report report) implements Peers.Request<Noted> {}
 
   private final Context context;
   private final Peers peers;
@@ -99,15 +102,16 @@ final class OwnerRoutes {
     return ask(forward.group(), forward, new RelayForward(forward), timeoutMs);
   }
 
-  CompletableFuture<Groups.Limit> ask(Groups.LimitQuery query, long timeoutMs) {
+  CompletableFuture<GroupRequests.Limit> ask(GroupRequests.LimitQuery query, long timeoutMs) {
     return ask(query.group(), query, new RelayLimitQuery(query), timeoutMs);
   }
 
-  CompletableFuture<Groups.Saved> ask(Groups.SavedQuery query, long timeoutMs) {
+  CompletableFuture<GroupRequests.Saved> ask(GroupRequests.SavedQuery query, long timeoutMs) {
     return ask(query.group(), query, new RelaySavedQuery(query), timeoutMs);
   }
 
-  CompletableFuture<Groups.NextSequence> ask(Groups.SequenceQuery query, long timeoutMs) {
+  CompletableFuture<GroupRequests.NextSequence> ask(
+      GroupRequests.SequenceQuery query, long timeoutMs) {
     return ask(query.group(), query, new RelaySequenceQuery(query), timeoutMs);
   }
 
@@ -119,9 +123,9 @@ final class OwnerRoutes {
    * A window may close long before a silent link has failed, so a report does not wait for that.
    * Nothing else makes a window await a new session, so its first batch goes both ways at once.
    */
-  CompletableFuture<Groups.Noted> ask(AnnouncedBatches.Report report, long timeoutMs) {
+  CompletableFuture<Noted> ask(AnnouncedBatches.Report report, long timeoutMs) {
     RelayReport relayed = new RelayReport(report);
-    CompletableFuture<Groups.Noted> answer = ask(report.group(), report, relayed, timeoutMs).copy();
+    CompletableFuture<Noted> answer = ask(report.group(), report, relayed, timeoutMs).copy();
     boolean hasNewSession =
         report.batches().stream().anyMatch(one -> one.id() != null && one.id().sequence() == 0);
     loop.schedule(

@@ -3,7 +3,7 @@ package dev.magpie.server.pipeline.ingest;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.pipeline.shard.BatchSize;
-import dev.magpie.server.pipeline.shard.Groups;
+import dev.magpie.server.pipeline.shard.GroupRequests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +48,7 @@ final class SizeCheck {
   private CompletableFuture<Void> askOwner(Piece piece) {
     int group = piece.group();
     return routes
-        .ask(new Groups.LimitQuery(group), Ingest.ASK_TIMEOUT_MS)
+        .ask(new GroupRequests.LimitQuery(group), Ingest.ASK_TIMEOUT_MS)
         .thenAccept(
             limit -> {
               limits.set(group, limit.batchBytes());

@@ -14,7 +14,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.contracts.runtime.Throttle;
-import dev.magpie.server.pipeline.shard.Groups;
+import dev.magpie.server.pipeline.shard.GroupRequests;
 import dev.magpie.server.pipeline.shard.WindowEntries;
 import dev.magpie.summary.QuerySummary;
 import java.util.HashMap;
@@ -113,7 +113,7 @@ final class Scans {
     int group = request.group();
     String log = Context.groupLog(group);
     return context
-        .askOwner(log, new Groups.SealedQuery(group), SEAL_TIMEOUT_MS)
+        .askOwner(log, new GroupRequests.SealedQuery(group), SEAL_TIMEOUT_MS)
         .thenCompose(seal -> WindowEntries.find(context, group, request.from(), request.to(), seal))
         .handle(
             (entries, failure) -> {

@@ -5,13 +5,14 @@ import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.contracts.runtime.Peers;
-import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SavedBatches;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +54,13 @@ public final class AnnouncedBatches {
   /** What one node holds for one group. It replaces that node's last report. */
   @Peers.Named("shard.announcements")
   public record Report(int group, String node, List<Announcement> batches)
-      implements Peers.Request<Groups.Noted> {}
+      implements Peers.Request<Noted> {}
 
   private final Map<String, List<Announcement>> byNode = new ConcurrentHashMap<>();
-  private final Inbox inbox;
+  private final Supplier<List<Batch>> inbox;
   private final Layout layout;
 
-  AnnouncedBatches(Inbox inbox, Layout layout) {
+  AnnouncedBatches(Supplier<List<Batch>> inbox, Layout layout) {
     this.inbox = inbox;
     this.layout = layout;
   }
@@ -92,24 +93,23 @@ public final class AnnouncedBatches {
   }
 
   /** Those with events of one of these windows, both included, that have not come. */
-  List<Announcement> missingFrom(Sessions sessions, long firstWindow, long lastWindow) {
+  List<Announcement> missingFrom(SavedBatches saved, long firstWindow, long lastWindow) {
     Set<BatchId> seen = new HashSet<>();
     Stream<Announcement> unread =
-        inbox.peekAll().stream()
-            .filter(letter -> letter.batch().size() > 0)
-            .map(letter -> Announcement.of(letter.batch(), layout, lastWindow));
+        inbox.get().stream()
+            .filter(batch -> batch.size() > 0)
+            .map(batch -> Announcement.of(batch, layout, lastWindow));
     return Stream.concat(unread, byNode.values().stream().flatMap(List::stream))
         .filter(one -> one.firstWindow() <= lastWindow && firstWindow <= one.lastWindow())
         .filter(
             one ->
-                one.id() == null
-                    || (isMissing(sessions, one.id(), lastWindow) && seen.add(one.id())))
+                one.id() == null || (isMissing(saved, one.id(), lastWindow) && seen.add(one.id())))
         .toList();
   }
 
   /** A punctual sender's watermarks say better than a node's estimate that it is done. */
-  private static boolean isMissing(Sessions sessions, BatchId id, long window) {
-    return !sessions.hasTaken(id)
-        && !(sessions.senders().wasPunctual(id) && sessions.senders().isDoneWith(id, window));
+  private static boolean isMissing(SavedBatches saved, BatchId id, long window) {
+    return !saved.sessions().hasTaken(id)
+        && !(saved.senders().wasPunctual(id) && saved.senders().isDoneWith(id, window));
   }
 }

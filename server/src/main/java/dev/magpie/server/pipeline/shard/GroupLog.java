@@ -37,6 +37,11 @@ final class GroupLog {
     this.retentionMs = context::retentionMs;
   }
 
+  /** The answer of a node that does not own the log, or no longer does. */
+  static Refusal moved(String log) {
+    return new Refusal(Refusal.MOVED, null, log + " is changing hands");
+  }
+
   /** The entry at this index, without its items. */
   CompletableFuture<GroupEntry> entryAt(long index) {
     return logs.read(name, index, index + 1)

@@ -2,6 +2,9 @@ package dev.magpie.server.pipeline.shard;
 
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.failover.takeover.OwnerTerm;
@@ -84,6 +87,15 @@ final class GroupMemory {
     return wanted * layout.groups() <= ofAllGroups
         ? wanted
         : Math.min(wanted, ofAllGroups / plannedGroups(layout.groups(), nodes.getAsInt()));
+  }
+
+  /** Nodes that are down still count, or each failure would shrink the allowances. */
+  static int shardNodes(Context context) {
+    ClusterView view = context.directory().view();
+    return (int)
+        view.members().values().stream()
+            .filter(node -> node.has(Role.SHARD) && !view.guidance().isDraining(node.id()))
+            .count();
   }
 
   private static int plannedGroups(int groups, int nodes) {

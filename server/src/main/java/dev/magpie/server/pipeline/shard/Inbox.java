@@ -53,7 +53,11 @@ final class Inbox {
     return letters.size();
   }
 
-  synchronized List<Letter> peekAll() {
+  List<Batch> waitingBatches() {
+    return peekAll().stream().map(Letter::batch).toList();
+  }
+
+  private synchronized List<Letter> peekAll() {
     return List.copyOf(letters);
   }
 

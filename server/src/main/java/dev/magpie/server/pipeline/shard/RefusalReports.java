@@ -51,8 +51,7 @@ public final class RefusalReports {
       Sender sender, @Nullable BatchId id, boolean onlyThatBatch, long lastMs, long events) {}
 
   @Peers.Named("shard.refusals")
-  record Report(int group, String node, List<Refusals> refusals)
-      implements Peers.Request<Groups.Noted> {}
+  record Report(int group, String node, List<Refusals> refusals) implements Peers.Request<Noted> {}
 
   private record Count(Refusals refusals, long inLastWindow) {}
 

@@ -96,7 +96,7 @@ public final class Replays {
 
   private CompletableFuture<Long> sealedThrough(int group, long window) {
     return context
-        .askOwner(Context.groupLog(group), new Groups.SealedQuery(group), ASK_TIMEOUT_MS)
+        .askOwner(Context.groupLog(group), new GroupRequests.SealedQuery(group), ASK_TIMEOUT_MS)
         .thenApply(
             seal -> {
               if (window < seal.below()) {

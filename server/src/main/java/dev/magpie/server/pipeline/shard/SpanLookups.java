@@ -6,7 +6,7 @@ import dev.magpie.protocol.SpanIds;
 import dev.magpie.server.contracts.runtime.Futures;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.failover.takeover.OwnerTerm;
-import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SavedBatches;
 import dev.magpie.server.pipeline.shard.session.SpanSearch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,7 +65,7 @@ final class SpanLookups {
 
   private final OwnerTerm term;
   private final GroupLog log;
-  private final Sessions sessions;
+  private final SavedBatches saved;
   private final LongSupplier allowanceBytes;
   // By index, in the order in which they came.
   private final Map<Long, Cached> cache = new LinkedHashMap<>();
@@ -77,10 +77,10 @@ final class SpanLookups {
   private long dueWindow = Long.MIN_VALUE;
   private long dueSinceMs;
 
-  SpanLookups(OwnerTerm term, GroupLog log, Sessions sessions, LongSupplier allowanceBytes) {
+  SpanLookups(OwnerTerm term, GroupLog log, SavedBatches saved, LongSupplier allowanceBytes) {
     this.term = term;
     this.log = log;
-    this.sessions = sessions;
+    this.saved = saved;
     this.allowanceBytes = allowanceBytes;
   }
 
@@ -129,7 +129,7 @@ final class SpanLookups {
 
   /** False if that takes a read, or much more work than saving the batch does. */
   boolean tryComplete(SpanSearch search) {
-    sessions.spans().direct(search);
+    saved.spans().direct(search);
     search.noteDirectedBelow(term.nextIndex());
     scanCached(search, FREE_WORK + (long) FREE_WORK_PER_SPAN * search.spans().size());
     return search.missing().isEmpty();
@@ -137,7 +137,7 @@ final class SpanLookups {
 
   /** For a search that was complete earlier in this step of the loop. */
   void catchUp(SpanSearch search) {
-    sessions.spans().direct(search);
+    saved.spans().direct(search);
     scanCached(search, Long.MAX_VALUE);
   }
 

@@ -82,7 +82,7 @@ final class SpanStage {
   NewSpans judge(Letter letter, OpenWindows open) {
     SpanSearch search = Objects.requireNonNull(searches.remove(letter));
     lookups.catchUp(search);
-    return state.sessions().spans().judge(letter.batch(), search, open, state.format());
+    return state.spans().judge(letter.batch(), search, open, state.format());
   }
 
   /** To be called for each batch of spans that goes into the log's next entry. */
@@ -91,7 +91,7 @@ final class SpanStage {
   }
 
   CompletableFuture<Boolean> hasSaved(SpanSearch search) {
-    return whenComplete(search, complete -> state.sessions().spans().hasSaved(complete));
+    return whenComplete(search, complete -> state.spans().hasSaved(complete));
   }
 
   /** The log gets what the arbiter must record, in the step in which that is decided. */
@@ -99,7 +99,7 @@ final class SpanStage {
     return whenComplete(
         new SpanSearch(batch.id().source(), batch.spans()),
         complete -> {
-          Arbitration decided = state.sessions().spans().arbitrate(batch, complete, state.format());
+          Arbitration decided = state.spans().arbitrate(batch, complete, state.format());
           if (decided.toLog() != null) {
             log.accept(decided.toLog());
           }

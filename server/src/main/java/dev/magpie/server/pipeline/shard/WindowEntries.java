@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public record WindowEntries(int group, long from, long to, long start, long end) {
   public static CompletableFuture<WindowEntries> find(
-      Context context, int group, long from, long to, Groups.Sealed sealed) {
+      Context context, int group, long from, long to, GroupRequests.Sealed sealed) {
     GroupLog log = new GroupLog(context, group);
     long last = Math.min(to, sealed.below() - 1);
     return log.firstIndex()

@@ -7,9 +7,10 @@ import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.pipeline.shard.session.Laggard;
-import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SavedBatches;
 import dev.magpie.server.pipeline.shard.session.SpanJudge.NewSpans;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +34,7 @@ public final class SpanGroups {
 
   public final Map<Omission, Integer> leftOut = new EnumMap<>(Omission.class);
 
-  private final Sessions[] groups = new Sessions[LAYOUT.groups()];
+  private final SavedBatches[] groups = new SavedBatches[LAYOUT.groups()];
   private final SpanLog log;
   private final long budgetBytes;
   private long window;
@@ -49,7 +50,7 @@ public final class SpanGroups {
     this.timeMs = nowMs;
     this.window = LAYOUT.windowOf(nowMs);
     this.budgetBytes = budgetBytes;
-    Arrays.setAll(groups, group -> new Sessions(SETTINGS, budgetBytes));
+    Arrays.setAll(groups, group -> new SavedBatches(SETTINGS, budgetBytes));
   }
 
   /** Returns the merchants of the spans that count. */
@@ -61,7 +62,7 @@ public final class SpanGroups {
     OpenWindows open = new OpenWindows(window, window + 1);
     List<String> merchants = new ArrayList<>();
     for (Batch batch : batches) {
-      Sessions group = groups[LAYOUT.groupOf(LAYOUT.rowStartOf(batch.id().source()))];
+      SavedBatches group = groups[LAYOUT.groupOf(LAYOUT.rowStartOf(batch.id().source()))];
       NewSpans judged = log.newSpansOf(group, batch, open);
       Batch added = judged.batch();
       if (added != null) {
@@ -82,7 +83,7 @@ public final class SpanGroups {
         .toList();
   }
 
-  private List<String> append(Sessions group, Batch added, OpenWindows open) {
+  private List<String> append(SavedBatches group, Batch added, OpenWindows open) {
     log.add(group, added, open);
     group.senders().noteSaved(added, open, timeMs);
     List<Event> events = added.events();
@@ -100,15 +101,15 @@ public final class SpanGroups {
   public void passMinutes(int minutes) {
     for (long end = window + minutes; window < end; ) {
       window++;
-      Arrays.stream(groups).forEach(group -> group.age(window));
+      Arrays.stream(groups).forEach(group -> group.age(window, false));
       takeOver();
     }
   }
 
   void takeOver() {
     for (int i = 0; i < groups.length; i++) {
-      List<byte[]> checkpoint = groups[i].checkpoint();
-      groups[i] = new Sessions(SETTINGS, budgetBytes);
+      List<byte[]> checkpoint = groups[i].checkpoint(Version.FORMAT);
+      groups[i] = new SavedBatches(SETTINGS, budgetBytes);
       checkpoint.forEach(groups[i]::load);
     }
   }

@@ -11,10 +11,11 @@ import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.SpanIds;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
-import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SavedBatches;
 import dev.magpie.server.pipeline.shard.session.SpanJudge.NewSpans;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,7 +47,7 @@ class SpansOfRelease05Test {
   }
 
   private final SpanLog log = new SpanLog();
-  private Sessions group = newGroup();
+  private SavedBatches group = newGroup();
 
   @ParameterizedTest
   @EnumSource
@@ -116,7 +117,7 @@ class SpansOfRelease05Test {
       load(linesOf("checkpoint").stream().map(line -> HexFormat.of().parseHex(line[1])).toList());
     }
     if (from == From.OUR_CHECKPOINT_OF_IT) {
-      load(group.checkpoint());
+      load(group.checkpoint(Version.FORMAT));
     }
   }
 
@@ -125,8 +126,8 @@ class SpansOfRelease05Test {
     checkpoint.forEach(group::load);
   }
 
-  private static Sessions newGroup() {
-    return new Sessions(SETTINGS, 20 << 20);
+  private static SavedBatches newGroup() {
+    return new SavedBatches(SETTINGS, 20 << 20);
   }
 
   private List<String> save(String spans) {

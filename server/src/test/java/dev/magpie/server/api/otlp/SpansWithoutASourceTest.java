@@ -9,10 +9,11 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
-import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SavedBatches;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -41,7 +42,7 @@ class SpansWithoutASourceTest {
   // The numbers of its entries pass 2^24.
   private final SpanLog log = new SpanLog(24_000);
   private final Hasher hasher = new Hasher();
-  private Sessions group = new Sessions(SETTINGS, BUDGET_BYTES);
+  private SavedBatches group = new SavedBatches(SETTINGS, BUDGET_BYTES);
   private long window = 170_000_000;
   private long lastTrace;
   private boolean statesFlags = true;
@@ -110,9 +111,9 @@ class SpansWithoutASourceTest {
   }
 
   private void sealAndRestore() {
-    group.age(++window);
-    Sessions restored = new Sessions(SETTINGS, BUDGET_BYTES);
-    group.checkpoint().forEach(restored::load);
+    group.age(++window, false);
+    SavedBatches restored = new SavedBatches(SETTINGS, BUDGET_BYTES);
+    group.checkpoint(Version.FORMAT).forEach(restored::load);
     assertThat(restored.heapBytes()).isEqualTo(group.heapBytes());
     group = restored;
   }

@@ -10,7 +10,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.pipeline.shard.AnnouncedBatches.Announcement;
 import dev.magpie.server.pipeline.shard.AnnouncedBatches.Report;
-import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SavedBatches;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,28 +20,28 @@ class AnnouncedBatchesTest {
       Batch.of(new BatchId("shop", "s", 0), List.of(new Event(7500, "m", "eu", 1)));
   private static final Announcement OF_BATCH = new Announcement("shop", BATCH.id(), 7, 7, 1);
 
-  private final Sessions sessions =
-      new Sessions(new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000), 1 << 20);
+  private final SavedBatches memory =
+      new SavedBatches(new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000), 1 << 20);
   private final Inbox inbox = new Inbox(() -> {});
-  private final AnnouncedBatches announced = new AnnouncedBatches(inbox, LAYOUT);
+  private final AnnouncedBatches announced = new AnnouncedBatches(inbox::waitingBatches, LAYOUT);
 
   @Test
   void aBatchThatCameWhileTheGroupWasBusyIsMissingFromItsOwnWindowOnly() {
     inbox.post(BATCH, 1 << 20);
 
-    assertThat(announced.missingFrom(sessions, 7, 7)).containsExactly(OF_BATCH);
-    assertThat(announced.missingFrom(sessions, 6, 6)).isEmpty();
-    assertThat(announced.missingFrom(sessions, 8, 8)).isEmpty();
+    assertThat(announced.missingFrom(memory, 7, 7)).containsExactly(OF_BATCH);
+    assertThat(announced.missingFrom(memory, 6, 6)).isEmpty();
+    assertThat(announced.missingFrom(memory, 8, 8)).isEmpty();
   }
 
   @Test
   void aBatchThatTwoNodesHoldCountsOnceAndOnlyUntilItIsTaken() {
     announced.note(new Report(0, "a", List.of(OF_BATCH)));
     announced.note(new Report(0, "b", List.of(OF_BATCH)));
-    assertThat(announced.missingFrom(sessions, 7, 7)).containsExactly(OF_BATCH);
+    assertThat(announced.missingFrom(memory, 7, 7)).containsExactly(OF_BATCH);
 
-    sessions.add(BATCH, new OpenWindows(7, 8), 0);
-    assertThat(announced.missingFrom(sessions, 7, 7)).isEmpty();
+    memory.add(BATCH, new OpenWindows(7, 8), 0);
+    assertThat(announced.missingFrom(memory, 7, 7)).isEmpty();
   }
 
   @Test
@@ -49,6 +49,6 @@ class AnnouncedBatchesTest {
     announced.note(new Report(0, "a", List.of(OF_BATCH)));
     announced.note(new Report(0, "a", List.of()));
 
-    assertThat(announced.missingFrom(sessions, 7, 7)).isEmpty();
+    assertThat(announced.missingFrom(memory, 7, 7)).isEmpty();
   }
 }

@@ -104,13 +104,13 @@ class CheckpointTest {
       }
       seal(false);
       if (i % 50 == 0) {
-        assertThat(replay().sessions().usage())
+        assertThat(replay().saved().usage())
             .usingRecursiveComparison()
             .ignoringFields("largestSource")
-            .isEqualTo(owner.sessions().usage());
+            .isEqualTo(owner.saved().usage());
       }
     }
-    assertThat(owner.sessions().usage().all()).as("the flood has expired").isLessThan(100);
+    assertThat(owner.saved().usage().all()).as("the flood has expired").isLessThan(100);
   }
 
   @Test
@@ -128,7 +128,7 @@ class CheckpointTest {
       seal(hasRoom);
       assertThat(owner.checkpoint() > checkpoint).isEqualTo(hasRoom);
     }
-    assertThat(replay().sessions().usage().all()).isEqualTo(SESSIONS + 2);
+    assertThat(replay().saved().usage().all()).isEqualTo(SESSIONS + 2);
   }
 
   @Test

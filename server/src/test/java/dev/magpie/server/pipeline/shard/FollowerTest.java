@@ -11,6 +11,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Version;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.log.DurableMark;
@@ -23,7 +24,7 @@ import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.pipeline.baseline.SlowLimits;
 import dev.magpie.server.pipeline.shard.entry.GroupEntry;
 import dev.magpie.server.pipeline.shard.entry.SourcesBehind;
-import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SavedBatches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -79,9 +80,9 @@ class FollowerTest {
     log.writer++;
     save("second");
 
-    Sessions sessions = takeOver();
-    assertThat(datingOf(sessions, "first")).isNull();
-    assertThat(datingOf(sessions, "second")).isNotNull();
+    SavedBatches memory = takeOver();
+    assertThat(datingOf(memory, "first")).isNull();
+    assertThat(datingOf(memory, "second")).isNotNull();
   }
 
   @Test
@@ -92,14 +93,14 @@ class FollowerTest {
     log.lost = log.entries.size() - 2;
 
     GroupState state = stateAfterTakeOver();
-    assertThat(datingOf(state.sessions(), "first")).isNotNull();
-    assertThat(datingOf(state.sessions(), "later")).isNotNull();
-    assertThatThrownBy(() -> datingOf(state.sessions(), "lost")).hasMessageContaining("too old");
+    assertThat(datingOf(state.saved(), "first")).isNotNull();
+    assertThat(datingOf(state.saved(), "later")).isNotNull();
+    assertThatThrownBy(() -> datingOf(state.saved(), "lost")).hasMessageContaining("too old");
     assertThat(state.lostBelow()).isEqualTo(1);
     assertThat(state.recordedFrom()).isEqualTo(1);
 
-    Sessions reloaded = new Sessions(settings, 1 << 20);
-    state.sessions().checkpoint().forEach(reloaded::load);
+    SavedBatches reloaded = new SavedBatches(settings, 1 << 20);
+    state.saved().checkpoint(Version.FORMAT).forEach(reloaded::load);
     assertThatThrownBy(() -> datingOf(reloaded, "lost")).hasMessageContaining("too old");
   }
 
@@ -133,7 +134,7 @@ class FollowerTest {
     log.lost = log.entries.size() - 1;
 
     GroupState state = stateAfterTakeOver();
-    assertThat(datingOf(state.sessions(), "first")).isNotNull();
+    assertThat(datingOf(state.saved(), "first")).isNotNull();
     assertThat(state.lostBelow()).isEqualTo(owner.openWindows().newest() + 1);
   }
 
@@ -210,7 +211,7 @@ class FollowerTest {
         rule,
         interruptions,
         new RollCall(context, new DirectLoop(), List::of),
-        new AnnouncedBatches(new Inbox(() -> {}), context.layout()));
+        new AnnouncedBatches(List::of, context.layout()));
   }
 
   private void save(String session) {
@@ -219,17 +220,17 @@ class FollowerTest {
         List.of(batch), owner.openWindows(), SlowLimits.NONE, entry -> log.append(entry.toBytes()));
   }
 
-  private static @Nullable OpenWindows datingOf(Sessions sessions, String session) {
+  private static @Nullable OpenWindows datingOf(SavedBatches memory, String session) {
     Batch batch = batchOf(session);
-    return sessions.datingOf(batch.id(), batch.label());
+    return memory.sessions().datingOf(batch.id(), batch.label());
   }
 
   private static Batch batchOf(String session) {
     return Batch.of(new BatchId("api", session, 0), List.of(new Event(0, "m", "r", 1)));
   }
 
-  private Sessions takeOver() {
-    return stateAfterTakeOver().sessions();
+  private SavedBatches takeOver() {
+    return stateAfterTakeOver().saved();
   }
 
   private GroupState stateAfterTakeOver() {

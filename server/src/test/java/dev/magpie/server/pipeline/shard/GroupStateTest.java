@@ -46,7 +46,7 @@ class GroupStateTest {
     long savedMs = layout.endOf(100) - 1;
     nowMs = savedMs;
     Batch export = Spans.batchOf("api-1", 0, List.of(new Event(nowMs, "m", "r", 1)));
-    log.add(state.sessions(), export, state.openWindows());
+    log.add(state.saved(), export, state.openWindows());
 
     for (long window = 95; window <= 100; window++) {
       state.sealBelow(window, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
@@ -54,12 +54,12 @@ class GroupStateTest {
     for (nowMs++; nowMs <= savedMs + Fingerprints.REMEMBERED_MS; nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
     }
-    assertThat(log.hasSaved(state.sessions(), export)).isTrue();
+    assertThat(log.hasSaved(state.saved(), export)).isTrue();
 
     for (int more = 0; more < 2; more++, nowMs += windowMs) {
       state.sealBelow(layout.windowOf(nowMs), 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
     }
-    assertThat(log.newSpansOf(state.sessions(), export, state.openWindows()).rejection())
+    assertThat(log.newSpansOf(state.saved(), export, state.openWindows()).rejection())
         .hasMessageContaining("too old");
   }
 
@@ -90,7 +90,7 @@ class GroupStateTest {
       slowMs = nowMs > 45_000 ? 0 : slowMs;
       if (window > state.oldestOpen()) {
         state.sealBelow(window, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
-        punctual.add(state.sessions().senders().wasPunctual(id));
+        punctual.add(state.senders().wasPunctual(id));
       }
       Event event = new Event(nowMs - slowMs, "m", "r", 1);
       state.sessions().add(Batch.of(id, List.of(event)), state.openWindows());
@@ -119,11 +119,11 @@ class GroupStateTest {
             new HeapShares(2L << 30));
     GroupState state = new GroupState(context, 0, 0);
     Batch export = Spans.batchOf("api-1", 0, List.of(new Event(0, "m", "r", 1)));
-    log.add(state.sessions(), export, state.openWindows());
+    log.add(state.saved(), export, state.openWindows());
 
     for (long window = 1; window < 1000; window++) {
       state.sealBelow(window, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE);
     }
-    assertThat(log.hasSaved(state.sessions(), export)).isTrue();
+    assertThat(log.hasSaved(state.saved(), export)).isTrue();
   }
 }

@@ -10,7 +10,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.contracts.runtime.HeapShares;
-import dev.magpie.server.pipeline.shard.session.Sessions;
+import dev.magpie.server.pipeline.shard.session.SavedBatches;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +45,7 @@ class SessionBudgetTest {
     Layout layout = Layout.of(10_000, 256, spread);
     ClusterSettings settings = new ClusterSettings(layout, "auto", "auto", 500, 8000, 3_600_000);
     long budget = GroupMemory.sessionBudget(LAUNCHERS, layout, () -> nodes);
-    Sessions sessions = new Sessions(settings, budget);
+    SavedBatches memory = new SavedBatches(settings, budget);
     OpenWindows open = new OpenWindows(0, 1);
     for (int source = 0; source < sources; source++) {
       String name = "api-" + source;
@@ -54,11 +54,11 @@ class SessionBudgetTest {
         Batch batch =
             Batch.of(id, List.of(new Event(0, "m", "r", 1)))
                 .sentWith("ingest", TokenLimits.DEFAULT);
-        sessions.checkRoom(batch, open);
-        sessions.add(batch, open);
+        memory.checkRoom(batch, open);
+        memory.sessions().add(batch, open);
       }
     }
 
-    assertThat(sessions.usage().all()).isGreaterThan(sources / spread * restarts);
+    assertThat(memory.usage().all()).isGreaterThan(sources / spread * restarts);
   }
 }

@@ -59,13 +59,13 @@ class ShortfallsTest {
             0,
             behind,
             NewLimits.NONE,
-            state.sessions().checkpoint(Version.PREVIOUS_FORMAT));
+            state.saved().checkpoint(Version.PREVIOUS_FORMAT));
     state.new Replayer(0).apply(checkpoint, -1);
 
     new Shortfalls(context, state, null, null, null, null);
 
     int windows = 0;
-    while (!state.sessions().senders().unaffirmed(1 + windows).isEmpty() && windows < 100) {
+    while (!state.senders().unaffirmed(1 + windows).isEmpty() && windows < 100) {
       windows++;
     }
     assertThat(windows).isEqualTo(marked);

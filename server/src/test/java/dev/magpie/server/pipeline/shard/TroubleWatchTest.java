@@ -157,8 +157,8 @@ class TroubleWatchTest {
   }
 
   private void tickFor(long ms) {
-    for (long left = ms; left > 0; left -= GroupOwner.TICK_MS) {
-      pass(GroupOwner.TICK_MS);
+    for (long left = ms; left > 0; left -= TroubleWatch.TICK_MS) {
+      pass(TroubleWatch.TICK_MS);
       watch.lookForPause();
     }
   }

@@ -8,12 +8,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * Reads the events of an entry that 0.3 stored. They are these columns, each packed by itself:
  *
  * <pre>
- * nameLengths, nameRests     the entry's own merchants, as {@link Dictionary#pack} writes them
+ * nameLengths, nameRests     the entry's own merchants, as {@code Dictionary.pack} writes them
  * firsts    = byte*          a code is 0 for the next new name, else 1 + the name's number. This is
  *                            the code if it is below 128, else the complement of its high byte
  * extras    = byte*          the low byte, only for those longer codes
@@ -35,9 +36,15 @@ final class Format8Events {
 
   private Format8Events() {}
 
+  /**
+   * @param columns unpacked
+   * @param finish empties a builder into the batch with a given head
+   */
   static List<Batch> read(
-      List<? extends BatchHead> heads, List<String> regions, List<byte[]> packed) {
-    List<byte[]> columns = packed.stream().map(Packing::unpack).toList();
+      List<? extends BatchHead> heads,
+      List<String> regions,
+      List<byte[]> columns,
+      BiFunction<BatchBuilder, BatchHead, Batch> finish) {
     List<byte[]> merchants = merchantsIn(columns);
     byte[] controls = columns.get(4);
     byte[] lows = columns.get(5);
@@ -64,7 +71,7 @@ final class Format8Events {
         byte[] name = merchants.get(i);
         builder.add(timeMs, name, 0, name.length, regions.get(region), latencyUs);
       }
-      batches.add(Columns.finish(builder, head));
+      batches.add(finish.apply(builder, head));
     }
     return batches;
   }

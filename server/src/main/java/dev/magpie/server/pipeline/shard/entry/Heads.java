@@ -23,16 +23,6 @@ import java.util.List;
  * </pre>
  */
 public final class Heads {
-  public record Head(
-      BatchId id,
-      long settledBelow,
-      BatchLabel label,
-      SpanIds spans,
-      int size,
-      long earliestMs,
-      long latestMs)
-      implements BatchHead {}
-
   private Heads() {}
 
   /** Adds the packed columns to the list. */
@@ -60,10 +50,10 @@ public final class Heads {
     columns.add(Packing.packUnlessSmall(numbers.array(), numbers.size(), events));
   }
 
-  static List<Head> unpack(byte[] senderColumn, byte[] numberColumn) {
+  static List<BatchHead.Stored> unpack(byte[] senderColumn, byte[] numberColumn) {
     ByteSource senders = new ByteSource(Packing.unpack(senderColumn));
     ByteSource numbers = new ByteSource(Packing.unpack(numberColumn));
-    List<Head> heads = new ArrayList<>();
+    List<BatchHead.Stored> heads = new ArrayList<>();
     long latestMs = 0;
     while (senders.hasMore()) {
       BatchId id = new BatchId(senders.text(), senders.text(), numbers.unsigned());
@@ -78,7 +68,7 @@ public final class Heads {
       }
       BatchLabel label = BatchLabel.readFrom(numbers, latestMs);
       SpanIds spans = Fingerprint.namesSpans(id) ? new SpanIds(numbers.sized()) : SpanIds.NONE;
-      heads.add(new Head(id, settledBelow, label, spans, size, fromMs, toMs));
+      heads.add(new BatchHead.Stored(id, settledBelow, label, spans, size, fromMs, toMs));
     }
     return heads;
   }

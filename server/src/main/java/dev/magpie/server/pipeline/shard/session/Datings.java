@@ -17,6 +17,9 @@ final class Datings {
 
   private static final List<OpenWindows> FIXED = List.of(OpenWindows.ALL, OpenWindows.WITHDRAWN);
 
+  /** The number that every withdrawn batch has. */
+  static final int WITHDRAWN = FIXED.indexOf(OpenWindows.WITHDRAWN);
+
   private List<OpenWindows> numbered = new ArrayList<>(FIXED);
 
   OpenWindows get(int number) {
@@ -39,7 +42,7 @@ final class Datings {
   }
 
   /** Drops the datings that none of the sessions uses any more, and numbers the others anew. */
-  void compact(Collection<Session> sessions) {
+  void compact(Collection<? extends Session> sessions) {
     if (numbered.size() == FIXED.size()) {
       return;
     }

@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * that they leave, or have been silent for too long to be owed a receipt. Not thread-safe.
  */
 final class Departed {
-  private final Map<Sessions.Key, Session> sessions;
+  private final Map<Sessions.Key, ? extends Session> sessions;
   private final long silentSeals;
   // By source and by account, oldest first. They are listed at most once between two seals.
   private @Nullable Map<Object, Queue<Sessions.Key>> byHolder;
 
   /** Takes a view of all the group's sessions. */
-  Departed(Map<Sessions.Key, Session> sessions, long silentSeals) {
+  Departed(Map<Sessions.Key, ? extends Session> sessions, long silentSeals) {
     this.sessions = sessions;
     this.silentSeals = silentSeals;
   }

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * short. Not thread-safe.
  */
 final class HistoryBudget {
-  private final Collection<Session> sessions;
+  private final Collection<? extends Session> sessions;
   private final Accounts accounts;
   private final Datings datings;
   private final LongSupplier freeBytes;
@@ -20,7 +20,10 @@ final class HistoryBudget {
 
   /** Takes a view of all the group's sessions. */
   HistoryBudget(
-      Collection<Session> sessions, Accounts accounts, Datings datings, LongSupplier freeBytes) {
+      Collection<? extends Session> sessions,
+      Accounts accounts,
+      Datings datings,
+      LongSupplier freeBytes) {
     this.sessions = sessions;
     this.accounts = accounts;
     this.datings = datings;

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 final class LastingSessions {
   private static final long UNCOUNTED = -1;
 
-  private final Collection<Session> sessions;
+  private final Collection<? extends Session> sessions;
   private final Accounts accounts;
   // They are counted when first needed after a seal.
   private long count = UNCOUNTED;
 
   /** Takes a view of all the group's sessions. */
-  LastingSessions(Collection<Session> sessions, Accounts accounts) {
+  LastingSessions(Collection<? extends Session> sessions, Accounts accounts) {
     this.sessions = sessions;
     this.accounts = accounts;
   }

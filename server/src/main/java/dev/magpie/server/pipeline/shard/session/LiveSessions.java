@@ -1,6 +1,8 @@
 package dev.magpie.server.pipeline.shard.session;
 
 import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
@@ -10,8 +12,8 @@ import java.util.Collection;
  * Keeps the {@link Progress} of those of a group's sessions that were heard lately, and tells what
  * they still owe to a window. Not thread-safe.
  */
-final class LiveSessions {
-  static final long NOT_LIVE = Long.MIN_VALUE;
+final class LiveSessions implements SessionTracker<TrackedSession> {
+  private static final long NOT_LIVE = TrackedSession.NOT_LIVE;
 
   private static final double SHARE_OF_BUDGET = 0.08;
 
@@ -20,8 +22,7 @@ final class LiveSessions {
 
   private final Layout layout;
   // A view of all sessions, be they live or not.
-  private final Collection<Session> sessions;
-  private final Datings datings;
+  private final Collection<TrackedSession> sessions;
   // Invariant: the number of those that have a progress, and of all their gaps.
   private long tracked;
   private long gaps;
@@ -31,14 +32,28 @@ final class LiveSessions {
   // The last window that is known to have closed on time.
   private long sealedWindow = NOT_LIVE;
 
-  LiveSessions(Layout layout, Collection<Session> sessions, Datings datings) {
+  LiveSessions(Layout layout, Collection<TrackedSession> sessions) {
     this.layout = layout;
     this.sessions = sessions;
-    this.datings = datings;
   }
 
-  /** Notes a batch that the session has just added. */
-  void add(Session session, BatchHead batch, OpenWindows open, long budgetBytes) {
+  @Override
+  public TrackedSession create(Account.Source source, long floor, long knownFromMs) {
+    return new TrackedSession(source, floor, knownFromMs);
+  }
+
+  @Override
+  public TrackedSession read(ByteSource in, Account.Source source) {
+    return new TrackedSession(in, source);
+  }
+
+  @Override
+  public void write(TrackedSession session, ByteSink out, int format) {
+    session.writeTo(out, format, layout);
+  }
+
+  @Override
+  public void add(TrackedSession session, BatchHead batch, OpenWindows open, long budgetBytes) {
     long window = open.newest() - 1;
     if (session.progress == null) {
       if (bytes() + Progress.BYTES > SHARE_OF_BUDGET * budgetBytes) {
@@ -51,7 +66,7 @@ final class LiveSessions {
       count(session, 1);
     }
     int before = session.progress.gaps();
-    session.progress.add(batch, open, session, datings, layout);
+    session.progress.add(batch, open, session, layout);
     // Without room it still gets one, which shortens the histories.
     boolean hasRoom = bytes() + 2 * Gap.BYTES <= SHARE_OF_BUDGET * budgetBytes;
     session.progress.limitGapsTo(hasRoom ? MAX_GAPS : Math.max(1, before));
@@ -62,8 +77,8 @@ final class LiveSessions {
     untrackedWindow = window;
   }
 
-  /** Counts a session that was loaded, or with -1 one that expires. */
-  void count(Session session, int change) {
+  @Override
+  public void count(TrackedSession session, int change) {
     if (session.progress != null) {
       tracked += change;
       gaps += (long) change * session.progress.gaps();
@@ -98,7 +113,7 @@ final class LiveSessions {
     boolean quiet = false;
     boolean overtaken = false;
     boolean stuck = false;
-    for (Session session : sessions) {
+    for (TrackedSession session : sessions) {
       Progress progress = session.progress;
       if (progress != null) {
         established |= progress.isEstablished();
@@ -119,7 +134,7 @@ final class LiveSessions {
   }
 
   void giveUpOnSilent(long window) {
-    for (Session session : sessions) {
+    for (TrackedSession session : sessions) {
       Progress progress = session.progress;
       if (progress != null
           && progress.sendsWatermarks()
@@ -131,7 +146,7 @@ final class LiveSessions {
   }
 
   void doubtAll() {
-    for (Session session : sessions) {
+    for (TrackedSession session : sessions) {
       if (session.progress != null) {
         session.progress.doubt();
       }
@@ -143,7 +158,7 @@ final class LiveSessions {
     boolean inStep = !waited && window == sealedWindow + 1;
     sealedWindow = window;
     untrackedWindow = untrackedWindow < liveFrom ? NOT_LIVE : untrackedWindow;
-    for (Session session : sessions) {
+    for (TrackedSession session : sessions) {
       count(session, -1);
       if (session.progress != null && session.progress.heardWindow() >= liveFrom) {
         session.progress.noteSeal(window, inStep, layout);

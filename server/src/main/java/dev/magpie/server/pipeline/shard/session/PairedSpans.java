@@ -10,7 +10,9 @@ import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +28,17 @@ import org.jspecify.annotations.Nullable;
  *   <li>A span is doubtful if 0.5 has counted, without doubt, an inner span of its trace within it.
  * </ul>
  *
- * <p>With {@link HeldSpans} and {@link Winners}, it goes when no release of format 10 may run
+ * <p>With {@link HeldSpans} and {@code Winners}, it goes when no release of format 10 may run
  * beside this one. See journal/decisions/spans/each-span-alone.md. Not thread-safe.
  */
 public final class PairedSpans {
   /** The last format whose logs a release that pairs spans may take over. */
   static final int LAST_FORMAT = 10;
+
+  /** Of the fingerprints, without their last byte, which is a tag. */
+  static final Comparator<byte[]> KEY_ORDER =
+      (one, other) ->
+          Arrays.compare(one, 0, Fingerprint.BYTES - 1, other, 0, Fingerprint.BYTES - 1);
 
   // A span's traits. They are stored, so these bits must not change.
   /** No server span of its process can be above it. */
@@ -108,7 +115,7 @@ public final class PairedSpans {
       for (Marked span : old.is(SURROUNDS | FIRST) ? byTrace.get(old.trace) : List.<Marked>of()) {
         if (old.is(SURROUNDS) && span.liesWithin(old) && old.names(span)) {
           if (logged.useOf(old.from) == Use.ARBITRATED) {
-            arbitratedAs.put(span.from, Winners.disguised(logged.keyOf(old.from)));
+            arbitratedAs.put(span.from, disguised(logged.keyOf(old.from)));
           } else {
             counted.set(span.from);
           }
@@ -201,5 +208,12 @@ public final class PairedSpans {
     long endUs = 1000 * ids.timeOf(at) + tail % (1 << MICROS_BITS);
     int traits = ((tail >>> MICROS_BITS) << Short.SIZE) | ids.tailOf(at);
     return new Marked(ids, from, to, ids.longOf(at), traits, endUs - ids.longOf(at + 1), endUs);
+  }
+
+  /** Its own inverse. An arbiter's note of a span must not pass for that span's save. */
+  static byte[] disguised(byte[] fingerprint) {
+    byte[] key = fingerprint.clone();
+    key[0] ^= 1;
+    return key;
   }
 }

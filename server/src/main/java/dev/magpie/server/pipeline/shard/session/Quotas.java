@@ -8,8 +8,8 @@ import dev.magpie.protocol.TokenLimits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a group has room for a new session or for more spans. No token or source can take
- * all of it. Changes nothing, and is not thread-safe.
+ * Decides whether a group has room for a new session, in a budget that spans use too. No token or
+ * source can take all of it. Changes nothing, and must not be kept.
  */
 final class Quotas {
   // Sessions and exports each leave the other some room, and together leave some for histories.
@@ -18,35 +18,32 @@ final class Quotas {
 
   // Dynamic thresholds: each may hold this multiple of what is free, and so always leaves some.
   private static final double SOURCE_PER_FREE = 1.0 / 3;
-  private static final double EXPORTER_PER_FREE = 2;
-  private static final double TOKEN_PER_FREE = 4;
-
-  // Parts of the room for spans: what any source may hold, what is kept for such sources alone,
-  // and from how far above that reserve the shares of the others shrink faster.
-  private static final double LEAST_SHARE = 1.0 / 2048;
-  private static final double RESERVE = 128 * LEAST_SHARE;
-  private static final double LITTLE_FREE = 1.0 / 8;
+  static final double TOKEN_PER_FREE = 4;
 
   /** The account or source that holds too much for another session, and what its sender is told. */
   record Lack(Object holder, Refusal refusal) {}
 
   private final Accounts accounts;
-  private final SpanMemory spanMemory;
+  private final long spanBytes;
   private final long retiredBytes;
   private final long budgetBytes;
 
-  Quotas(Accounts accounts, SpanMemory spanMemory, long retiredBytes, long budgetBytes) {
+  Quotas(Accounts accounts, long spanBytes, long retiredBytes, long budgetBytes) {
     this.retiredBytes = retiredBytes;
     this.accounts = accounts;
-    this.spanMemory = spanMemory;
+    this.spanBytes = spanBytes;
     this.budgetBytes = budgetBytes;
   }
 
-  /** From 0 to 1, by whichever limit is nearest. */
+  /** Of the room for sessions or of that for spans, whichever is fuller. It is 1 when full. */
   double fullness() {
-    long free = freeFor(Math.max(accounts.sessionBytes(), spanMemory.bytes()));
-    double ofSpans = accounts.all().stream().mapToDouble(this::fullnessOfSpans).max().orElse(0);
-    return Math.min(1, Math.max(ofSpans, 1 - free / Math.floor(SHARE_OF_EACH * budgetBytes)));
+    long free = freeFor(Math.max(accounts.sessionBytes(), spanBytes));
+    return 1 - free / Math.floor(roomOfEach());
+  }
+
+  /** The most that sessions may take, and also the most that spans may. */
+  double roomOfEach() {
+    return SHARE_OF_EACH * budgetBytes;
   }
 
   /**
@@ -55,10 +52,7 @@ final class Quotas {
   long excessBytes() {
     return Math.max(
         0,
-        accounts.sessionBytes()
-            + retiredBytes
-            + spanMemory.bytes()
-            - (long) (SHARE_OF_BOTH * budgetBytes));
+        accounts.sessionBytes() + retiredBytes + spanBytes - (long) (SHARE_OF_BOTH * budgetBytes));
   }
 
   /** Null if there is room. Throws a {@link Refusal} if fewer sessions would not help. */
@@ -90,67 +84,8 @@ final class Quotas {
     return null;
   }
 
-  /**
-   * Nothing is forgotten to make room, so heavy sources that come in turn must leave some to light
-   * ones. A share that is a fixed multiple of what is free would leave them a third at each turn.
-   * So when little is free, that multiple shrinks with it, and is 0 where the reserve begins.
-   */
-  void checkRoomForSpans(Batch batch, long presentMs) {
-    String token = batch.label().token();
-    Refusal overShare = overShare(token, freeFor(spanMemory.bytes()), "spans", Reason.EXPORTS_FULL);
-    if (overShare != null) {
-      throw overShare;
-    }
-    Account account = accounts.accountOrEmpty(token);
-    Account.Exporter exporter = account.exporters.get(ForgottenTimes.hashOf(batch.id().source()));
-    double room = SHARE_OF_EACH * budgetBytes;
-    // However small the room is, an empty one takes any batch.
-    double added =
-        Math.min(
-            (double) SpanMemory.bytesToAdd(batch.id(), batch.spans(), presentMs),
-            LITTLE_FREE * room);
-    if ((exporter == null ? 0 : exporter.bytes) + added > shareOfExporter(account)) {
-      throw Refusal.overloaded(
-              "this source's spans have filled its share of a group's memory until old ones expire")
-          .because(Reason.SOURCE_LIMIT);
-    }
-  }
-
-  private double shareOfExporter(Account account) {
-    double room = SHARE_OF_EACH * budgetBytes;
-    double free = freeForSpansOf(account);
-    double spare = Math.max(0, free - RESERVE * room);
-    double share = EXPORTER_PER_FREE * free * Math.min(1, spare / (LITTLE_FREE * room));
-    return Math.max(share, LEAST_SHARE * room);
-  }
-
-  /**
-   * A source's share is measured by what its token can still take, so it leaves some of that too.
-   */
-  private double freeForSpansOf(Account account) {
-    long free = freeFor(spanMemory.bytes());
-    return account.token.equals(BatchLabel.NO_TOKEN)
-        ? free
-        : (TOKEN_PER_FREE * free - account.sessionBytes - account.exportBytes)
-            / (TOKEN_PER_FREE + 1);
-  }
-
-  /**
-   * What a token's spans, or those of its largest source, hold of about the most they could get.
-   */
-  private double fullnessOfSpans(Account account) {
-    long largest = account.exporters.values().stream().mapToLong(one -> one.bytes).max().orElse(0);
-    if (largest == 0) {
-      return 0;
-    }
-    double free = Math.max(0, freeForSpansOf(account));
-    double mostOfSource = (largest + free) * EXPORTER_PER_FREE / (EXPORTER_PER_FREE + 1);
-    // Near the reserve its share is less than that.
-    mostOfSource = Math.min(mostOfSource, shareOfExporter(account));
-    return Math.max(largest / mostOfSource, account.exportBytes / (account.exportBytes + free));
-  }
-
-  private @Nullable Refusal overShare(String token, long free, String what, Reason whenFull) {
+  /** Null unless nothing is free, or the token has its share. */
+  @Nullable Refusal overShare(String token, long free, String what, Reason whenFull) {
     if (free <= 0) {
       return Refusal.overloaded(
               "too many %s: the group's memory for them is full until old ones expire"
@@ -171,13 +106,10 @@ final class Quotas {
   }
 
   /** The room that is left for sessions or for exports, given what that kind takes now. */
-  private long freeFor(long takenBytes) {
+  long freeFor(long takenBytes) {
     return (long)
         Math.min(
             SHARE_OF_EACH * budgetBytes - takenBytes,
-            SHARE_OF_BOTH * budgetBytes
-                - accounts.sessionBytes()
-                - retiredBytes
-                - spanMemory.bytes());
+            SHARE_OF_BOTH * budgetBytes - accounts.sessionBytes() - retiredBytes - spanBytes);
   }
 }

@@ -12,7 +12,6 @@ import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
 import dev.magpie.server.pipeline.shard.session.Account.Exporter;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -31,10 +30,6 @@ public final class Winners {
   /** The spans may be saved once the batch to log, which has no events, is durable. */
   public record Arbitration(Batch toSave, @Nullable Batch toLog, @Nullable Refusal rejection) {}
 
-  static final Comparator<byte[]> KEY_ORDER =
-      (one, other) ->
-          Arrays.compare(one, 0, FingerprintSet.KEY_BYTES, other, 0, FingerprintSet.KEY_BYTES);
-
   /** The map's entry, its key and value, the span's array, and the item in a checkpoint. */
   private static final int BYTES_EACH = 40 + 32 + 40 + 20 + 32;
 
@@ -45,20 +40,13 @@ public final class Winners {
     }
   }
 
-  private final NavigableMap<byte[], Winner> byKey = new TreeMap<>(KEY_ORDER);
+  private final NavigableMap<byte[], Winner> byKey = new TreeMap<>(PairedSpans.KEY_ORDER);
   private final ExporterCharges charges = new ExporterCharges();
   private final long lastingSeals;
   private long seals;
 
   Winners(long windowMs) {
     lastingSeals = Fingerprints.sealsIn(Fingerprints.REMEMBERED_MS, windowMs);
-  }
-
-  /** Its own inverse. An arbiter's note of a span must not pass for that span's save. */
-  static byte[] disguised(byte[] fingerprint) {
-    byte[] key = fingerprint.clone();
-    key[0] ^= 1;
-    return key;
   }
 
   /** Puts the winner in place of each span that has one. */
@@ -89,7 +77,7 @@ public final class Winners {
         spans.copy(span, ids);
         if (format <= PairedSpans.LAST_FORMAT) {
           byte[] key = spans.fingerprint(span);
-          new Mark(Use.ARBITRATED, 0, disguised(key)).writeTo(marks);
+          new Mark(Use.ARBITRATED, 0, PairedSpans.disguised(key)).writeTo(marks);
           PairedSpans.copyMarks(spans, span, marks);
           winners
               .unsigned(1)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Names;
@@ -222,8 +223,8 @@ class ColumnsTest {
     return Batch.parse(builder.toBytes(id, random.nextLong(sequence + 1)));
   }
 
-  private static Heads.Head headOf(Batch batch) {
-    return new Heads.Head(
+  private static BatchHead.Stored headOf(Batch batch) {
+    return new BatchHead.Stored(
         batch.id(),
         batch.settledBelow(),
         batch.label(),

@@ -21,11 +21,11 @@ final class GroupOfSenders {
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(LAYOUT, "auto", "auto", 500, 8000, 60_000);
 
-  Sessions sessions = new Sessions(SETTINGS, BUDGET_BYTES);
+  SavedBatches memory = new SavedBatches(SETTINGS, BUDGET_BYTES);
   long window = 1000;
 
   Roster roster() {
-    return sessions.senders().roster();
+    return memory.senders().roster();
   }
 
   long timeOf(long ms) {
@@ -58,9 +58,9 @@ final class GroupOfSenders {
   void save(Batch batch, long atMs) {
     OpenWindows open = new OpenWindows(window, Math.max(window, LAYOUT.windowOf(timeOf(atMs))) + 1);
     if (!Fingerprint.namesSpans(batch.id())) {
-      sessions.add(batch, open);
+      memory.sessions().add(batch, open);
     }
-    sessions.senders().noteSaved(batch, open, timeOf(atMs));
+    memory.senders().noteSaved(batch, open, timeOf(atMs));
   }
 
   void faultAt(long ms) {
@@ -69,7 +69,7 @@ final class GroupOfSenders {
   }
 
   Map<String, Long> unaffirmed() {
-    return sessions.senders().unaffirmed(window);
+    return memory.senders().unaffirmed(window);
   }
 
   void seal() {
@@ -77,13 +77,13 @@ final class GroupOfSenders {
   }
 
   void seal(boolean onTime) {
-    sessions.senders().noteSeal(window, window + 1, onTime);
-    sessions.age(++window);
+    memory.senders().noteSeal(window, window + 1, onTime);
+    memory.age(++window, false);
   }
 
   void reload(int format) {
-    List<byte[]> checkpoint = sessions.checkpoint(format);
-    sessions = new Sessions(SETTINGS, BUDGET_BYTES);
-    checkpoint.forEach(sessions::load);
+    List<byte[]> checkpoint = memory.checkpoint(format);
+    memory = new SavedBatches(SETTINGS, BUDGET_BYTES);
+    checkpoint.forEach(memory::load);
   }
 }

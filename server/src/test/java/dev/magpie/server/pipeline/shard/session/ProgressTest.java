@@ -53,7 +53,7 @@ class ProgressTest {
     }
 
     assertThat(unaffirmedOf(2)).containsExactly(false, true);
-    assertThat(group.sessions.senders().laggardsAt(group.window)).isEmpty();
+    assertThat(group.memory.senders().laggardsAt(group.window)).isEmpty();
   }
 
   @Test
@@ -76,7 +76,7 @@ class ProgressTest {
     group.reload(Version.FORMAT);
 
     assertThat(unaffirmedOf(6)).containsExactly(false, true, true, true, false, false);
-    assertThat(group.sessions.senders().awaited(group.window + 4).late()).isEqualTo(!settled);
+    assertThat(group.memory.senders().awaited(group.window + 4).late()).isEqualTo(!settled);
   }
 
   @Test
@@ -145,11 +145,11 @@ class ProgressTest {
   void gapsAreChargedUntilTheyAreFilled() {
     group.send(0, 0, 1000);
     group.send(1, 1000, 2000);
-    long without = group.sessions.heapBytes();
+    long without = group.memory.heapBytes();
     group.send(3, 3000, 4000);
-    assertThat(group.sessions.heapBytes()).isEqualTo(without + Gap.BYTES);
+    assertThat(group.memory.heapBytes()).isEqualTo(without + Gap.BYTES);
     group.send(2, 2000, 3000);
-    assertThat(group.sessions.heapBytes()).isEqualTo(without);
+    assertThat(group.memory.heapBytes()).isEqualTo(without);
   }
 
   private void sendSecond(int second) {
@@ -158,7 +158,7 @@ class ProgressTest {
 
   private List<Boolean> unaffirmedOf(int windows) {
     return IntStream.range(0, windows)
-        .mapToObj(i -> !group.sessions.senders().unaffirmed(group.window + i).isEmpty())
+        .mapToObj(i -> !group.memory.senders().unaffirmed(group.window + i).isEmpty())
         .toList();
   }
 }

@@ -10,6 +10,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.TokenLimits;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.Spans;
 import java.util.Collections;
@@ -30,7 +31,7 @@ class SessionMemoryTest {
   private static final ClusterSettings SETTINGS =
       new ClusterSettings(Layout.of(WINDOW_MS, 16, 16), "auto", "auto", 500, 8000, WINDOW_MS);
 
-  private final Sessions sessions = new Sessions(SETTINGS, BUDGET_BYTES);
+  private final SavedBatches memory = new SavedBatches(SETTINGS, BUDGET_BYTES);
   private final SpanLog log = new SpanLog(100);
   private long window = 30_000_000;
 
@@ -55,12 +56,12 @@ class SessionMemoryTest {
           assertThat(offer(prefix + colliding(i), sequence * 5L, "")).isTrue();
         }
         if (sequence % 20 == 0) {
-          sessions.age(++window);
+          memory.age(++window, false);
         }
       }
       assertWithinBudget();
       for (int seal = 0; seal < 20; seal++) {
-        sessions.age(++window);
+        memory.age(++window, false);
       }
     }
   }
@@ -70,20 +71,20 @@ class SessionMemoryTest {
   void exportsOfManyTokens(String source) {
     Random random = new Random(1);
     for (int seal = 0; seal < 12; seal++) {
-      sessions.age(++window);
+      memory.age(++window, false);
       for (int i = 0; i < 9000; i++) {
         offer(Spans.batchOf(source, random.nextLong(), List.of(late())), "t".repeat(60) + i % 20);
       }
       assertWithinBudget();
     }
-    assertThat(sessions.usage().fullness()).isGreaterThan(0.9);
+    assertThat(memory.usage().fullness()).isGreaterThan(0.9);
   }
 
   @ParameterizedTest
   @CsvSource({"1, 0", "1, 600", "1, 10", "100, 0", "100, 600"})
   void spansOfManySources(int spansEach, int minutesAhead) {
     for (int seal = 0; seal < 10; seal++) {
-      sessions.age(++window);
+      memory.age(++window, false);
       Event event = new Event((window + minutesAhead) * WINDOW_MS, "m", "r", 1);
       for (int i = 0; i < 500; i++) {
         offer(Spans.batchOf(seal + "-" + i, 0, Collections.nCopies(spansEach, event)), "");
@@ -93,10 +94,10 @@ class SessionMemoryTest {
   }
 
   private void assertWithinBudget() {
-    long counted = sessions.heapBytes();
-    long retained = GraphLayout.parseInstance(sessions).totalSize();
-    List<byte[]> checkpoint = sessions.checkpoint();
-    Sessions loaded = new Sessions(SETTINGS, BUDGET_BYTES);
+    long counted = memory.heapBytes();
+    long retained = GraphLayout.parseInstance(memory).totalSize();
+    List<byte[]> checkpoint = memory.checkpoint(Version.FORMAT);
+    SavedBatches loaded = new SavedBatches(SETTINGS, BUDGET_BYTES);
     checkpoint.forEach(loaded::load);
     long real =
         Math.max(retained, GraphLayout.parseInstance(loaded).totalSize())
@@ -104,7 +105,7 @@ class SessionMemoryTest {
 
     assertThat(counted).isLessThanOrEqualTo(BUDGET_BYTES);
     assertThat(real).as("with its checkpoint").isBetween(counted / 2, counted);
-    assertThat(loaded.heapBytes()).isEqualTo(sessions.heapBytes());
+    assertThat(loaded.heapBytes()).isEqualTo(memory.heapBytes());
   }
 
   private boolean offer(String name, long sequence, String token) {
@@ -119,15 +120,15 @@ class SessionMemoryTest {
   private boolean offer(Batch sent, String token) {
     Batch batch = sent.sentWith(token, TokenLimits.NONE);
     OpenWindows open = new OpenWindows(window, window + 1);
-    if (batch.spans().size() > 0 && log.newSpansOf(sessions, batch, open).rejection() != null) {
+    if (batch.spans().size() > 0 && log.newSpansOf(memory, batch, open).rejection() != null) {
       return false;
     }
     try {
-      sessions.checkRoom(batch, open);
+      memory.checkRoom(batch, open);
     } catch (Refusal full) {
       return false;
     }
-    log.add(sessions, batch, open);
+    log.add(memory, batch, open);
     return true;
   }
 

@@ -61,12 +61,12 @@ class SessionsTest {
   private final SpanLog log = new SpanLog();
   private ClusterSettings settings = SETTINGS;
   private long budgetBytes = BUDGET_BYTES;
-  private Sessions sessions = new Sessions(SETTINGS, budgetBytes);
+  private SavedBatches memory = new SavedBatches(SETTINGS, budgetBytes);
   private long oldestOpen = OPEN.oldest();
 
   @Test
   void aLaterBatchSaysNothingOfAnEarlierOne() {
-    sessions.add(batch("s", 6, 0, 10), OPEN);
+    memory.sessions().add(batch("s", 6, 0, 10), OPEN);
 
     assertThat(datingOf(id("s", 5))).isNull();
     assertThat(datingOf(id("s", 6))).isEqualTo(OpenWindows.ALL);
@@ -97,7 +97,7 @@ class SessionsTest {
         boolean late = random.nextInt(3) > 0;
         long settledBelow = seed % 2 == 0 ? 0 : Math.max(0, sequence - random.nextInt(2000));
         sent.put(sequence, batch("s", sequence, settledBelow, late ? 3 : open.oldest()));
-        sessions.add(sent.get(sequence), open);
+        memory.sessions().add(sent.get(sequence), open);
         saved.put(sequence, late ? open : OpenWindows.ALL);
         highest = Math.max(highest, sequence);
         settled = Math.max(settled, settledBelow);
@@ -131,7 +131,7 @@ class SessionsTest {
 
   @Test
   void anIdleSessionShrinksAndLeavesATombstoneAfterTheRetention() {
-    sessions.add(batch("s", 6, 0, 10), OPEN);
+    memory.sessions().add(batch("s", 6, 0, 10), OPEN);
     age(15);
     assertThat(datingOf(id("s", 6))).isNotNull();
     age(60);
@@ -139,7 +139,7 @@ class SessionsTest {
     assertRefused(() -> datingOf(id("s", 5)), Refusal.TOO_OLD);
     assertThat(datingOf(id("s", 7))).isNull();
     age(4);
-    assertThat(sessions.usage().all()).isZero();
+    assertThat(memory.usage().all()).isZero();
     assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
 
     offer(batch("s", 7, 0, 10));
@@ -148,14 +148,14 @@ class SessionsTest {
 
   @Test
   void workersThatHaveLeftDoNotLockOutTheirSource() {
-    sessions = new Sessions(SETTINGS, 100_000);
+    memory = new SavedBatches(SETTINGS, 100_000);
     for (int worker = 0; worker < 2000; worker++) {
       long nowMs = oldestOpen * WINDOW_MS;
       BatchBuilder last = new BatchBuilder();
       last.add(new Event(nowMs, "m", "r", 1));
       offer(Batch.parse(last.toBytes(id("stamped:" + worker, 0), 0, nowMs, Long.MAX_VALUE)));
       if (worker % 40 == 39) {
-        sessions.age(++oldestOpen);
+        memory.age(++oldestOpen, false);
       }
     }
   }
@@ -185,12 +185,12 @@ class SessionsTest {
       saved.subList(0, 100).forEach(batch -> assertRefused(() -> datingOf(batch), Reason.TOO_OLD));
       age(100);
     }
-    assertThat(sessions.usage().all()).isZero();
+    assertThat(memory.usage().all()).isZero();
   }
 
   @Test
   void workersThatWaitForRoomGetItOnceOthersHaveLeft() {
-    sessions = new Sessions(SETTINGS, 100_000);
+    memory = new SavedBatches(SETTINGS, 100_000);
     long beganMs = oldestOpen * WINDOW_MS;
     IntFunction<Batch> workers = i -> ofWorker(id("stamped:" + i, 0), beganMs, Long.MAX_VALUE);
     int taken = fill(workers, Reason.SOURCE_LIMIT);
@@ -201,7 +201,7 @@ class SessionsTest {
 
   @Test
   void workersThatWereKilledMakeRoomAfterFifteenMinutes() {
-    sessions = new Sessions(SETTINGS, 100_000);
+    memory = new SavedBatches(SETTINGS, 100_000);
     fill(i -> ofWorker(id("stamped:" + i, 0), oldestOpen * WINDOW_MS, 0), Reason.SOURCE_LIMIT);
     pass(15);
     Batch next = ofWorker(id("stamped:next", 0), oldestOpen * WINDOW_MS, 0);
@@ -221,11 +221,11 @@ class SessionsTest {
   void aFullTableHasRoomAgainAfterADayThoughEventsAreKeptForEver() {
     ClusterSettings keepingAll =
         new ClusterSettings(SETTINGS.layout(), "auto", "auto", 500, 8000, Durations.FOREVER_MS);
-    sessions = new Sessions(keepingAll, 100_000);
+    memory = new SavedBatches(keepingAll, 100_000);
     fill(i -> firstBatchOf("api-" + i, "s"), Reason.SESSIONS_FULL);
 
     for (int seal = 0; seal < 25 * 60; seal++) {
-      sessions.age(++oldestOpen);
+      memory.age(++oldestOpen, false);
     }
 
     offer(batch("restarted", 0, 0, oldestOpen));
@@ -460,7 +460,7 @@ class SessionsTest {
         },
         Refusal.TOO_OLD);
 
-    assertThat(sessions.usage().fullness()).isLessThan(0.1);
+    assertThat(memory.usage().fullness()).isLessThan(0.1);
     for (int minute = 0; minute < 1100; minute++) {
       pass(1);
       offer(export(random, "honest", oldestOpen - 1));
@@ -512,18 +512,18 @@ class SessionsTest {
   @ValueSource(longs = {-9, 0, 63, 300})
   void aTimedSessionsBatchIsNeverTakenTwice(long skewMinutes) {
     Batch first = batch("timed:s", (10 + skewMinutes) * WINDOW_MS, 0, 10);
-    sessions.checkRoom(first, OPEN);
-    sessions.add(first, OPEN);
+    memory.checkRoom(first, OPEN);
+    memory.sessions().add(first, OPEN);
     age(20);
     for (int minute = 0; minute < 400; minute++) {
-      if (sessions.usage().all() > 0) {
+      if (memory.usage().all() > 0) {
         assertThat(datingOf(first)).isEqualTo(OpenWindows.ALL);
       } else {
         assertRefused(() -> offer(first), Refusal.TOO_OLD);
       }
       age(1);
     }
-    assertThat(sessions.usage().all()).as("the session has expired").isZero();
+    assertThat(memory.usage().all()).as("the session has expired").isZero();
     pushOutTombstones();
     assertRefused(() -> offer(first), Refusal.TOO_OLD);
 
@@ -539,7 +539,7 @@ class SessionsTest {
     Batch withdrawn = withdrawalOf(batch("timed:withdrawn", 10 * WINDOW_MS, 0, 10));
     List.of(earlier, saved, redated, withdrawn).forEach(this::offer);
     Function<Batch, @Nullable OpenWindows> retry =
-        batch -> sessions.datingOf(batch.id(), batch.allowedToDiffer().label());
+        batch -> memory.sessions().datingOf(batch.id(), batch.allowedToDiffer().label());
 
     for (int minute = 0; minute < 200; minute++) {
       age(1);
@@ -547,7 +547,7 @@ class SessionsTest {
       assertThat(retry.apply(redated)).isEqualTo(OPEN);
       assertThat(retry.apply(withdrawn)).isEqualTo(OpenWindows.WITHDRAWN);
     }
-    assertThat(sessions.usage().all()).as("the sessions have expired").isZero();
+    assertThat(memory.usage().all()).as("the sessions have expired").isZero();
     assertRefused(() -> retry.apply(earlier), Refusal.TOO_OLD);
   }
 
@@ -560,7 +560,7 @@ class SessionsTest {
 
     offer(withdrawalOf(untimely));
     age(200);
-    assertThat(sessions.datingOf(untimely.id(), untimely.allowedToDiffer().label()))
+    assertThat(memory.sessions().datingOf(untimely.id(), untimely.allowedToDiffer().label()))
         .isEqualTo(OpenWindows.WITHDRAWN);
   }
 
@@ -574,10 +574,10 @@ class SessionsTest {
     offer(marked(0, 0, endMs - 1));
     offer(withdrawnFirst ? withdrawal : overtaking);
     offer(withdrawnFirst ? overtaking : withdrawal);
-    assertThat(sessions.senders().laggardsAt(10)).extracting(Laggard::source).containsOnly("api-1");
+    assertThat(memory.senders().laggardsAt(10)).extracting(Laggard::source).containsOnly("api-1");
 
     offer(marked(3, 2, endMs));
-    assertThat(sessions.senders().laggardsAt(10)).isEmpty();
+    assertThat(memory.senders().laggardsAt(10)).isEmpty();
   }
 
   private static Batch marked(long sequence, long settledBelow, long watermarkMs) {
@@ -596,12 +596,14 @@ class SessionsTest {
   void aWithdrawalTakesItsNameAndNoOtherThroughTheLogAndACheckpoint() {
     List<Batch> entry =
         List.of(batch("s", 5, 0, 3), withdrawalOf(batch("s", 6, 0, 10)), batch("s", 7, 0, 10));
-    Columns.parse(Columns.of(entry).items()).heads().forEach(head -> sessions.add(head, OPEN));
+    Columns.parse(Columns.of(entry).items())
+        .heads()
+        .forEach(head -> memory.sessions().add(head, OPEN));
     age(1);
 
     assertThat(entry.stream().map(batch -> datingOf(batch)))
         .containsExactly(OPEN, OpenWindows.WITHDRAWN, OpenWindows.ALL);
-    assertThat(entry.stream().map(batch -> sessions.hasSaved(batch.id(), batch.label())))
+    assertThat(entry.stream().map(batch -> memory.sessions().hasSaved(batch.id(), batch.label())))
         .containsExactly(true, false, true);
   }
 
@@ -610,24 +612,24 @@ class SessionsTest {
   void batchesAndCheckpointsAreStoredAsEver() {
     List<Batch> entry =
         List.of(batch("s", 5, 2, 3), withdrawalOf(batch("s", 6, 0, 10)), batch("s", 7, 2, 10));
-    entry.forEach(batch -> sessions.add(batch, OPEN));
+    entry.forEach(batch -> memory.sessions().add(batch, OPEN));
 
     assertThat(hexOf(Columns.of(entry).items()))
         .isEqualTo(
             "18056170692d310173056170692d310173056170692d310173 28050301c0fc150000a88415be0000060600021f70d9b2c0a23300070501c0a23300001f70d9b20000 020172 03010001 016d  010102030000000000000000 0100c0fc150001000000010100809f490001000000010000000000000000");
-    assertThat(hexOf(sessions.checkpoint(Version.PREVIOUS_FORMAT)))
+    assertThat(hexOf(memory.checkpoint(Version.PREVIOUS_FORMAT)))
         .isEqualTo(
             "001416050000060000010080080200056170692d310173020006c0cf24000303a88415be02011f70d9b201011f70d9b20001140201010a10");
-    assertThat(hexOf(sessions.checkpoint()))
+    assertThat(hexOf(memory.checkpoint(Version.FORMAT)))
         .isEqualTo(
             "001416050000060000010080080200056170692d310173020006c0cf24000303a88415be02011f70d9b201011f70d9b20003140201010a100000010204000600");
   }
 
   @Test
   void aShrunkSessionCarriesOn() {
-    sessions.add(batch("s", 6, 0, 10), OPEN);
+    memory.sessions().add(batch("s", 6, 0, 10), OPEN);
     age(20);
-    sessions.add(batch("s", 9, 0, 10), OPEN);
+    memory.sessions().add(batch("s", 9, 0, 10), OPEN);
 
     assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
     assertThat(datingOf(id("s", 8))).isNull();
@@ -637,11 +639,11 @@ class SessionsTest {
   @Test
   void aFullTableRefusesNewSessionsAndKeepsTheOld() {
     fill(i -> firstBatchOf("source-" + i, i == 7 ? "s" : "s".repeat(100)), Reason.SESSIONS_FULL);
-    assertThat(sessions.checkpoint()).hasSizeGreaterThan(1);
+    assertThat(memory.checkpoint(Version.FORMAT)).hasSizeGreaterThan(1);
     reload();
 
-    assertRefused(() -> sessions.checkRoom(batch("new", 0, 0, 10), OPEN), Reason.SESSIONS_FULL);
-    assertThat(sessions.usage().fullness()).isEqualTo(1);
+    assertRefused(() -> memory.checkRoom(batch("new", 0, 0, 10), OPEN), Reason.SESSIONS_FULL);
+    assertThat(memory.usage().fullness()).isEqualTo(1);
     for (int sequence = 1; sequence < 1024; sequence++) {
       offer(batch(new BatchId("source-7", "s", sequence), 0, sequence % 2 == 0 ? 10 : 3));
     }
@@ -666,24 +668,24 @@ class SessionsTest {
     offer(marked(0, 10));
     offer(marked(2, 11));
     reload();
-    assertThat(sessions.senders().awaited(10).late()).isTrue();
-    assertThat(sessions.senders().laggardsAt(10)).hasSize(1);
+    assertThat(memory.senders().awaited(10).late()).isTrue();
+    assertThat(memory.senders().laggardsAt(10)).hasSize(1);
 
     offer(marked(1, 10));
     reload();
-    assertThat(sessions.senders().awaited(10).late()).isFalse();
-    assertThat(sessions.senders().awaited(11).late()).isTrue();
+    assertThat(memory.senders().awaited(10).late()).isFalse();
+    assertThat(memory.senders().awaited(11).late()).isTrue();
   }
 
   @Test
   void aMissingBatchIsAwaitedUntilItComes() {
     offer(marked(1, 11));
-    assertThat(sessions.senders().awaited(10).late()).isTrue();
+    assertThat(memory.senders().awaited(10).late()).isTrue();
     age(1);
     offer(marked(2, 12));
-    assertThat(sessions.senders().awaited(11).late()).isTrue();
+    assertThat(memory.senders().awaited(11).late()).isTrue();
     offer(marked(0, 10));
-    assertThat(sessions.senders().awaited(11).late()).isFalse();
+    assertThat(memory.senders().awaited(11).late()).isFalse();
   }
 
   @Test
@@ -696,28 +698,28 @@ class SessionsTest {
   void aSessionIsLiveInTheWindowOfItsLastBatchAndTheNext() {
     offer(batch("s", 0, 0, 10));
     age(1);
-    assertThat(sessions.senders().awaited(11).unmarked()).isTrue();
+    assertThat(memory.senders().awaited(11).unmarked()).isTrue();
     age(1);
-    assertThat(sessions.senders().awaited(12).unmarked()).isFalse();
+    assertThat(memory.senders().awaited(12).unmarked()).isFalse();
   }
 
   @Test
   void sessionsForWhoseProgressThereIsNoRoomAreAwaitedForTheGrace() {
     fill(i -> firstBatchOf("source-" + i, "s").withWatermark(Long.MAX_VALUE), Reason.SESSIONS_FULL);
     reload();
-    assertThat(sessions.senders().awaited(10).unmarked()).isTrue();
-    assertThat(sessions.heapBytes()).isLessThanOrEqualTo(budgetBytes);
+    assertThat(memory.senders().awaited(10).unmarked()).isTrue();
+    assertThat(memory.heapBytes()).isLessThanOrEqualTo(budgetBytes);
   }
 
   @Test
   void sessionsForWhoseProgressThereIsNoRoomAreBehindForAsLongAsTheyAreLive() {
     int sources = fill(i -> firstBatchOf("source-" + i, "s"), Reason.SESSIONS_FULL);
     reload();
-    assertThat(sessions.senders().laggardsAt(10)).hasSize(sources);
+    assertThat(memory.senders().laggardsAt(10)).hasSize(sources);
     age(1);
-    assertThat(sessions.senders().laggardsAt(11)).hasSize(sources);
+    assertThat(memory.senders().laggardsAt(11)).hasSize(sources);
     age(1);
-    assertThat(sessions.senders().laggardsAt(12)).isEmpty();
+    assertThat(memory.senders().laggardsAt(12)).isEmpty();
   }
 
   private static Batch marked(long sequence, long markWindow) {
@@ -729,11 +731,13 @@ class SessionsTest {
     for (int sequence = 0; sequence < 2000; sequence++) {
       for (int source = 0; source < 6000 / 16; source++) {
         BatchId id = new BatchId("api-" + source, HexFormat.of().toHexDigits(1L), sequence);
-        sessions.add(batch(id, Math.max(0, sequence - 1), 10), OPEN);
+        memory.sessions().add(batch(id, Math.max(0, sequence - 1), 10), OPEN);
       }
     }
 
-    assertThat(sessions.checkpoint()).singleElement().matches(part -> part.length < 375 * 65);
+    assertThat(memory.checkpoint(Version.FORMAT))
+        .singleElement()
+        .matches(part -> part.length < 375 * 65);
   }
 
   @Test
@@ -744,13 +748,13 @@ class SessionsTest {
     assertRefused(() -> offer(firstBatchOf("looping", "new")), Refusal.OVERLOADED);
     offer(firstBatchOf("healthy", "s"));
     offer(Batch.of(new BatchId("looping", "s0", 1), List.of(ON_TIME)));
-    assertThat(sessions.usage())
+    assertThat(memory.usage())
         .returns(taken + 1, SessionUsage::all)
         .returns("looping", SessionUsage::largestSource)
         .returns(taken, SessionUsage::ofLargestSource)
         .matches(usage -> usage.fullness() < 0.26);
     pass(80);
-    assertThat(sessions.usage()).returns(0, SessionUsage::all).returns(0.0, SessionUsage::fullness);
+    assertThat(memory.usage()).returns(0, SessionUsage::all).returns(0.0, SessionUsage::fullness);
     offer(batch(new BatchId("looping", "new", 0), 0, oldestOpen));
   }
 
@@ -806,7 +810,7 @@ class SessionsTest {
         offer(batch(new BatchId("g" + i, "s", sequence + 1), 0, 10));
       }
     }
-    assertThat(sessions.heapBytes()).isLessThanOrEqualTo(budgetBytes);
+    assertThat(memory.heapBytes()).isLessThanOrEqualTo(budgetBytes);
     reload();
 
     assertRefused(() -> datingOf(firstBatchOf("g0", "s")), Reason.TOO_OLD);
@@ -830,8 +834,8 @@ class SessionsTest {
       BatchId id = id("s" + random.nextInt(20), step / 10 + random.nextInt(50));
       if (used.add(id)) {
         Batch batch = batch(id, 0, random.nextBoolean() ? 3 : oldestOpen);
-        saved.put(batch, sessions.add(batch, new OpenWindows(oldestOpen, oldestOpen + 1)));
-        assertThat(sessions.heapBytes()).isLessThanOrEqualTo(budgetBytes);
+        saved.put(batch, memory.sessions().add(batch, new OpenWindows(oldestOpen, oldestOpen + 1)));
+        assertThat(memory.heapBytes()).isLessThanOrEqualTo(budgetBytes);
       }
       if (step % 1000 == 0) {
         age(1);
@@ -855,12 +859,12 @@ class SessionsTest {
     keepEventsForSixMinutes();
     Random random = new Random(11);
     List<Batch> early = Stream.generate(() -> export(random)).limit(3000).toList();
-    early.forEach(batch -> log.add(sessions, batch, OPEN));
-    sessions.add(batch("s", 6, 0, 10), OPEN);
+    early.forEach(batch -> log.add(memory, batch, OPEN));
+    memory.sessions().add(batch("s", 6, 0, 10), OPEN);
     reload();
     age(3);
     Batch late = export(random);
-    log.add(sessions, late, OPEN);
+    log.add(memory, late, OPEN);
     age(4);
 
     assertThat(early).allMatch(batch -> datingOf(batch) != null);
@@ -877,18 +881,19 @@ class SessionsTest {
   void aFullTableOfFingerprintsRefusesExportsAloneUntilItAges() {
     Random random = new Random(12);
     Batch first = export(random);
-    log.add(sessions, first, OPEN);
+    log.add(memory, first, OPEN);
     // Each source has a share, so it takes ever more of them to fill the table.
     IntFunction<Batch> spans = i -> export(random, "api-" + (i < 600_000 ? i / 200 : i), 0);
     assertThat(fill(spans, Reason.EXPORTS_FULL)).isGreaterThan(600_000);
-    assertThat(sessions.checkpoint()).allMatch(part -> part.length < 2 * GroupEntry.FULL_BYTES);
+    assertThat(memory.checkpoint(Version.FORMAT))
+        .allMatch(part -> part.length < 2 * GroupEntry.FULL_BYTES);
     reload();
 
-    assertRefused(() -> sessions.checkRoom(export(random), OPEN), Refusal.OVERLOADED);
+    assertRefused(() -> memory.checkRoom(export(random), OPEN), Refusal.OVERLOADED);
     assertThat(datingOf(first)).isNotNull();
-    sessions.checkRoom(batch("new", 0, 0, 10), OPEN);
+    memory.checkRoom(batch("new", 0, 0, 10), OPEN);
     age(8);
-    sessions.checkRoom(export(random), OPEN);
+    memory.checkRoom(export(random), OPEN);
   }
 
   /** Several short windows make one generation. Those of over an hour reuse every tag. */
@@ -898,15 +903,15 @@ class SessionsTest {
     ClusterSettings settings =
         new ClusterSettings(
             Layout.of(windowMs, 16, 16), "auto", "auto", 500, 8000, Fingerprints.REMEMBERED_MS);
-    Sessions table = new Sessions(settings, budgetBytes);
+    SavedBatches table = new SavedBatches(settings, budgetBytes);
     List<Batch> sent = new ArrayList<>();
     for (int window = 0; window * windowMs < 3_700_000; window++) {
       sent.add(Spans.batchOf("api", 0, List.of(new Event(window * windowMs, "m", "r", 1))));
       log.add(table, sent.get(window), new OpenWindows(window, window + 1));
-      table.age(window + 1);
+      table.age(window + 1, false);
       if (window % 7 == 0) {
-        List<byte[]> parts = table.checkpoint();
-        table = new Sessions(settings, budgetBytes);
+        List<byte[]> parts = table.checkpoint(Version.FORMAT);
+        table = new SavedBatches(settings, budgetBytes);
         parts.forEach(table::load);
       }
       int known = window - (int) (Fingerprints.REMEMBERED_MS / windowMs);
@@ -922,7 +927,7 @@ class SessionsTest {
     offer(spans("fast", 0, 9, 10));
     SpanSearch search = new SpanSearch("api-1", spans("api-1", 2, 9, 10).spans());
 
-    sessions.spans().direct(search);
+    memory.spans().direct(search);
 
     assertThat(search.missing()).isEmpty();
   }
@@ -935,7 +940,7 @@ class SessionsTest {
     }
     SpanSearch search = new SpanSearch("api-1", spans("api-1", 50, 12, oldestOpen).spans());
 
-    sessions.spans().direct(search);
+    memory.spans().direct(search);
 
     assertThat(search.missing()).containsExactly(2L);
   }
@@ -950,10 +955,10 @@ class SessionsTest {
         offer(spans("api-" + source, minute, oldestOpen));
       }
       pass(1);
-      afterSixMinutes = minute == 7 ? sessions.heapBytes() : afterSixMinutes;
+      afterSixMinutes = minute == 7 ? memory.heapBytes() : afterSixMinutes;
     }
 
-    assertThat(sessions.heapBytes()).isLessThan(afterSixMinutes + budgetBytes / 8);
+    assertThat(memory.heapBytes()).isLessThan(afterSixMinutes + budgetBytes / 8);
     assertThat(datingOf(spans("api-0", 40, 50))).isNotNull();
     assertRefused(() -> datingOf(spans("api-0", 20, 30)), Reason.TOO_OLD);
   }
@@ -963,11 +968,11 @@ class SessionsTest {
     offer(spans("api-1", 0, 9));
     Batch retry = spans("api-1", 0, 9, 10);
     SpanSearch search = new SpanSearch("api-1", retry.spans());
-    sessions.spans().direct(search);
+    memory.spans().direct(search);
 
     search.skipLost(search.missing().first());
 
-    NewSpans judged = sessions.spans().judge(retry, search, OPEN, 10);
+    NewSpans judged = memory.spans().judge(retry, search, OPEN, 10);
     assertThat(requireNonNull(judged.batch()).earliestMs()).isEqualTo(10 * WINDOW_MS);
     assertThat(requireNonNull(judged.rejection()).reason()).isEqualTo(Reason.TOO_OLD);
   }
@@ -984,7 +989,7 @@ class SessionsTest {
       assertThat(datingOf(spans("api-1", i, 10))).isNotNull();
     }
     age(8);
-    assertThat(sessions.usage().fullness()).isZero();
+    assertThat(memory.usage().fullness()).isZero();
   }
 
   @Test
@@ -1056,7 +1061,7 @@ class SessionsTest {
     }
 
     assertRefused(() -> offer(first), Reason.TOO_OLD);
-    assertThat(sessions.usage().fullness()).isZero();
+    assertThat(memory.usage().fullness()).isZero();
   }
 
   @ParameterizedTest
@@ -1178,7 +1183,7 @@ class SessionsTest {
     int taken =
         fill(
             i -> {
-              fullness.add(sessions.usage().fullness());
+              fullness.add(memory.usage().fullness());
               return thousandSpans("otlp-" + i % sources, i, 10).sentWith(token, TokenLimits.NONE);
             },
             Reason.SOURCE_LIMIT);
@@ -1228,14 +1233,14 @@ class SessionsTest {
   }
 
   private NewSpans newSpansOf(Batch batch) {
-    return log.newSpansOf(sessions, batch, new OpenWindows(oldestOpen, oldestOpen + 1));
+    return log.newSpansOf(memory, batch, new OpenWindows(oldestOpen, oldestOpen + 1));
   }
 
   private void offer(Batch batch) {
     OpenWindows open = new OpenWindows(oldestOpen, oldestOpen + 1);
     assertThat(datingOf(batch)).isNull();
-    sessions.checkRoom(batch, open);
-    log.add(sessions, batch, open);
+    memory.checkRoom(batch, open);
+    log.add(memory, batch, open);
   }
 
   /** Offers batches until one is refused, and returns how many were taken. */
@@ -1262,7 +1267,7 @@ class SessionsTest {
 
   private void pass(int seals) {
     for (int i = 0; i < seals; i++) {
-      sessions.age(++oldestOpen);
+      memory.age(++oldestOpen, false);
     }
   }
 
@@ -1274,7 +1279,7 @@ class SessionsTest {
       }
       return spans.batch() == null ? OpenWindows.ALL : null;
     }
-    return sessions.datingOf(batch.id(), batch.label());
+    return memory.sessions().datingOf(batch.id(), batch.label());
   }
 
   /** Of the batch that has one event in the first open window. */
@@ -1301,15 +1306,15 @@ class SessionsTest {
 
   private void age(int seals) {
     for (int i = 0; i < seals; i++) {
-      sessions.age(++oldestOpen);
+      memory.age(++oldestOpen, false);
       reload();
     }
   }
 
   private void reload() {
-    Sessions loaded = new Sessions(settings, budgetBytes);
-    sessions.checkpoint().forEach(loaded::load);
-    sessions = loaded;
+    SavedBatches loaded = new SavedBatches(settings, budgetBytes);
+    memory.checkpoint(Version.FORMAT).forEach(loaded::load);
+    memory = loaded;
   }
 
   private static void assertRefused(ThrowingCallable call, int status) {
