@@ -14,7 +14,9 @@
 
 ## decisions/code
 
+- [A jar of their own for torture, bench and shapes](decisions/code/experiments-jar.md): in force. The packages of these three commands are in `lab/experiments`, whose jar the launcher adds only for commands that run or list them.
 - [The server's folders](decisions/code/layout.md): in force. Contracts apart from what fulfils them, one job to a folder, and a test for both.
+- [One quota and one warm-up](decisions/code/one-quota-one-warm-up.md): in force. The API's limiters are one `Quota` and one `WarmUp` drives all warming; limiters with other rules stay apart, and the sample window stays.
 - [Repeats outside the server](decisions/code/repeats.md): in force. Merged within a module; kept where a checker must stand apart.
 - [Shorter documents](decisions/code/shorter-documents.md): in force. The manual has today's behaviour and the main arguments. Rare rules and old runs are in the five entries below.
 
@@ -41,9 +43,10 @@
 - [Backup and restore](decisions/history/backup.md): partly overturned. Into a log of their own, for the time before the cluster's first window. Later: Runs now compare, and keep no high-water marks.
 - [An hour is read back before its windows expire](decisions/history/history-before-expiry.md): in force. Once its hour has been read back from the history, and stored again if it lacked windows.
 - [A year of history](decisions/history/history.md): partly overturned. A log of UTC hours and four longer periods, which expires 370 days after the results. Later: An hour can now be stored again.
+- [Late events in ranges](decisions/history/late-events.md): in force. Each summary counts its redated events by their own window, and an answer adds up what the range's summaries and all later ones hold of its time.
 - [Queries over the saved events](decisions/history/queries.md): in force. Scan the entries where a copy lies, for as long as somebody polls, and pause while a result is due. No index.
 - [What the retention counts](decisions/history/retention.md): in force. Time served since a window was sealed and published, as stamped in the log.
-- [Rollups](decisions/history/rollup.md): in force. Keep each window's root, and fold aligned blocks of 8.
+- [Rollups](decisions/history/rollup.md): partly overturned. Keep each window's root, and fold aligned blocks of 8. Later: Late events can change a range.
 
 ## decisions/ingest
 
@@ -73,9 +76,10 @@
 
 - [Setting up many machines](decisions/operations/deployment.md): in force. From one list, into a folder for each host.
 - [Files as people save them](decisions/operations/files-as-saved.md): in force. All that have one meaning. The others are refused with their cause.
-- [Keeping data across upgrades](decisions/operations/keeping-data-across-upgrades.md): in force. One stop from 0.3.0. After that, the charter names the format in force, and an operator raises it.
+- [Keeping data across upgrades](decisions/operations/keeping-data-across-upgrades.md): partly overturned. One stop from 0.3.0. After that, the charter names the format in force, and an operator raises it. Later: Only the last release runs beside a new one.
 - [Kubernetes](decisions/operations/kubernetes.md): in force. Names that are cached for 1 s. The old node left too soon, and the new one took logs while it was cold.
 - [A lean archive](decisions/operations/lean-archive.md): in force. No RocksDB, but all that its pages link to.
+- [Only the last release runs beside this one](decisions/operations/one-release-back.md): in force. Only 0.5.0 runs beside 0.6; folders of formats 8 and 9 open after one stop of all nodes, and `migrate` is left to 0.5.0.
 - [A node's resident memory, and what an idle node does](decisions/operations/resident-memory.md): in force. G1 grew the heap for its garbage. The limit stays at 2 GB, and the heap follows what is alive.
 - [When a node is safe to stop](decisions/operations/safe-to-stop.md): in force. When a fresh status shows that every holder of data has caught up.
 - [Settings from the environment](decisions/operations/settings-from-the-environment.md): in force. A variable for each key, typed by the reader's question. Unknown ones only warn.
@@ -83,8 +87,9 @@
 
 ## decisions/results
 
-- [What has changed, and the baseline](decisions/results/baseline.md): in force. Averages that freeze during a change, stored in each result's entry.
+- [What has changed, and the baseline](decisions/results/baseline.md): partly overturned. Averages that freeze during a change, stored in each result's entry. Later: Changes are found in marked windows too.
 - [The dashboard](decisions/results/dashboard.md): in force. uPlot and plain modules; it marks whatever is partial or stale.
+- [Findings in windows that lack events, or have a backlog](decisions/results/findings-in-marked-windows.md): in force. A change begins or ends in any window, unless the missing events or the backlog could explain it; only windows without either teach the baseline.
 - [Leading with the incident](decisions/results/incident-first.md): in force. From the results alone, grouped by kind, and kept until it ends. It replaces the p99 badge.
 - [When one owner is late](decisions/results/late-parts.md): partly overturned. The publisher asks its standby for the part. Later: A slow node no longer takes its logs back.
 - [Showing an answer to Prometheus](decisions/results/monitoring.md): in force. All do, and the scrape chooses.
@@ -100,11 +105,11 @@
 
 ## decisions/spans
 
+- [Each server span is judged alone](decisions/spans/each-span-alone.md): in force. One event is one server span that names a merchant, judged by that span alone, and nested spans are no longer paired.
 - [OTLP over gRPC](decisions/spans/otlp-grpc.md): in force. By Netty's HTTP/2 on the same port, translated to the HTTP route.
-- [Dropping a span only on proof](decisions/spans/pairing-by-proof.md): in force. Only if ids and times both say so. Any other counts, with a doubt that the bounds allow for. Overturns the pairing by time.
 - [Finding retried spans in the log](decisions/spans/span-index.md): in force. Their fingerprints stay in the log, and are found by source and time.
 - [Which spans count, and how a loss is seen](decisions/spans/spans-that-do-not-count.md): in force. The outermost server span of a process. A fault stays in its span, and is counted by its reason.
-- [Finding spans without a source by their trace](decisions/spans/trace-index.md): in force. A busy group keeps one key for each, which leads from its trace to the log.
+- [Finding spans without a source by their trace](decisions/spans/trace-index.md): partly overturned. A busy group keeps one key for each, which leads from its trace to the log. Later: The marks for pairing are gone.
 
 ## decisions/storage
 
@@ -112,18 +117,19 @@
 - [The log: BookKeeper's bookies, with our own writer](decisions/storage/choice-of-log.md): partly overturned. BookKeeper's bookies, with our own writer. Later: The files below its journal are now ours too.
 - [Copies and standbys on four fixed partners](decisions/storage/copy-sets.md): in force. The two on each side of its owner, on a ring in which zones take turns.
 - [Draining a node](decisions/storage/draining.md): in force. When no manifest lists it, and each heeds the numbered drain.
-- [Leaving the external BookKeeper and ZooKeeper](decisions/storage/external-stores.md): in force. No. Both lose data when their metadata goes back. `magpie migrate` moves a stopped cluster off them.
+- [Leaving the external BookKeeper and ZooKeeper](decisions/storage/external-stores.md): partly overturned. No. Both lose data when their metadata goes back. `magpie migrate` moves a stopped cluster off them. Later: `migrate` is gone.
 - [A connection ends when one side has forgotten what it sent](decisions/storage/forgotten-bytes.md): in force. Each frame has a nonce, a chained checksum and an echo, so the connection ends.
 - [A new segment counts only once its former members know of it](decisions/storage/former-members.md): in force. No entry counts in it until the members before it know of it.
 - [Four copies, and telling two versions of an entry apart](decisions/storage/four-copies.md): partly overturned. Four copies with receipts at three, entries chained by their checksums, and reads with proof. Later: Four machines now keep four too.
 - [Files for each ledger, in place of BookKeeper's store](decisions/storage/ledger-files.md): partly overturned. Two plain files for each ledger below BookKeeper's journal, and no compaction. Later: Events now stay in the journal's files.
 - [A storage node with an old disk](decisions/storage/old-disk-storage.md): in force. Believe its "no" only for ledgers made since it started.
-- [Which deployments outvote a machine that goes back](decisions/storage/resumes-by-deployment.md): in force. Four machines keep four copies, and five in three zones need all three.
+- [Which deployments outvote a machine that goes back](decisions/storage/resumes-by-deployment.md): partly overturned. Four machines keep four copies, and five in three zones need all three. Later: `copies = 3` takes all three too.
 - [A slow disk is left by changing a segment's members](decisions/storage/slow-disks.md): in force. The writer compares each with the fastest, and rolls over to others. The log keeps its owner.
 - [One machine more than the quorum](decisions/storage/spare-copy.md): in force. Only if the other machines are away. A receipt now waits for a last member that keeps pace, or for a fifth machine.
 - [The finer rules of storage and of the voters](decisions/storage/storage-and-voter-rules.md): in force. All of them as of 0.4.0, with their reasons.
 - [What storage costs, and how far that is from the hardware](decisions/storage/storage-cpu.md): in force. Sending a beat's entries together and a protocol of our own nearly halved it. It is still twice the roofline of a journal with ledgers.
 - [A wire protocol of our own between nodes and bookies](decisions/storage/storage-protocol.md): in force. By frames of our own, in place of BookKeeper's client and server.
+- [Losses that are terms of the guarantees](decisions/storage/terms-of-the-guarantees.md): in force. A loss that no protocol avoids stands in one table of the guarantees, with a test of its limit or its remedy.
 - [A resumed machine halts](decisions/storage/vmclock.md): in force. Where the hypervisor counts resumes. The node then halts. Not tried on a real hypervisor.
 - [Writing each event once](decisions/storage/write-once.md): in force. Yes, with pointers in the ledgers' files. It halves the disk's traffic, and takes a quarter of the CPU for writing.
 
@@ -143,10 +149,11 @@
 - [Tests that fail by chance](decisions/testing/chance-failures.md): in force. Sleeps that stood for conditions, shared ports, and the collector.
 - [Checking answers exactly, and running clusters on one machine](decisions/testing/checking-and-local-clusters.md): in force. Keep every latency in four bytes, and find ranks digit by digit.
 - [Faults that strike all nodes alike](decisions/testing/common-faults.md): in force. A preloaded library with an undo log, hostile senders in the record, and a second replay after each fault.
+- [Running the stages of the full run side by side](decisions/testing/overlapping-stages.md): in force. The full run builds once, and runs the deterministic tests on idle processor time beside the tests that depend on real time.
 - [A fair rival](decisions/testing/peer.md): in force. Flink on Kafka with three copies, tuned in its favour.
 - [Keeping the quick tests quick](decisions/testing/quick-tests.md): in force. One seed for each scenario, not the two of sorting-the-tests, and the dearest classes only in the full run.
 - [Running the storage protocol in the simulation](decisions/testing/simulated-storage.md): in force. It runs the real code over simulated bookies, and judges by what their disks have synced.
-- [Sorting the tests](decisions/testing/sorting-the-tests.md): in force. All but those tagged slow, with two seeds each, and one real cluster.
+- [Sorting the tests](decisions/testing/sorting-the-tests.md): partly overturned. All but those tagged slow, with two seeds each, and one real cluster. Later: The stages of the full run overlap.
 - [Recording and checking a fault run](decisions/testing/torture.md): in force. As sums of hashes for each session, group and window.
 
 ## decisions/time
@@ -158,25 +165,29 @@
 
 - [Changing the voters](decisions/voters/changing-voters.md): in force. Seats are fixed, and their holders change.
 - [Four and six voters](decisions/voters/even-voters.md): in force. Four and six can. That overturns the odd numbers of five-voters.
-- [Five voters by default, and adding voters](decisions/voters/five-voters.md): in force. Five on five machines. Seats are added while all are stopped, which overturns their fixed number.
+- [A restored first voter waits for another machine](decisions/voters/first-voter-waits.md): in force. A single voter that starts again serves only once a storage node on another machine knows of no other voter, and one voter becomes three only once every storage member has noted it.
+- [Five voters by default, and adding voters](decisions/voters/five-voters.md): partly overturned. Five on five machines. Seats are added while all are stopped, which overturns their fixed number. Later: Five machines get four.
 - [How soon the metadata store is back](decisions/voters/metadata-failover.md): in force. In about a second, after five waits were cut.
 - [Voters that return with an old disk](decisions/voters/old-disk-voters.md): in force. An election needs one more promise while a voter is unproven.
 - [What the voters cost an idle cluster](decisions/voters/quiet-voters.md): in force. Seven changes save a quarter of its wake-ups. The aim of 0.1 cores is missed.
-- [Any node stops voters that were superseded](decisions/voters/superseded-voters.md): in force. Any node that knows their successors.
+- [Any node stops voters that were superseded](decisions/voters/superseded-voters.md): partly overturned. Any node that knows their successors. Later: A first voter waits for a storage node.
+- [All three copies with `copies = 3`, and four voters on five machines](decisions/voters/three-copies-and-four-voters.md): in force. With a spare machine, `copies = 3` takes all three copies for a receipt, and a new cluster of five machines gets four voters unless only five outlast every zone.
 - [What a voter does when its disk fails](decisions/voters/voter-disks.md): in force. It takes no more writes, starts again, and first puts its log on disk anew.
 
 ## decisions/windows
 
 - [One closing rule](decisions/windows/closing-rule.md): in force. By one rule of five sentences. No deadline of a result cuts it short.
-- [One rule for `cut_short`](decisions/windows/cut-short-by-one-rule.md): in force. When its senders owe over 1%. Silence counts as a sender's end only if every node affirms that it was open.
+- [`cut_short` follows from recorded facts](decisions/windows/cut-short-from-facts.md): in force. A window is marked when senders with over 1% of the recent events have not affirmed it, and nothing estimates a sender's habits.
 - [The rule for late events](decisions/windows/late-events.md): partly overturned. Into the oldest open window, and its receipt says so. Later: The grace is no longer given again after a takeover.
 - [Waiting for OpenTelemetry's exporters](decisions/windows/waiting-for-exporters.md): in force. While the cluster takes spans, its grace is at least six seconds.
 - [When does a window close?](decisions/windows/watermarks.md): partly overturned. When its senders are done, but for 0.1% of its events; and late if Magpie held them up. Later: One rule replaced its holds. Later: The 0.1% is gone.
 
 ## superseded
 
+- [One rule for `cut_short`](superseded/cut-short-by-one-rule.md): superseded. When its senders owe over 1%. Silence counts as a sender's end only if every node affirms that it was open. The mark now follows from recorded facts.
 - [Windows that were cut short](superseded/cut-short.md): superseded. Each seal logs who was still awaited and whether the group was interrupted, and the root judges the share. Later: One rule has replaced its accounts.
 - [Knowing a retried OpenTelemetry export](superseded/otlp-retries.md): superseded. By 80 bits of its hash, for six minutes. Overturned: each span is known by itself.
+- [Dropping a span only on proof](superseded/pairing-by-proof.md): superseded. Only if ids and times both say so. Any other counts, with a doubt that the bounds allow for. Overturns the pairing by time. Each span is now judged alone.
 - [Sharing a group's sessions](superseded/session-quota.md): superseded. Not under one name: a source may hold a tenth of what is free. Later: Now a third, in bytes, and tokens have shares too.
 
 ## measurements
@@ -192,8 +203,10 @@
 - [Forty machines](measurements/forty-machines.md): a measurement. They held 50 M. Half of each machine went to the network's tunnels.
 - [Half the CPU: where the bottleneck went](measurements/half-the-cpu.md): a measurement. From the client port to storage's wake-ups, and then evenly everywhere. The CPU fell to 0.5 to 0.6, and cold starts on slow hosts still fail.
 - [Why three runs were late without a fault to explain it](measurements/late-without-a-fault.md): a measurement. Full cores, slow fresh memory, and one bug that keeps results 3.5 s late.
+- [The live heap levels off when the cache of summaries is full](measurements/live-heap-levels-off.md): a measurement. No leak was found. The growth was the cache of stored summaries, which stops at 2% of the heap.
 - [Measuring again after the rules for overload](measurements/measured-again.md): a measurement. No CPU, and up to 50 ms of freshness. No takeover at 86 to 89% busy.
 - [What the network costs on forty machines](measurements/packets-and-bytes.md): a measurement. Mostly for packets, and not for bytes as the entry above guessed. Clients now send 8 bytes an event, and credit no longer exceeds the inbox.
+- [A restored rollup can have another top list, but its bounds hold](measurements/restored-rollup-bounds.md): a measurement. Every bound of four restored rollups held.
 - [What the roll call costs](measurements/roll-call-cost.md): a measurement. Its cost for a node grows with the cluster, but is small at 40 nodes. Not changed.
 - [The runs of 0.2 on many machines](measurements/runs-on-many-machines.md): a measurement. 100 M events a second; a machine among 40 carried 62% of one among five.
 - [New seeds before the release of 0.3.0](measurements/seeds-before-the-release.md): a measurement. Five had late results: two from open bugs, and three because the check is stricter than the rules.
@@ -898,81 +911,105 @@
 - [A client that closed in trouble did not say that it had left](bugs/0.6/clients/close-omits-last-watermark.md)
 - [The Node client kept whole request bodies in memory](bugs/0.6/clients/node-keeps-bodies.md)
 - [On a wrong clock, one slow greeting misdated the first seconds of events](bugs/0.6/clients/slow-greeting-misdates.md)
+- [A Python client that closes in trouble omits its last watermark](bugs/0.6/clients/troubled-close-omits-watermark.md)
+- [Two of three wrong answers on crowded processors are not traced](bugs/0.6/clients/untraced-wrong-answers.md)
 - [Under uWSGI's defaults, the Python client sent only while a request ran](bugs/0.6/clients/uwsgi-holds-events.md)
+
+## bugs/0.6/history
+
+- [`complete_only` accepted the time of an outage](bugs/0.6/history/outage-passes-complete-only.md)
+- [A successor's windows passed as whole while senders moved](bugs/0.6/history/successor-windows-pass-as-whole.md)
 
 ## bugs/0.6/ingest
 
 - [A batch could be saved after its 400 for a region](bugs/0.6/ingest/batch-saved-after-400-for-region.md)
+- [A batch can get 400 although another try of it is saved](bugs/0.6/ingest/retired-region-refuses-saved-batch.md)
 
 ## bugs/0.6/operations
 
+- [The launcher clashed with two kinds of JVM option](bugs/0.6/operations/launcher-ignores-chosen-jvm-options.md)
 - [A target's label `region` gave one region the latency of the slowest](bugs/0.6/operations/target-label-merges-regions.md)
 - [A backup to `s3://` succeeded into a local folder](bugs/0.6/operations/url-taken-for-folder.md)
 
+## bugs/0.6/results
+
+- [The dashboard misled about findings in a range, and after a second load](bugs/0.6/results/dashboard-misleads-on-findings.md)
+
+## bugs/0.6/spans
+
+- [A connection's rejected span drops its later requests, or replaces its only one](bugs/0.6/spans/connection-between-requests.md)
+- [An inner span's latency and status stood for its request](bugs/0.6/spans/inner-span-stands.md)
+- [A span that came over six minutes late was rejected](bugs/0.6/spans/late-span-rejected.md)
+- [Spans were doubtful without need, and some retries counted again](bugs/0.6/spans/needless-doubts.md)
+- [Nested spans in separate exports can count for the resource's merchant](bugs/0.6/spans/split-spans-wrong-merchant.md)
+
+## bugs/0.6/voters
+
+- [A first voter with an old disk served alone beside the grown cluster](bugs/0.6/voters/first-voter-serves-past.md)
+
 ## bugs/0.6/windows
 
+- [Clients that failed to close marked every later window](bugs/0.6/windows/ended-sessions-mark-windows.md)
 - [A rebalancing after a short outage kept results 40 s late for minutes](bugs/0.6/windows/handover-prolongs-hold.md)
+- [A window lacked half of its events behind false watermarks, and was not marked](bugs/0.6/windows/lagging-sender-unmarked.md)
+- [Beside a silent node, whole windows wait and are marked for batches of later ones](bugs/0.6/windows/later-batch-marks-whole-windows.md)
+- [When answers to senders were lost, a window was published empty and unmarked](bugs/0.6/windows/lost-answers-unmarked-window.md)
+- [A new, healthy cluster marked its first minute](bugs/0.6/windows/new-cluster-marks-windows.md)
+- [Sources that were heard only once marked a healthy cluster's windows](bugs/0.6/windows/one-off-sources-mark-windows.md)
+- [A sender that was refused, and then ends properly, marks a minute of whole windows](bugs/0.6/windows/refused-leaver-marks-minute.md)
+- [A stranded worker with a shared name was excused after a spike, or during an upgrade](bugs/0.6/windows/shared-name-excused.md)
+- [Before an upgrade was finalized, one restart marked a minute of whole windows](bugs/0.6/windows/unfinalized-marks-minute.md)
 
 ## bugs/open
 
 - [A new cluster kept three copies until enough of its machines had joined](bugs/open/absent-founder-three-copies.md)
 - [After a suspension of all machines the time is behind for five minutes](bugs/open/all-machines-suspended.md)
-- [`--since now` skips oddly dated records that come while the bridge starts](bugs/open/bridge-since-now-gap.md)
-- [One caller's `tracestate` took `certain` from the whole cluster](bugs/open/caller-sets-sampled.md)
 - [A step of one voter's clock just before another is lost stops the metadata](bugs/open/clock-step-beside-crash.md)
-- [A connection's rejected span drops its later requests, or replaces its only one](bugs/open/connection-between-requests.md)
 - [R's `1.5e+07` is refused in CSV](bugs/open/csv-round-number-refused.md)
 - [A failed write beside a lost voter needed an operator](bugs/open/failed-write-beside-lost-voter.md)
 - [A zone that lost packets before it died stopped logs](bugs/open/failing-zone-stops-logs.md)
 - [While a voter is down, a fast clock source moves the cluster's time](bugs/open/fast-clock-with-a-voter-down.md)
-- [Voters that start with fast clocks publish windows of the future](bugs/open/fast-clocks-at-a-start.md)
-- [A first voter with an old disk served alone beside the grown cluster](bugs/open/first-voter-serves-past.md)
 - [With nearly half of its memory full, a group refused a backlog and made no room](bugs/open/full-memory-stalls-backlog.md)
 - [Idle logs stop while half of the storage and the voters' quorum are away](bugs/open/half-away-stops-idle-logs.md)
 - [A few heavy sources of spans could lock out the light ones](bugs/open/heavy-exporters-lock-out-light-ones.md)
 - [A node whose group thread hangs goes on taking batches, and answers none](bugs/open/hung-thread-holds-batches.md)
-- [An inner span's latency and status stood for its request](bugs/open/inner-span-stands.md)
 - [New spans and batches are refused if they look like forgotten retries](bugs/open/late-new-data-refused.md)
-- [Beside a silent node, whole windows wait and are marked for batches of later ones](bugs/open/later-batch-marks-whole-windows.md)
 - [After a crash of all, a log waits for a member that stays away](bugs/open/log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bugs/open/log-waits-for-non-members.md)
 - [After an outage of days, results take minutes to catch up](bugs/open/long-outage-slow-catch-up.md)
 - [Healthy groups give up on senders that another group or a long split holds up](bugs/open/long-split-redates.md)
 - [A voter that is lost just after a pause of the others stops the metadata](bugs/open/loss-before-election.md)
-- [When answers to senders were lost, a window was published empty and unmarked](bugs/open/lost-answers-unmarked-window.md)
 - [Without a quorum of voters, a range that includes a lost window gets 503](bugs/open/lost-range-needs-quorum.md)
-- [Spans were doubtful without need, and some retries counted again](bugs/open/needless-doubts.md)
-- [A window closed unmarked while a node held the first batches of new senders](bugs/open/new-senders-held-unseen.md)
 - [One old disk beside a voter that was long away can need an operator](bugs/open/old-disk-looks-like-drill.md)
-- [On a wrong clock, Python and Node misdate events while every answer is slow in one direction](bugs/open/one-sided-delay-misdates.md)
 - [A pause of one voter just as another is lost needs an operator](bugs/open/pause-beside-lost-voter.md)
 - [New ports for all voters could not be rolled out](bugs/open/port-change-strands-voter.md)
-- [A sender that was refused, and then ends properly, marks a minute of whole windows](bugs/open/refused-leaver-marks-minute.md)
 - [Seals and results could use up the reserve](bugs/open/reserve-used-up.md)
-- [A restore silently had no summaries for the hour in which the new cluster began](bugs/open/restore-drops-shared-hour.md)
-- [Retired founders that all return from backups revive the past](bugs/open/restored-founders-revive-past.md)
-- [With two copies of three, a resumed writer lost entries beside a link that had been cut](bugs/open/resumed-writer-beside-cut-link.md)
-- [A writer that was resumed from a snapshot wrote over its own entries](bugs/open/resumed-writer.md)
-- [A batch can get 400 although another try of it is saved](bugs/open/retired-region-refuses-saved-batch.md)
-- [A bookie that was put back with its memory denied entries that it had taken](bugs/open/reverted-bookie.md)
-- [A machine that is resumed from a snapshot stays trusted](bugs/open/reverted-machine-stays-proven.md)
 - [Some scenarios pass only with their own random numbers](bugs/open/scenarios-depend-on-their-seed.md)
-- [A stranded worker with a shared name was excused after a spike, or during an upgrade](bugs/open/shared-name-excused.md)
-- [A window closed unmarked while a new sender's batch was in a silent link](bugs/open/silent-link-hides-new-senders.md)
 - [When folds become slow on every node, the logs go round once](bugs/open/slow-folds-go-round-once.md)
 - [A small node's limits add up to more than its heap](bugs/open/small-limits-exceed-heap.md)
 - [A node with a small heap refuses ranges that others answer](bugs/open/small-node-refuses-heavy-range.md)
-- [Sparse senders without watermarks mark whole windows after a fault](bugs/open/sparse-senders-mark-takeover.md)
-- [Nested spans in separate exports can count for the resource's merchant](bugs/open/split-spans-wrong-merchant.md)
-- [Python and Node date events too early after some suspends](bugs/open/stopped-clock-dates-events-early.md)
 - [A node that stood still again and again held a window for as long as that went on](bugs/open/stutter-holds-window.md)
 - [The time went back after the voters were suspended](bugs/open/time-leaps-back.md)
 - [One token's holder could stop or displace another's](bugs/open/token-displaces-others.md)
-- [A Python client that closes in trouble omits its last watermark](bugs/open/troubled-close-omits-watermark.md)
-- [Two disks that go back together lose events without a sign](bugs/open/two-bad-disks.md)
-- [Two bad disks can lose metadata, even among five voters](bugs/open/two-bad-voter-disks.md)
-- [Before an upgrade was finalized, one restart marked a minute of whole windows](bugs/open/unfinalized-marks-minute.md)
 - [Without a quorum of voters, one event with an unknown region holds up its whole client](bugs/open/unknown-region-holds-up-client.md)
 - [Erased founders that the cluster does not reach found another](bugs/open/unreached-founders-refound.md)
-- [Two of three wrong answers on crowded processors are not traced](bugs/open/untraced-wrong-answers.md)
-- [Some whole windows are still marked around a fault](bugs/open/whole-windows-still-marked.md)
+
+## bugs/terms
+
+- [`--since now` skips oddly dated records that come while the bridge starts](bugs/terms/bridge-since-now-gap.md)
+- [One caller's `tracestate` took `certain` from the whole cluster](bugs/terms/caller-sets-sampled.md)
+- [Voters that start with fast clocks publish windows of the future](bugs/terms/fast-clocks-at-a-start.md)
+- [A window closed unmarked while a node held the first batches of new senders](bugs/terms/new-senders-held-unseen.md)
+- [On a wrong clock, Python and Node misdate events while every answer is slow in one direction](bugs/terms/one-sided-delay-misdates.md)
+- [A restore silently had no summaries for the hour in which the new cluster began](bugs/terms/restore-drops-shared-hour.md)
+- [Retired founders that all return from backups revive the past](bugs/terms/restored-founders-revive-past.md)
+- [With two copies of three, a resumed writer lost entries beside a link that had been cut](bugs/terms/resumed-writer-beside-cut-link.md)
+- [A writer that was resumed from a snapshot wrote over its own entries](bugs/terms/resumed-writer.md)
+- [A bookie that was put back with its memory denied entries that it had taken](bugs/terms/reverted-bookie.md)
+- [A machine that is resumed from a snapshot stays trusted](bugs/terms/reverted-machine-stays-proven.md)
+- [A window closed unmarked while a new sender's batch was in a silent link](bugs/terms/silent-link-hides-new-senders.md)
+- [Sparse senders without watermarks mark whole windows after a fault](bugs/terms/sparse-senders-mark-takeover.md)
+- [Python and Node date events too early after some suspends](bugs/terms/stopped-clock-dates-events-early.md)
+- [Two disks that go back together lose events without a sign](bugs/terms/two-bad-disks.md)
+- [Two bad disks can lose metadata, even among five voters](bugs/terms/two-bad-voter-disks.md)
+- [Some whole windows are still marked around a fault](bugs/terms/whole-windows-still-marked.md)

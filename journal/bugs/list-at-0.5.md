@@ -8,16 +8,16 @@ What is still broken is listed in [the README](../../README.md#known-issues) if 
 
 ## Open
 
-- [Beside a silent node, whole windows wait and are marked for batches of later ones](open/later-batch-marks-whole-windows.md)
-- [A sender that was refused, and then ends properly, marks a minute of whole windows](open/refused-leaver-marks-minute.md)
-- [A Python client that closes in trouble omits its last watermark](open/troubled-close-omits-watermark.md)
+- [Beside a silent node, whole windows wait and are marked for batches of later ones](0.6/windows/later-batch-marks-whole-windows.md)
+- [A sender that was refused, and then ends properly, marks a minute of whole windows](0.6/windows/refused-leaver-marks-minute.md)
+- [A Python client that closes in trouble omits its last watermark](0.6/clients/troubled-close-omits-watermark.md)
 - [R's `1.5e+07` is refused in CSV](open/csv-round-number-refused.md)
-- [On a wrong clock, Python and Node misdate events while every answer is slow in one direction](open/one-sided-delay-misdates.md)
+- [On a wrong clock, Python and Node misdate events while every answer is slow in one direction](terms/one-sided-delay-misdates.md)
 - [Without a quorum of voters, one event with an unknown region holds up its whole client](open/unknown-region-holds-up-client.md)
-- [Sparse senders without watermarks mark whole windows after a fault](open/sparse-senders-mark-takeover.md)
-- [One caller's `tracestate` took `certain` from the whole cluster](open/caller-sets-sampled.md)
-- [A window closed unmarked while a node held the first batches of new senders](open/new-senders-held-unseen.md)
-- [Two of three wrong answers on crowded processors are not traced](open/untraced-wrong-answers.md)
+- [Sparse senders without watermarks mark whole windows after a fault](terms/sparse-senders-mark-takeover.md)
+- [One caller's `tracestate` took `certain` from the whole cluster](terms/caller-sets-sampled.md)
+- [A window closed unmarked while a node held the first batches of new senders](terms/new-senders-held-unseen.md)
+- [Two of three wrong answers on crowded processors are not traced](0.6/clients/untraced-wrong-answers.md)
 - [New spans and batches are refused if they look like forgotten retries](open/late-new-data-refused.md)
 - [Healthy groups give up on senders that another group or a long split holds up](open/long-split-redates.md)
 - [After a suspension of all machines the time is behind for five minutes](open/all-machines-suspended.md)
@@ -31,46 +31,46 @@ What is still broken is listed in [the README](../../README.md#known-issues) if 
 
 ## Partly fixed
 
-- [A connection's rejected span drops its later requests, or replaces its only one](open/connection-between-requests.md)
+- [A connection's rejected span drops its later requests, or replaces its only one](0.6/spans/connection-between-requests.md)
 - [A small node's limits add up to more than its heap](open/small-limits-exceed-heap.md)
 - [A zone that lost packets before it died stopped logs](open/failing-zone-stops-logs.md)
-- [Nested spans in separate exports can count for the resource's merchant](open/split-spans-wrong-merchant.md)
+- [Nested spans in separate exports can count for the resource's merchant](0.6/spans/split-spans-wrong-merchant.md)
 - [A node whose group thread hangs goes on taking batches, and answers none](open/hung-thread-holds-batches.md)
-- [Some whole windows are still marked around a fault](open/whole-windows-still-marked.md)
-- [Before an upgrade was finalized, one restart marked a minute of whole windows](open/unfinalized-marks-minute.md)
-- [A window closed unmarked while a new sender's batch was in a silent link](open/silent-link-hides-new-senders.md)
-- [Python and Node date events too early after some suspends](open/stopped-clock-dates-events-early.md)
+- [Some whole windows are still marked around a fault](terms/whole-windows-still-marked.md)
+- [Before an upgrade was finalized, one restart marked a minute of whole windows](0.6/windows/unfinalized-marks-minute.md)
+- [A window closed unmarked while a new sender's batch was in a silent link](terms/silent-link-hides-new-senders.md)
+- [Python and Node date events too early after some suspends](terms/stopped-clock-dates-events-early.md)
 - [A node with a small heap refuses ranges that others answer](open/small-node-refuses-heavy-range.md)
-- [A stranded worker with a shared name was excused after a spike, or during an upgrade](open/shared-name-excused.md)
+- [A stranded worker with a shared name was excused after a spike, or during an upgrade](0.6/windows/shared-name-excused.md)
 - [Some scenarios pass only with their own random numbers](open/scenarios-depend-on-their-seed.md)
 - [New ports for all voters could not be rolled out](open/port-change-strands-voter.md)
 - [One old disk beside a voter that was long away can need an operator](open/old-disk-looks-like-drill.md)
-- [Spans were doubtful without need, and some retries counted again](open/needless-doubts.md)
-- [When answers to senders were lost, a window was published empty and unmarked](open/lost-answers-unmarked-window.md)
+- [Spans were doubtful without need, and some retries counted again](0.6/spans/needless-doubts.md)
+- [When answers to senders were lost, a window was published empty and unmarked](0.6/windows/lost-answers-unmarked-window.md)
 - [A few heavy sources of spans could lock out the light ones](open/heavy-exporters-lock-out-light-ones.md)
 - [With nearly half of its memory full, a group refused a backlog and made no room](open/full-memory-stalls-backlog.md)
-- [`--since now` skips oddly dated records that come while the bridge starts](open/bridge-since-now-gap.md)
+- [`--since now` skips oddly dated records that come while the bridge starts](terms/bridge-since-now-gap.md)
 - [A new cluster kept three copies until enough of its machines had joined](open/absent-founder-three-copies.md)
 - [A failed write beside a lost voter needed an operator](open/failed-write-beside-lost-voter.md)
-- [Voters that start with fast clocks publish windows of the future](open/fast-clocks-at-a-start.md)
+- [Voters that start with fast clocks publish windows of the future](terms/fast-clocks-at-a-start.md)
 - [Idle logs stop while half of the storage and the voters' quorum are away](open/half-away-stops-idle-logs.md)
-- [An inner span's latency and status stood for its request](open/inner-span-stands.md)
-- [A batch can get 400 although another try of it is saved](open/retired-region-refuses-saved-batch.md)
+- [An inner span's latency and status stood for its request](0.6/spans/inner-span-stands.md)
+- [A batch can get 400 although another try of it is saved](0.6/ingest/retired-region-refuses-saved-batch.md)
 - [One token's holder could stop or displace another's](open/token-displaces-others.md)
-- [Two bad disks can lose metadata, even among five voters](open/two-bad-voter-disks.md)
-- [A first voter with an old disk served alone beside the grown cluster](open/first-voter-serves-past.md)
-- [A restore silently had no summaries for the hour in which the new cluster began](open/restore-drops-shared-hour.md)
-- [With two copies of three, a resumed writer lost entries beside a link that had been cut](open/resumed-writer-beside-cut-link.md)
+- [Two bad disks can lose metadata, even among five voters](terms/two-bad-voter-disks.md)
+- [A first voter with an old disk served alone beside the grown cluster](0.6/voters/first-voter-serves-past.md)
+- [A restore silently had no summaries for the hour in which the new cluster began](terms/restore-drops-shared-hour.md)
+- [With two copies of three, a resumed writer lost entries beside a link that had been cut](terms/resumed-writer-beside-cut-link.md)
 - [After a crash of all, a log waits for a member that stays away](open/log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](open/log-waits-for-non-members.md)
 - [Seals and results could use up the reserve](open/reserve-used-up.md)
-- [Retired founders that all return from backups revive the past](open/restored-founders-revive-past.md)
-- [A writer that was resumed from a snapshot wrote over its own entries](open/resumed-writer.md)
-- [A bookie that was put back with its memory denied entries that it had taken](open/reverted-bookie.md)
-- [A machine that is resumed from a snapshot stays trusted](open/reverted-machine-stays-proven.md)
+- [Retired founders that all return from backups revive the past](terms/restored-founders-revive-past.md)
+- [A writer that was resumed from a snapshot wrote over its own entries](terms/resumed-writer.md)
+- [A bookie that was put back with its memory denied entries that it had taken](terms/reverted-bookie.md)
+- [A machine that is resumed from a snapshot stays trusted](terms/reverted-machine-stays-proven.md)
 - [A node that stood still again and again held a window for as long as that went on](open/stutter-holds-window.md)
 - [The time went back after the voters were suspended](open/time-leaps-back.md)
-- [Two disks that go back together lose events without a sign](open/two-bad-disks.md)
+- [Two disks that go back together lose events without a sign](terms/two-bad-disks.md)
 - [Erased founders that the cluster does not reach found another](open/unreached-founders-refound.md)
 
 ## Stated behaviour

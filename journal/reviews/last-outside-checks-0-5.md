@@ -13,7 +13,7 @@ Each ran before the final commit, and later commits took up some of the leads. "
 | c4017063 with the change for three zones | Five in three zones | 10 | 2.2 million | none | right | none in 4 cases | 844 too early |
 | 28b57e53 | Three | 12 | 1.6 million | none | right | none in 51 cases | right |
 
-No event was lost. The checker's rule for false marks skips windows with anyone `behind`, and exporters were not run. Scripts found two false marks: [one for later batches](../bugs/open/later-batch-marks-whole-windows.md), and [one for a refused sender](../bugs/open/refused-leaver-marks-minute.md).
+No event was lost. The checker's rule for false marks skips windows with anyone `behind`, and exporters were not run. Scripts found two false marks: [one for later batches](../bugs/0.6/windows/later-batch-marks-whole-windows.md), and [one for a refused sender](../bugs/0.6/windows/refused-leaver-marks-minute.md).
 In three zones, two old disks lost nothing in 16 tries, and four losses of a zone were borne.
 
 Seen, and not traced:
@@ -24,7 +24,7 @@ Seen, and not traced:
 Other sightings and leads:
 
 - Two clients whose `close()` timed out in an outage had 117 windows in a row marked, though they lacked almost nothing. Each further fault renewed the doubt, as the reference says.
-- New senders whose first batch lay at an isolated node left two windows 5% and 12% short, and unmarked. That is [a known limit](../bugs/open/new-senders-held-unseen.md#what-stays-open).
+- New senders whose first batch lay at an isolated node left two windows 5% and 12% short, and unmarked. That is [a known limit](../bugs/terms/new-senders-held-unseen.md#what-stays-open).
 - After one unused number, a session stays `behind` in all later windows, and results wait for the grace. 6d380794 does the same.
 - By reading, a late report of held batches can replace a newer one. And before an upgrade is finalized, senders without watermarks may still mark a minute of whole windows.
 
@@ -93,7 +93,7 @@ All 70 ran on the code of a81e6fff, but without d5b9465c. Of them, 65 no longer 
 
 | Script | Outcome |
 |---|---|
-| [A caller's `tracestate`](../bugs/open/caller-sets-sampled.md) | It shows. The bug is open. |
-| Nested spans under a connection's span | It shows, since they count twice, [with a stated doubt](../decisions/spans/pairing-by-proof.md). |
+| [A caller's `tracestate`](../bugs/terms/caller-sets-sampled.md) | It shows. The bug is open. |
+| Nested spans under a connection's span | It shows, since they count twice, [with a stated doubt](../superseded/pairing-by-proof.md). |
 | The chart's [pause](../bugs/0.5/operations/chart-no-pause.md) and [dead pod](../bugs/0.5/operations/chart-rolls-past-dead-pod.md) | Both show on Kubernetes 1.34.3. The scripts run no hook, which is where the fixes are. |
 | A query that hid `cut_short` | Undecided, since no result became partial. A copy with three copies of each log did not show it, in one run. |

@@ -52,10 +52,10 @@ The eight marks that were removed from unchanged tests each have a true status. 
 | [An old disk](../bugs/open/old-disk-looks-like-drill.md): "the second case is fixed" | A voter without the note still waits. |
 | [A small node](../bugs/open/small-node-refuses-heavy-range.md): fixed | An answer of over 5% of its heap, and over 8 MB, still gets 503 though others give it. The known issue is gone. |
 | [New ports](../bugs/open/port-change-strands-voter.md): fixed | Its test is still expected to fail, and it is still a known issue. |
-| [Needless doubts](../bugs/open/needless-doubts.md): fixed | The fix of its first case was taken back. |
-| [The shared hour](../bugs/open/restore-drops-shared-hour.md): fixed | It is still not restored if no backup ran within 25 hours, or after 30 days. The README no longer says so. |
+| [Needless doubts](../bugs/0.6/spans/needless-doubts.md): fixed | The fix of its first case was taken back. |
+| [The shared hour](../bugs/terms/restore-drops-shared-hour.md): fixed | It is still not restored if no backup ran within 25 hours, or after 30 days. The README no longer says so. |
 
-Seven of 200 new seeds [fail with false marks](../decisions/windows/cut-short-by-one-rule.md#the-second-build). None of them is in a test that is expected to fail.
+Seven of 200 new seeds [fail with false marks](../superseded/cut-short-by-one-rule.md#the-second-build). None of them is in a test that is expected to fail.
 
 ## The arguments that no fix exists
 

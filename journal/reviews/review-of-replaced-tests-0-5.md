@@ -61,7 +61,7 @@ Two smaller retreats lie on other pages. A sender of under 1% no longer marks a 
 The reviewer has not seen these.
 
 - The two deleted tests of `InterruptionsTest` have a successor, `CutShortScenariosTest.anOutageDoesNotChangeThatShare`. A sender of 1 in 70 that stays behind marks just the windows that it owes. One of 1 in 150 that catches up and dies marks none.
-- The fall to 13,000 live sessions is [recorded as a cost](../decisions/windows/cut-short-by-one-rule.md#cost).
+- The fall to 13,000 live sessions is [recorded as a cost](../superseded/cut-short-by-one-rule.md#cost).
 - The senders of `FailoverScenariosTest.theFailureOfTheVotersLeaderNeedsNoTakeover` [now retry sooner](../bugs/open/scenarios-depend-on-their-seed.md#seen-since).
 
 ## A second review

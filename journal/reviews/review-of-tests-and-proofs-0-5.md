@@ -26,9 +26,9 @@ The judge also excuses events that broke their sender's watermark. That is sound
 | Case | Three machines | Four | Five or more | Five or more in three zones |
 |---|---|---|---|---|
 | [Superseded voters](../decisions/voters/superseded-voters.md) | holds | holds | holds | holds |
-| [Two bad disks](../bugs/open/two-bad-voter-disks.md) | holds | a fix is left | fixes are left | fixes are left |
-| [Fast clocks](../bugs/open/fast-clocks-at-a-start.md) | holds only if all are fast | the same | the same | the same |
-| [A resumed machine](../bugs/open/reverted-machine-stays-proven.md) | holds for a frozen voter | a fix is left | holds on five only | holds on five only |
+| [Two bad disks](../bugs/terms/two-bad-voter-disks.md) | holds | a fix is left | fixes are left | fixes are left |
+| [Fast clocks](../bugs/terms/fast-clocks-at-a-start.md) | holds only if all are fast | the same | the same | the same |
+| [A resumed machine](../bugs/terms/reverted-machine-stays-proven.md) | holds for a frozen voter | a fix is left | holds on five only | holds on five only |
 | [A clock's step](../bugs/open/clock-step-beside-crash.md) | holds | incomplete | holds with two voters away | holds with a two-voter zone away |
 | [A restart beside a lost voter](../bugs/open/failed-write-beside-lost-voter.md) | holds if both restart | the same | likewise, with two voters away | likewise, with a two-voter zone away |
 | [A long split](../bugs/open/long-split-redates.md) | holds for senders that stop | the same | the same | the same |
@@ -56,4 +56,4 @@ No loss was found in `GuardedPeer.promiseFromAfar`. It promises only a higher ep
 
 ## A second review
 
-Another reader found `ArchiveRig`, `FourCopiesFixture`, `TwoVersionsTest`, `BeginningTest` and `KafkaBridgeIT` as strict as before. Two checks had been eased, and both are restored: [the set-up of `SpentReserveIT`](../decisions/testing/chance-failures.md), and [the torture's judge](../decisions/windows/cut-short-by-one-rule.md#the-tortures-judge), which excused events behind a watermark.
+Another reader found `ArchiveRig`, `FourCopiesFixture`, `TwoVersionsTest`, `BeginningTest` and `KafkaBridgeIT` as strict as before. Two checks had been eased, and both are restored: [the set-up of `SpentReserveIT`](../decisions/testing/chance-failures.md), and [the torture's judge](../superseded/cut-short-by-one-rule.md#the-tortures-judge), which excused events behind a watermark.

@@ -8,7 +8,7 @@ A model that wrote none of these changes read them, from commit b843dc4b to b397
 
 | Test | What changed | The strict form | Now |
 |---|---|---|---|
-| `UnevenSendersScenariosTest.aNodeThatNobodyUsesIsLostAndThenAnotherFails` | It excuses the marks of sparse and ticking senders for two more windows. The excuse was taken out, and put back when runs failed. | Seed 6 of its ten fails, with two false marks. | Its author had already added `sparseSendersMarkNoWholeWindowAfterAFault` as an expected failure, and listed [the bug](../bugs/open/sparse-senders-mark-takeover.md) in the README. |
+| `UnevenSendersScenariosTest.aNodeThatNobodyUsesIsLostAndThenAnotherFails` | It excuses the marks of sparse and ticking senders for two more windows. The excuse was taken out, and put back when runs failed. | Seed 6 of its ten fails, with two false marks. | Its author had already added `sparseSendersMarkNoWholeWindowAfterAFault` as an expected failure, and listed [the bug](../bugs/terms/sparse-senders-mark-takeover.md) in the README. |
 | `FormerVotersTest.aRolloutOfNewPortsMayBeginWithANodeWithoutAVote` | It lost its mark, but now waits until the node has noted the voters' addresses. 0.4.0 leaves no such note. | It fails without the wait. | The fix was then undone, since a real node could join a drill. The test has its first form and its mark again, and is among the known issues. The test of the undone rule went with it. |
 | `FailureScenariosTest.aCleanRestartOfEveryNodeInTurnHardlyDelaysAResult` | After seed 8 had failed, a result may take over 1,500 ms if it comes within 600 ms after its window's last event was saved. The promises allow that wait, but the test did not. | It fails with 3 of 600 seeds, after 1,601 to 1,694 ms. Just before the change none of 240 failed, but an earlier sweep also had 3 of 600. So we see no regression. | Its author then mended one cause, and the test has its old limit again. `CleanRestartScenariosTest` runs more seeds, is expected to fail, and is among the known issues. |
 | `StutterScenariosTest.afterTwoFaultsANewOwnerWaitsAtLeastUntilTheDeadline` | A result could come 50 ms sooner, since the nodes' clocks differ by that much. | It passes with the test's own seed. | The old limit is back. With four of 21 other salts a result comes up to 19 ms before it, which is no fault of the node. |
@@ -20,7 +20,7 @@ None of these changes hides its regression. What each gives up is among the know
 
 | Test | What changed | What the review added |
 |---|---|---|
-| `ExportTest.aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest` | It is now expected to fail, and two assertions of its neighbours are reversed. They demanded `certain` for [an export that a sampling process also sends](../bugs/open/caller-sets-sampled.md#why-no-fix-exists). `samplingIsSeenBesideARequestWithoutItsSign` passes in return. | Its two cases had become one method, whose second half never ran. They are two tests again. |
+| `ExportTest.aCallersTraceStateIsNoSignOfSamplingAfterAPlainRequest` | It is now expected to fail, and two assertions of its neighbours are reversed. They demanded `certain` for [an export that a sampling process also sends](../bugs/terms/caller-sets-sampled.md#why-no-fix-exists). `samplingIsSeenBesideARequestWithoutItsSign` passes in return. | Its two cases had become one method, whose second half never ran. They are two tests again. |
 | `LostVoterTest.twoOfThreeRestartInTurnBesideALostVoterThoughOneDiskIsOld`, and two cases of `GuardTest` | They were deleted with [the rule that they tested](../bugs/open/failed-write-beside-lost-voter.md#a-failed-attempt-absences), which had split a cluster. | The wait that came back had no failing test. `LostVoterTest.oneOfThreeRestartsBesideALostVoter` is one. |
 | The first `FailingZoneTest`, two cases of `AllThreeTest` and an expected failure of `UnevenZonesTest` | Two fixes were made for the same faults, and one was taken back with its tests. The two of `AllThreeTest` pass with the other fix, and `OneSoundMemberTest` has their cases. The three of `FailingZoneTest` fail with it: they call machines slow whose probes are not late, and it takes that for slow disks. The new `FailingZoneTest` checks only the choice of members, on fakes. | `FailingZoneTest.aWriterKeepsACopyInEachZoneThoughBothOthersSeemSlowAndNoProbeWasLate` is expected to fail. It leads to [the wait that remains](../bugs/open/failing-zone-stops-logs.md). |
 
@@ -56,7 +56,7 @@ None of these changes hides its regression. What each gives up is among the know
 ## The open bugs
 
 Each bug that is [open or partly fixed](../bugs/list-at-0.5.md) has a line in the README's known issues or in [the other ones](../../docs/guide/known-issues.md).
-Two had lost theirs when most of them was fixed, and have them again: the hung thread and the tokens. [The silent link](../bugs/open/silent-link-hides-new-senders.md) shares its line with [the new senders](../bugs/open/new-senders-held-unseen.md).
+Two had lost theirs when most of them was fixed, and have them again: the hung thread and the tokens. [The silent link](../bugs/terms/silent-link-hides-new-senders.md) shares its line with [the new senders](../bugs/terms/new-senders-held-unseen.md).
 
 Three more had only a test that asserts the wait or the refusal. Each now has an expected failure beside it:
 
@@ -68,8 +68,8 @@ Three more had only a test that asserts the wait or the refusal. Each now has an
 
 These still have no test that is expected to fail:
 
-- [The two wrong answers that are not traced](../bugs/open/untraced-wrong-answers.md). Nobody has made them repeat.
+- [The two wrong answers that are not traced](../bugs/0.6/clients/untraced-wrong-answers.md). Nobody has made them repeat.
 - What remains of [the hung thread](../bugs/open/hung-thread-holds-batches.md#what-remains), and of [tokens that displace others](../bugs/open/token-displaces-others.md#what-remains).
 - [The scenarios that fail with other seeds](../bugs/open/scenarios-depend-on-their-seed.md), except for the causes that have been traced.
 - [Three further waits of a log](../bugs/open/log-waits-for-absent-member.md#three-more-waits), whose tests assert the waits. The first wait of that entry has one.
-- What remains of [a resumed writer beside a cut link](../bugs/open/resumed-writer-beside-cut-link.md) shares its test with [the resumed writer](../bugs/open/resumed-writer.md).
+- What remains of [a resumed writer beside a cut link](../bugs/terms/resumed-writer-beside-cut-link.md) shares its test with [the resumed writer](../bugs/terms/resumed-writer.md).

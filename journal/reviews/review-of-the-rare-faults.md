@@ -8,10 +8,10 @@ Someone who wrote none of the proofs read them against the code and the promises
 |---|---|---|---|---|
 | [A resumed writer, bookie or publisher](../decisions/storage/resumes-by-deployment.md) | A proof, and two failed attempts for the five seconds | Fixed. In three zones, a proof for the time without the large zone | Fixed | Fixed |
 | [Two bad disks of storage](../decisions/storage/spare-copy.md#the-bound) | A proof | A proof | Gap 1 | Gap 2 |
-| [A resumed voter](../bugs/open/reverted-machine-stays-proven.md) | A proof for a frozen voter. The five seconds are a trade | Fixed. In three zones a proof, and gap 3 | Fixed with six voters. Gap 4 with five | Fixed with six voters. A proof with five, and gap 3 |
-| [Two bad disks of voters](../bugs/open/two-bad-voter-disks.md) | A proof | A proof | Gap 1 | A proof |
+| [A resumed voter](../bugs/terms/reverted-machine-stays-proven.md) | A proof for a frozen voter. The five seconds are a trade | Fixed. In three zones a proof, and gap 3 | Fixed with six voters. Gap 4 with five | Fixed with six voters. A proof with five, and gap 3 |
+| [Two bad disks of voters](../bugs/terms/two-bad-voter-disks.md) | A proof | A proof | Gap 1 | A proof |
 | [Superseded voters](../decisions/voters/superseded-voters.md) | A proof | A proof | A proof | A proof |
-| [Time that runs ahead](../bugs/open/fast-clocks-at-a-start.md) | Marked, or a proof, and gap 5 | Likewise | Likewise | Likewise |
+| [Time that runs ahead](../bugs/terms/fast-clocks-at-a-start.md) | Marked, or a proof, and gap 5 | Likewise | Likewise | Likewise |
 
 Three fixes do not depend on the deployment: [the resumed forwarder](../bugs/0.4/storage/resumed-forwarder-false-receipts.md), which met a real resume on five machines only, and the [suspended poll](../bugs/0.5/time/suspended-poll-sets-time-back.md) and [missed timeline](../bugs/0.5/time/missed-timeline-trusts-clocks.md), which have only unit tests.
 [A local cluster of two](../bugs/0.5/voters/two-nodes-one-copy.md) keeps two copies unless 0.4.0 founded it.
@@ -23,7 +23,7 @@ Three fixes do not depend on the deployment: [the resumed forwarder](../bugs/0.4
 2. **A takeover writes an entry back to two members only**, though receipts take three. It could wait for the third before a retry gets its receipt. That was not tried. The loss is reported.
 3. **Nodes without a vote are asked only in an election.** If a resumed leader's term goes on, one that has seen the lost write says nothing. Asking them now and then would only race the next write, so each commit of a bare quorum would have to wait for one. That was not built. The proof stands where they are silent too.
 4. **Five voters outside three zones.** The proof says that three of five must go on "since the loss of a zone takes two voters". Five machines without zones have no such zone, and six in zones of 3, 1, 1 and 1 would outlast each with four voters. See below.
-5. **A cluster that was founded on fast clocks** left its empty windows unmarked, though one clock had disputed the time all along. That [could be fixed](../bugs/open/fast-clocks-at-a-start.md#a-cluster-that-was-founded-on-fast-clocks).
+5. **A cluster that was founded on fast clocks** left its empty windows unmarked, though one clock had disputed the time all along. That [could be fixed](../bugs/terms/fast-clocks-at-a-start.md#a-cluster-that-was-founded-on-fast-clocks).
 
 ## Five machines without zones
 

@@ -1,8 +1,8 @@
 # Windows that were cut short
 
-Status: superseded. Each seal logs who was still awaited and whether the group was interrupted, and the root judges the share. Later: [One rule](../decisions/windows/cut-short-by-one-rule.md) has replaced its accounts.
+Status: superseded. Each seal logs who was still awaited and whether the group was interrupted, and the root judges the share. Later: [One rule](cut-short-by-one-rule.md) has replaced its accounts.
 
-[One rule](../decisions/windows/cut-short-by-one-rule.md) has replaced the accounts that this page describes. The seal's form and the root's judgement remain.
+[One rule](cut-short-by-one-rule.md) has replaced the accounts that this page describes. The seal's form and the root's judgement remain.
 
 ## The problem
 

@@ -62,6 +62,7 @@ STAGES: list[Stage] = [
     Command("models", TOOLS, LOW, "scripts/models", ("cc", "spin")),
     Command("lint-js", TOOLS, LOW, "scripts/lint-js", ("npm",)),
     Command("lint-python", TOOLS, LOW, "scripts/lint-python", ("flake8", "mypy")),
+    Command("journal-index", line="scripts/journal-index --check"),
     Command("chart", TOOLS, (), "scripts/check-chart", ("helm",)),
     Command("node-client", TOOLS, (), "npm test --prefix clients/node --silent -- --test-reporter=dot", ("npm",)),
     Command("python-client", TOOLS, (), "PYTHONPATH=clients/python/src python3 -B -m unittest discover -s clients/python/tests"),

@@ -9,7 +9,7 @@ With 8 s between the two faults, results were complete. A run of `audit/run.py` 
 
 ## Cause
 
-A forward step of a second [ends a voter's proof](reverted-machine-stays-proven.md), because the clock of a machine that is resumed from a snapshot steps like that. The proof returns once the voter has served on in its term for two to four seconds.
+A forward step of a second [ends a voter's proof](../terms/reverted-machine-stays-proven.md), because the clock of a machine that is resumed from a snapshot steps like that. The proof returns once the voter has served on in its term for two to four seconds.
 If the third voter goes down before then, the two that are left are no quorum.
 
 ## Fix

@@ -27,7 +27,7 @@ The member was also asked only once the clocks disagreed, which gave a second aw
 
 With three machines nothing is lost or counted twice, but windows are sealed early and events are redated. [Nothing expires early](../0.4/history/fast-clock-expires-early.md). Stopping that machine, or starting the absent voter, should end the drift.
 
-Those windows [are marked `cut_short`](fast-clocks-at-a-start.md#fix), also after the third voter has returned, unless their events show that the senders' clocks agree with the time. `EarlyWindowScenariosTest.earlyWindowsAreMarkedAfterOneOfTwoClockSourcesRanFast` shows it.
+Those windows [are marked `cut_short`](../terms/fast-clocks-at-a-start.md#fix), also after the third voter has returned, unless their events show that the senders' clocks agree with the time. `EarlyWindowScenariosTest.earlyWindowsAreMarkedAfterOneOfTwoClockSourcesRanFast` shows it.
 Its first version passed without the fix, since steady senders that are missing beside a dead node mark a window anyway.
 
 ## Cost

@@ -23,7 +23,7 @@ If the writer there had an entry acknowledged without this bookie and was then r
 ## Fix
 
 That argument asks the wrong question. What matters is whether the bookie has missed entries of one writer, and not on which side of a split it is.
-[Each ledger's link is now timed](resumed-writer-beside-cut-link.md), at [both of its ends](../0.5/storage/resume-guards-had-gaps.md), and a writer tells a member that it leaves out. Those guards take five seconds, and need no count of machines.
+[Each ledger's link is now timed](../terms/resumed-writer-beside-cut-link.md), at [both of its ends](../0.5/storage/resume-guards-had-gaps.md), and a writer tells a member that it leaves out. Those guards take five seconds, and need no count of machines.
 
 So a bookie now stays in touch if it reaches half of the machines, and at least two. On an odd number that is the old rule.
 

@@ -11,7 +11,7 @@ A group that forgets keeps only a bound on time. Below it, new data and a late r
 
 ## Options
 
-Such events could now count as [doubtful](../../decisions/spans/pairing-by-proof.md), which would keep the data and the bounds. But a late retry would then raise `count` and `events`, where today it is promised to count once.
+Such events could now count as [doubtful](../../superseded/pairing-by-proof.md), which would keep the data and the bounds. But a late retry would then raise `count` and `events`, where today it is promised to count once.
 One of the two promises must give way. The refusal stays: no confirmed event is lost by it, the sender is told, and every count stays true. Nothing was built.
 
 ## Test

@@ -9,7 +9,7 @@ The two then waited for the third, and no result came in the 25 s that it stayed
 
 ## Cause
 
-A pause of over five seconds [ends a voter's proof](reverted-machine-stays-proven.md). Unless its term goes on, only an election in which all three voters take part restores it. On busy cores that took from 0.4 s to 2.5 s.
+A pause of over five seconds [ends a voter's proof](../terms/reverted-machine-stays-proven.md). Unless its term goes on, only an election in which all three voters take part restores it. On busy cores that took from 0.4 s to 2.5 s.
 If the third voter goes down before then, the case is that of [a pause beside a lost voter](pause-beside-lost-voter.md).
 
 ## Fix

@@ -11,7 +11,7 @@ Version 0.2 went on by itself, and the guarantees promise that. They name only a
 
 ## Cause
 
-[The fix for resumed machines](reverted-machine-stays-proven.md) ends the proof of a voter that was out of touch for five seconds, and two voters are a quorum only if both are proven.
+[The fix for resumed machines](../terms/reverted-machine-stays-proven.md) ends the proof of a voter that was out of touch for five seconds, and two voters are a quorum only if both are proven.
 
 ## Fix
 

@@ -103,7 +103,7 @@ At 6d380794, all 1,569 cases ran with 21 more salts: 301 to 313, and 321 to 328.
 
 | Scenario | Salts | Finding |
 |---|---|---|
-| `ShortWindow.anySendersMeetAnyFault` | 301, 304, 311, 322, 327 twice | [False marks](whole-windows-still-marked.md), not traced |
+| `ShortWindow.anySendersMeetAnyFault` | 301, 304, 311, 322, 327 twice | [False marks](../terms/whole-windows-still-marked.md), not traced |
 | `UnevenSenders.aNodeThatNobodyUses...` | 303, 304, 309, 325, 326 | The same |
 | `UnevenSenders.oneLateSpan...` | 302, 305 | Not traced |
 | `CutShort.aRequestThatWaitedAtANodeWhichHasDied...` | 307 | A false mark, not traced |
@@ -126,7 +126,7 @@ We ran those salts again at 13f8a2fc. Three of the five of `UnevenSenders.aNodeT
 | Scenario and salt | Cause | Now |
 |---|---|---|
 | `ShortWindow` 322 | An heir knew too little of a sender's rate | [Fixed](../0.5/windows/heir-overcharges-senders.md) |
-| `ShortWindow` 304, 311, 327 | One small batch was missing, and owed a whole window | [Open](whole-windows-still-marked.md). `RosterTest.aMissingBatchOfAFewMilliseconds...` |
+| `ShortWindow` 304, 311, 327 | One small batch was missing, and owed a whole window | [Open](../terms/whole-windows-still-marked.md). `RosterTest.aMissingBatchOfAFewMilliseconds...` |
 | `ShortWindow` 301, 327 | With a back-off of 20 s, batches were missing across many windows. All windows up to the last of them owe | Open. `RosterTest.aWindowBetweenTwoMissingBatchesOwesNothing` |
 | `ShortWindow` 311 | A watermark stood 24 ms before the end, and the sender owed the 12 events by which its count was low. Counts run from seal to seal, so they vary with a seal's delay | Open, since a burst at the end looks the same. `RosterTest.aSenderThatLacksOnlyItsLastMilliseconds...` |
 | `UnevenSenders.aNodeThatNobodyUses...` 309 | Clocks differed by 35 ms | [Fixed](../0.5/time/skew-makes-pause-a-hole.md) |

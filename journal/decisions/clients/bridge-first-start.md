@@ -17,5 +17,5 @@ A history whose first record happens to carry the present time passes too. `--si
 
 ## What `--since now` promises
 
-Every record from the offset that the bridge logs counts. [No bridge can do more](../../bugs/open/bridge-since-now-gap.md): unless a topic has `LogAppendTime`, Kafka keeps no time of writing, so an oddly dated record just after the start looks like one just before it.
+Every record from the offset that the bridge logs counts. [No bridge can do more](../../bugs/terms/bridge-since-now-gap.md): unless a topic has `LogAppendTime`, Kafka keeps no time of writing, so an oddly dated record just after the start looks like one just before it.
 The bridge still takes the rightly dated records below that offset, since a script that starts a bridge and then produces relies on it.

@@ -1,6 +1,6 @@
 # Rollups
 
-Status: in force. Keep each window's root, and fold aligned blocks of 8.
+Status: partly overturned. Keep each window's root, and fold aligned blocks of 8. Later: [Late events can change a range](late-events.md).
 
 Operators ask about the last hour or day, not only the last ten seconds. Results cannot be added up:
 a top 100 hides the 101st, and percentiles do not add. So each window's root summary is kept, and

@@ -1,6 +1,6 @@
 # Keeping data across upgrades
 
-Status: in force. One stop from 0.3.0. After that, the charter names the format in force, and an operator raises it.
+Status: partly overturned. One stop from 0.3.0. After that, the charter names the format in force, and an operator raises it. Later: [Only the last release runs beside a new one](one-release-back.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # What has changed, and the baseline
 
-Status: in force. Averages that freeze during a change, stored in each result's entry.
+Status: partly overturned. Averages that freeze during a change, stored in each result's entry. Later: [Changes are found in marked windows too](findings-in-marked-windows.md).
 
 ## The problem
 

@@ -4,7 +4,7 @@ Status: in force. One event is one server span that names a merchant, judged by 
 
 ## The problem
 
-0.4 and 0.5 tried to count a request once even if two libraries made a server span for it. [The pairing](pairing-by-proof.md) joined spans by their ids across exports, held inner spans until their window closed, lent names from one span to another, and had an arbiter for layouts that split a source.
+0.4 and 0.5 tried to count a request once even if two libraries made a server span for it. [The pairing](../../superseded/pairing-by-proof.md) joined spans by their ids across exports, held inner spans until their window closed, lent names from one span to another, and had an arbiter for layouts that split a source.
 Each fix left cases that were wrong, and 0.5.0 shipped with nine expected failures about pairing. An outside review of 0.5.0 then showed that the answer depended on how exports were cut and ordered.
 It sent 20 requests to real nodes, in four orders for each row (early measurements):
 

@@ -1,6 +1,6 @@
 # Finding spans without a source by their trace
 
-Status: in force. A busy group keeps one key for each, which leads from its trace to the log.
+Status: partly overturned. A busy group keeps one key for each, which leads from its trace to the log. Later: [The marks for pairing are gone](each-span-alone.md).
 
 ## The problem
 

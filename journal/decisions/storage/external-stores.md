@@ -1,6 +1,6 @@
 # Leaving the external BookKeeper and ZooKeeper
 
-Status: in force. No. Both lose data when their metadata goes back. `magpie migrate` moves a stopped cluster off them.
+Status: partly overturned. No. Both lose data when their metadata goes back. `magpie migrate` moves a stopped cluster off them. Later: [`migrate` is gone](../operations/one-release-back.md).
 
 ## The problem
 

@@ -4,8 +4,8 @@ Status: partly overturned. Four copies with receipts at three, entries chained b
 
 ## The problem
 
-Three bugs lost acknowledged entries and had a proof that no fix exists: [a resumed writer](../../bugs/open/resumed-writer.md), [a resumed bookie](../../bugs/open/reverted-bookie.md) and
-[two disks that lose their last writes](../../bugs/open/two-bad-disks.md). A fourth made [a crash of all wait for an absentee](../../bugs/open/log-waits-for-absent-member.md). All four proofs assume three machines.
+Three bugs lost acknowledged entries and had a proof that no fix exists: [a resumed writer](../../bugs/terms/resumed-writer.md), [a resumed bookie](../../bugs/terms/reverted-bookie.md) and
+[two disks that lose their last writes](../../bugs/terms/two-bad-disks.md). A fourth made [a crash of all wait for an absentee](../../bugs/open/log-waits-for-absent-member.md). All four proofs assume three machines.
 If both {a, b} and {a, c} may go on, put a back after the first has, and nothing of it is left in the second. So any two sets that may go on must share two machines.
 The smallest choice that also survives a crash is three of four.
 

@@ -1,10 +1,10 @@
 # Which deployments outvote a machine that goes back
 
-Status: in force. Four machines keep four copies, and five in three zones need all three.
+Status: partly overturned. Four machines keep four copies, and five in three zones need all three. Later: [`copies = 3` takes all three too](../voters/three-copies-and-four-voters.md).
 
 ## The problem
 
-[Four copies](four-copies.md) ended the losses to [a resumed writer](../../bugs/open/resumed-writer.md), [a resumed bookie](../../bugs/open/reverted-bookie.md) and [two bad disks](../../bugs/open/two-bad-disks.md), and [the stale `latest`](../../bugs/0.4/storage/resumed-publisher-stale.md).
+[Four copies](four-copies.md) ended the losses to [a resumed writer](../../bugs/terms/resumed-writer.md), [a resumed bookie](../../bugs/terms/reverted-bookie.md) and [two bad disks](../../bugs/terms/two-bad-disks.md), and [the stale `latest`](../../bugs/0.4/storage/resumed-publisher-stale.md).
 The proofs that three copies cannot do so assume three machines, one of them frozen with its clocks. But four machines kept three copies too, and so did any number in exactly three zones, which the guide favours.
 A review of the known bugs pointed that out.
 
@@ -90,7 +90,7 @@ The cost is that receipts stop while every disk of such a zone is full or hangs,
 
 ## Two of three
 
-The proof leaves out a second member whose clock runs. That is [a bug of its own](../../bugs/open/resumed-writer-beside-cut-link.md), and is fixed. [So is a roll-over](../../bugs/0.5/storage/resumed-writer-rolls-over.md) that cut entries off, with any number of copies.
+The proof leaves out a second member whose clock runs. That is [a bug of its own](../../bugs/terms/resumed-writer-beside-cut-link.md), and is fixed. [So is a roll-over](../../bugs/0.5/storage/resumed-writer-rolls-over.md) that cut entries off, with any number of copies.
 
 ## What remains
 
@@ -102,7 +102,7 @@ Each case needs a second machine that has missed the entries, and a third that h
 | | The snapshot is resumed within five seconds of being taken, or dates from the first second of both a segment and the second member's silence. | [Leases](#an-attempt-with-leases) and [a shorter time](#an-attempt-with-one-second) both failed. |
 | | No mark that the voters still have shows the entries. | Not on three machines: the two that answer look as after a plain crash. |
 | Three zones, two of them with one machine each and most voters | The same, but only for what is written while the large zone is away. | Not on four machines. The two must go on alone there, and so must the large zone with either of them. |
-| Four machines in three zones | They have three voters, so a resume can still [lose metadata](../../bugs/open/reverted-machine-stays-proven.md). | Storage cannot. |
+| Four machines in three zones | They have three voters, so a resume can still [lose metadata](../../bugs/terms/reverted-machine-stays-proven.md). | Storage cannot. |
 | Four copies | Two bad disks and a fourth member that is silent for five seconds, if the entry was written while the third was away, and no fifth machine can tell of it. | [Not on four or five machines](spare-copy.md#the-bound). |
 
 ### The proof, for each default
@@ -147,7 +147,7 @@ Receipts should go on while the voters have no quorum (P43), and a crowded machi
 
 ## Review
 
-A tester found [one further case](../../bugs/open/resumed-writer-beside-cut-link.md#review). Later, someone who had written none of this tried to break each proof and each claim of safety, by reading them against the code.
+A tester found [one further case](../../bugs/terms/resumed-writer-beside-cut-link.md#review). Later, someone who had written none of this tried to break each proof and each claim of safety, by reading them against the code.
 
 | Deployment | What was tried | Outcome |
 |---|---|---|

@@ -4,7 +4,7 @@ Status: in force. Only if the other machines are away. A receipt now waits for a
 
 ## The problem
 
-The proofs that [two bad disks](../../bugs/open/two-bad-disks.md) must lose entries have a member that is down while those are written. But a receipt did not wait for a healthy last member either, so a member that was a millisecond late did as well.
+The proofs that [two bad disks](../../bugs/terms/two-bad-disks.md) must lose entries have a member that is down while those are written. But a receipt did not wait for a healthy last member either, so a member that was a millisecond late did as well.
 And with four copies, the fourth member's five seconds decided between a loss and a wait, even where a fifth machine ran.
 
 ## The bound

@@ -4,7 +4,7 @@ Status: in force. Where the hypervisor counts resumes. The node then halts. Not 
 
 ## The problem
 
-A machine that is resumed from a snapshot with its memory has forgotten what it acknowledged since, and does not know that. It lost data [as a writer](../../bugs/open/resumed-writer.md), [as a storage node](../../bugs/open/reverted-bookie.md) and [as a voter](../../bugs/open/reverted-machine-stays-proven.md).
+A machine that is resumed from a snapshot with its memory has forgotten what it acknowledged since, and does not know that. It lost data [as a writer](../../bugs/terms/resumed-writer.md), [as a storage node](../../bugs/terms/reverted-bookie.md) and [as a voter](../../bugs/terms/reverted-machine-stays-proven.md).
 Three machines cannot outvote it and also survive a crash. That proof assumes that the machine cannot learn of the resume. But the hypervisor knows.
 
 ## The options

@@ -1,6 +1,6 @@
 # Sorting the tests
 
-Status: in force. All but those tagged slow, with two seeds each, and one real cluster.
+Status: partly overturned. All but those tagged slow, with two seeds each, and one real cluster. Later: [The stages of the full run overlap](overlapping-stages.md).
 
 On two cores, `scripts/test` took 48 minutes and installed system packages, so a newcomer would not run it and nobody ran it while working.
 We wanted a run of about four minutes, without losing any check from CI.

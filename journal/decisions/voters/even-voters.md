@@ -4,7 +4,7 @@ Status: in force. Four and six can. That overturns the odd numbers of five-voter
 
 ## The problem
 
-Two quorums of three or five voters may share only one. If that machine [is resumed from a snapshot](../../bugs/open/reverted-machine-stays-proven.md), the second quorum forgets what the first committed.
+Two quorums of three or five voters may share only one. If that machine [is resumed from a snapshot](../../bugs/terms/reverted-machine-stays-proven.md), the second quorum forgets what the first committed.
 Witnesses catch most such cases, and their false alarms make three voters wait. A reviewer noted that the proof of "no fix" assumes an odd number, and that four machines, or six, need not have one.
 
 ## The choice

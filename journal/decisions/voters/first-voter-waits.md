@@ -4,7 +4,7 @@ Status: in force. A single voter that starts again serves only once a storage no
 
 ## The problem
 
-A first voter that was restored from before the cluster grew [served the past](../../bugs/open/first-voter-serves-past.md) after 2.5 s, unless a node that knew better had reached it.
+A first voter that was restored from before the cluster grew [served the past](../../bugs/0.6/voters/first-voter-serves-past.md) after 2.5 s, unless a node that knew better had reached it.
 That takes one old disk, and so lies inside the faults that Magpie must survive. We had argued that no fix exists, because a lone voter must resume after a power cut.
 An outside review of 0.5.0 found the flaw: a receipt needs two machines, so a lone voter can save nothing, and waiting costs no receipt.
 

@@ -1,10 +1,10 @@
 # Five voters by default, and adding voters
 
-Status: in force. Five on five machines. Seats are added while all are stopped, which overturns their fixed number.
+Status: partly overturned. Five on five machines. Seats are added while all are stopped, which overturns their fixed number. Later: [Five machines get four](three-copies-and-four-voters.md).
 
 ## The problem
 
-Three voters have no machine to spare. After any restart, pause or clock step a voter is unproven, and then all three are needed. So one lost machine and one ordinary fault stop the metadata, and [a resumed machine](../../bugs/open/reverted-machine-stays-proven.md) can make a quorum with one that lags.
+Three voters have no machine to spare. After any restart, pause or clock step a voter is unproven, and then all three are needed. So one lost machine and one ordinary fault stop the metadata, and [a resumed machine](../../bugs/terms/reverted-machine-stays-proven.md) can make a quorum with one that lags.
 Clusters of 0.3.0 mostly have three, and could not change that.
 
 ## How many

@@ -1,10 +1,10 @@
 # Any node stops voters that were superseded
 
-Status: in force. Any node that knows their successors.
+Status: partly overturned. Any node that knows their successors. Later: [A first voter waits for a storage node](first-voter-waits.md).
 
 ## The problem
 
-[A restored first voter](../../bugs/open/first-voter-serves-past.md) and [restored founders](../../bugs/open/restored-founders-revive-past.md) are one fault: earlier voters are a quorum by themselves, and give receipts that the real cluster never gets.
+[A restored first voter](../../bugs/0.6/voters/first-voter-serves-past.md) and [restored founders](../../bugs/terms/restored-founders-revive-past.md) are one fault: earlier voters are a quorum by themselves, and give receipts that the real cluster never gets.
 Only today's voters could stop them, and founders only before they had served. A tester saw a first voter serve for 50 s beside two running nodes that knew better.
 
 ## The design

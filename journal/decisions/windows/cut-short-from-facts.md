@@ -4,7 +4,7 @@ Status: in force. A window is marked when senders with over 1% of the recent eve
 
 ## The problem
 
-[The rule of 0.5.0](cut-short-by-one-rule.md) estimated what each sender owed from its usual rate, pauses, delay and surges. It had 1,395 lines, and each round of tests found new wrong marks in both directions.
+[The rule of 0.5.0](../../superseded/cut-short-by-one-rule.md) estimated what each sender owed from its usual rate, pauses, delay and surges. It had 1,395 lines, and each round of tests found new wrong marks in both directions.
 An outside review of 0.5.0 showed why that cannot end. Without watermarks, an idle sender and one that backs off send the same nothing. So "no short window is unmarked" and "a takeover marks nothing" contradict each other.
 
 We keep the first promise. The field now means *not shown to be complete*. [The reference](../../../docs/reference/api.md#when-a-window-is-cut-short) has the rule.

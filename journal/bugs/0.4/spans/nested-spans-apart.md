@@ -1,7 +1,7 @@
 # Nested server spans in separate exports counted twice
 
 Status: fixed, except where the spans do not say that they are nested. Those cases are proved below.
-The pairing by times that is described here lost requests, and [was replaced](../../../decisions/spans/pairing-by-proof.md). What cannot be known is now stated as doubt.
+The pairing by times that is described here lost requests, and [was replaced](../../../superseded/pairing-by-proof.md). What cannot be known is now stated as doubt.
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # Nested spans counted twice across a step of their host's clock
 
 Status: fixed at any rate for spans that come within a minute of each other, [at the second attempt](#the-second-fix). 0.3.0 paired no nested spans at all.
-Since [pairing needs proof](../../../decisions/spans/pairing-by-proof.md), such a pair counts twice with a doubt that the bounds allow for, and `MarkIndex` is gone.
+Since [pairing needs proof](../../../superseded/pairing-by-proof.md), such a pair counts twice with a doubt that the bounds allow for, and `MarkIndex` is gone.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Found by one of those who fixed, reviewed or checked the code after commit d1b29
 
 ## How it showed
 
-It came with [the record of each node's progress](../../open/two-bad-disks.md). In a rolling restart the other nodes logged errors that said that appends had failed on the stopping node's disk.
+It came with [the record of each node's progress](../../terms/two-bad-disks.md). In a rolling restart the other nodes logged errors that said that appends had failed on the stopping node's disk.
 
 ## Cause
 

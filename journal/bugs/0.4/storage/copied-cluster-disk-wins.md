@@ -15,7 +15,7 @@ The copy had the same cluster id and a higher epoch. Voters compared only positi
 ## Fix
 
 Voters compare [their histories](../../../../docs/design/metadata.md#histories-that-conflict), and ignore one that has gone on without what the other knows to be committed. Its roster and its seats are ignored too, so the good voters do not even restart.
-The lone voter keeps its files and says why it waits, and its node does not open its storage. We chose not to let it heal by copying: after [a resumed snapshot](../../open/reverted-machine-stays-proven.md) the lone voter is the one that is right.
+The lone voter keeps its files and says why it waits, and its node does not open its storage. We chose not to let it heal by copying: after [a resumed snapshot](../../terms/reverted-machine-stays-proven.md) the lone voter is the one that is right.
 
 ## Cost
 

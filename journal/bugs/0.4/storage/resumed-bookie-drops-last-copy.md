@@ -10,7 +10,7 @@ Members a and b acknowledged five entries that c lacked, and a's snapshot was ta
 
 ## Cause
 
-[A resumed writer](../../open/resumed-writer.md) could leave wrong bytes on the bookie of its own machine. So a resumed bookie dropped all that had come since its last mark, without asking whether another copy was left.
+[A resumed writer](../../terms/resumed-writer.md) could leave wrong bytes on the bookie of its own machine. So a resumed bookie dropped all that had come since its last mark, without asking whether another copy was left.
 
 ## Fix
 
@@ -18,7 +18,7 @@ The wrong bytes no longer get there, so the bookie drops nothing. To set the ent
 
 ## Cost
 
-See [the resumed writer](../../open/resumed-writer.md#cost).
+See [the resumed writer](../../terms/resumed-writer.md#cost).
 
 ## Test
 

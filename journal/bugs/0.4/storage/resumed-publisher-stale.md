@@ -41,7 +41,7 @@ Recording each window in the metadata before it is shown would do too, but would
 A result may be on the resumed machine and on one other, B. So the proof hears all three, and gives the third 200 ms if it seems to be up. It is then stale only if B is silent and C has missed every result since the snapshot.
 To the publisher and to C, that is exactly the same as a plain failure of B, without any resume: they have the same state, and get the same messages. So no rule can refuse the first and answer in the second, unless a further machine hears of each result, which is a fourth copy.
 
-Since then, a publisher that has heard only two members [asks the voters too](../../open/resumed-writer-beside-cut-link.md), and says 503 if it cannot. A review by someone else [found](../../0.5/storage/resume-guards-had-gaps.md) that its own next entry could hide what B had recorded there, and that is fixed.
+Since then, a publisher that has heard only two members [asks the voters too](../../terms/resumed-writer-beside-cut-link.md), and says 503 if it cannot. A review by someone else [found](../../0.5/storage/resume-guards-had-gaps.md) that its own next entry could hide what B had recorded there, and that is fixed.
 It also asked whether the other nodes could be the witness, since they hear of each result. On three machines those are B and C. If C has heard of a result, its voter has as a rule also taken B's next mark, so that would gain a second at most.
 To say 503 whenever B is silent would take `latest` away for as long as any one machine is down. So it stays stale in just the cases in which [its writer loses entries](../../../decisions/storage/resumes-by-deployment.md#what-remains). With receipts at three copies it never is.
 

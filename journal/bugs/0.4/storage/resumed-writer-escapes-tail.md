@@ -30,7 +30,7 @@ Two further ways round the announcement were found by the author, by reading, an
 - The old members may have taken an entry before the announcement, and a resumed writer may need only its own bookie to acknowledge it. So the writer also waits until the new ledger has the entries that were pending.
 
 The writer waits for neither the announcement nor those entries for more than 200 ms, because a log must be able to move away from silent members. A member that has got no announcement, no tail and no entry
-has missed all since the snapshot, which is [the case that remains open](../../open/resumed-writer.md#why-no-fix-is-possible).
+has missed all since the snapshot, which is [the case that remains open](../../terms/resumed-writer.md#why-no-fix-is-possible).
 
 The marker of the new ledger could not serve as the announcement. A deposed writer sends markers too, and would stop its successor with them.
 

@@ -11,11 +11,11 @@ All three members were up, and the entry was acknowledged, although it lay beyon
 
 ## Cause
 
-Only a takeover fenced a ledger, and only the open one. [The guard against a resumed writer](../../open/resumed-writer.md) compares bytes under the same id, and the old ledger had none under this one.
+Only a takeover fenced a ledger, and only the open one. [The guard against a resumed writer](../../terms/resumed-writer.md) compares bytes under the same id, and the old ledger had none under this one.
 
 ## Fix
 
-A bookie that is sent a manifest's tail fences that log's earlier ledgers. A member that gets neither the tail nor any entry has missed all since the snapshot, which is the case that [remains open](../../open/resumed-writer.md#why-no-fix-is-possible).
+A bookie that is sent a manifest's tail fences that log's earlier ledgers. A member that gets neither the tail nor any entry has missed all since the snapshot, which is the case that [remains open](../../terms/resumed-writer.md#why-no-fix-is-possible).
 
 The stored tails are not consulted at each append. One of them may come from a copy of the cluster, and would then stop an honest writer for good.
 

@@ -6,7 +6,7 @@ Found by a reviewer of earlier fixes, and confirmed by the one who fixed it.
 
 ## How it showed
 
-A bookie that is out of touch for 30 s takes no more appends to its ledgers, because [a resumed writer](../../open/resumed-writer.md) could otherwise use it to write over saved entries (P2). A reviewer suspected by reading that it may not notice a split.
+A bookie that is out of touch for 30 s takes no more appends to its ledgers, because [a resumed writer](../../terms/resumed-writer.md) could otherwise use it to write over saved entries (P2). A reviewer suspected by reading that it may not notice a split.
 Two tests in process then showed it. In a cluster of over 32 nodes, a bookie that reached one of nine others, and no voter, still took appends after 30 s. So did one of four bookies that reached one other.
 
 ## Cause
@@ -22,7 +22,7 @@ An idle bookie asks the metadata store first. If that does not answer, it probes
 
 While the voters are out of reach, each idle bookie connects to all others every five to ten seconds, and up to once a second if too few answer. If exactly half of the storage machines are away too, a log that is idle for 30 s now waits for the voters.
 
-A bookie on the larger side of a split is in touch, and may yet have missed a writer on the smaller side. That belongs to [the case that remains open](../../open/resumed-writer.md#why-no-fix-is-possible).
+A bookie on the larger side of a split is in touch, and may yet have missed a writer on the smaller side. That belongs to [the case that remains open](../../terms/resumed-writer.md#why-no-fix-is-possible).
 
 ## Test
 

@@ -7,7 +7,7 @@ Found by one of those who fixed, reviewed or checked the code after commit d1b29
 ## How it showed
 
 With the metadata out of reach, a bookie that got no append for 30 s refused all its ledgers, though every other bookie could be reached. So with windows longer than that, results and their stream would stop until the voters were back.
-It came with [a guard against resumed writers](../../open/resumed-writer.md), and was in no release.
+It came with [a guard against resumed writers](../../terms/resumed-writer.md), and was in no release.
 
 ## Cause
 

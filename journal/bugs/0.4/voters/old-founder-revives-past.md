@@ -15,7 +15,7 @@ They asked only each other, and two empty voters were enough to back the third.
 ## Fix
 
 A quorum plus one allows for one bad disk, so once any of them has served, only one empty voter counts. All three wait, and say why.
-The erased founders now also keep [a note of their retirement](../../open/restored-founders-revive-past.md), and take no seat at all.
+The erased founders now also keep [a note of their retirement](../../terms/restored-founders-revive-past.md), and take no seat at all.
 
 ## Cost
 
@@ -28,4 +28,4 @@ A cluster that really loses two voters' disks at once now waits for `give-up`. B
 ## Review
 
 Someone else read the count of empty voters for first starts and for five voters, and found no case in which it stops a cluster with good disks.
-Three old backups are [another bug](../../open/restored-founders-revive-past.md), with its own tests.
+Three old backups are [another bug](../../terms/restored-founders-revive-past.md), with its own tests.

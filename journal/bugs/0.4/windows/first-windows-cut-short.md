@@ -43,4 +43,4 @@ Such a window's result can be 1.5 s later. At first every window after trouble c
 One of the eleven demos showed the opposite. Its senders began about 40 ms before a window's end, and that window got 636 events and no mark, while 560 were redated.
 Their groups had never heard those senders. We do not know whether the batches were still in the cold clients, or waited at a node for their regions. A group is told of neither.
 
-This is now [traced as far as it can be, and fixed](../../open/new-senders-held-unseen.md).
+This is now [traced as far as it can be, and fixed](../../terms/new-senders-held-unseen.md).

@@ -15,7 +15,7 @@ A client asked for the time again no sooner than two seconds after a greeting. O
 A receipt that shows an error of over half a second makes the client connect again before it cuts another batch. Smaller errors keep the limit of two seconds.
 
 Batches that are already cut stay as they are. Each is sent in the turn in which it is cut, so it may be saved, and must not change.
-The events of a refused batch could get the latest offset when they go again. That was not built: they precede the receipt, so [nothing shows on which side of the suspend they lie](../../open/stopped-clock-dates-events-early.md#what-remains), and under a slew the older offset is the better one.
+The events of a refused batch could get the latest offset when they go again. That was not built: they precede the receipt, so [nothing shows on which side of the suspend they lie](../../terms/stopped-clock-dates-events-early.md#what-remains), and under a slew the older offset is the better one.
 
 ## Cost
 

@@ -32,7 +32,7 @@ One more request for each partition at a group's first start. After a slow start
 ## What remains
 
 Kafka cannot say where a partition ended at an earlier time, except by timestamps. So a record that comes before Kafka's first answer, and is dated outside that span, is taken for history. A topic with `LogAppendTime` has none such, if the clocks agree.
-[A later fix](../../open/bridge-since-now-gap.md) narrowed this, and ended the rule of two seconds.
+[A later fix](../../terms/bridge-since-now-gap.md) narrowed this, and ended the rule of two seconds.
 
 ## Test
 

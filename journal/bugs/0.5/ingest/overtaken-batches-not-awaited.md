@@ -38,7 +38,7 @@ With several nodes silent, a missing batch is still not awaited, and its window 
 
 Beside a node that hangs, a result waits for such a batch as it does for a sender that is stranded there: up to `partial_after`.
 
-The fix also brought [a false mark with short windows](../../open/later-batch-marks-whole-windows.md), which is open. It stays, because the old bug redated events with default windows too.
+The fix also brought [a false mark with short windows](../../0.6/windows/later-batch-marks-whole-windows.md), which is open. It stays, because the old bug redated events with default windows too.
 
 ## Test
 

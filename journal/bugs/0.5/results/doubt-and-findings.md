@@ -1,6 +1,6 @@
 # Doubtful spans hid a suspect, and began changes
 
-Status: fixed. Found by a check of [the new pairing](../../../decisions/spans/pairing-by-proof.md), before its release.
+Status: fixed. Found by a check of [the new pairing](../../../superseded/pairing-by-proof.md), before its release.
 
 | How it showed | Cause | Fix |
 |---|---|---|

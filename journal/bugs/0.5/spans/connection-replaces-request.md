@@ -1,6 +1,6 @@
 # A connection's rejected span takes the place of its first request
 
-Status: fixed. Found by a check of [the fix for inner spans](../../open/inner-span-stands.md), which caused it.
+Status: fixed. Found by a check of [the fix for inner spans](../../0.6/spans/inner-span-stands.md), which caused it.
 
 An SDK without `flags` exported three good requests of 2 ms for each of ten connections. In the same window it exported the connections' own server spans, which failed after 60 s and had no merchant.
 Those were reported as rejected. Yet the result had ten failed events and a p99 of 60 s, though its interval still reached down to 2 ms.

@@ -11,7 +11,7 @@ The later span of a suspected pair took the doubt, even if it was the root. That
 ## Fix
 
 A root is always a request. If it may repeat only its trace's first span, and that is still held, the held event takes the doubt. The trace has as many doubts as before.
-An inner span that has already counted [stands for its request](../../open/inner-span-stands.md#what-remains), as it does where ids join the two.
+An inner span that has already counted [stands for its request](../../0.6/spans/inner-span-stands.md#what-remains), as it does where ids join the two.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found on real nodes, by an outside test of [the second build of the rule](../../../decisions/windows/cut-short-by-one-rule.md#the-second-build).
+Found on real nodes, by an outside test of [the second build of the rule](../../../superseded/cut-short-by-one-rule.md#the-second-build).
 
 ## How it showed
 

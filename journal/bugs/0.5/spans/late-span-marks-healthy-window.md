@@ -1,6 +1,6 @@
 # One late span can mark a whole window of a healthy cluster
 
-Status: fixed. Found by a check of the fixes to [`cut_short`](../../../decisions/windows/cut-short-by-one-rule.md).
+Status: fixed. Found by a check of the fixes to [`cut_short`](../../../superseded/cut-short-by-one-rule.md).
 
 Short jobs without watermarks came and went. In a window's grace, a punctual exporter sent one span that was 15 s old. That marked 4 of 6 such windows, which were whole.
 

@@ -10,7 +10,7 @@ Each span sought inner spans from its start on, and that time was folded into it
 
 ## Fix
 
-Retries are sought only by the spans' ends. Partners are [found by their trace](../../../decisions/spans/pairing-by-proof.md), so a request's length costs no read, with or without `flags`.
+Retries are sought only by the spans' ends. Partners are [found by their trace](../../../superseded/pairing-by-proof.md), so a request's length costs no read, with or without `flags`.
 Where the index lacks more than 16 entries, a long request is doubtful instead, if its source has loose spans. That is the cost.
 
 The same run now had no refusal, and none of 19.2 million spans was given up.

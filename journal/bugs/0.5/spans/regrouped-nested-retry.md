@@ -4,7 +4,7 @@ Status: fixed. Found by outside tests of OpenTelemetry and of the upgrade, in th
 
 | The retry | Counted | Cause | Fix |
 |---|--:|---|---|
-| Is cut between the two spans after 100 s, without a source or with a clock far ahead | 40 for 20 | Only the outer span's marks guarded the inner one, and on the heap they lasted a minute. | [All marks stay in the log](../../../decisions/spans/pairing-by-proof.md) for six minutes. |
+| Is cut between the two spans after 100 s, without a source or with a clock far ahead | 40 for 20 | Only the outer span's marks guarded the inner one, and on the heap they lasted a minute. | [All marks stay in the log](../../../superseded/pairing-by-proof.md) for six minutes. |
 | Has another inner span, which lends the outer one another merchant | 40 for 20 | The borrowed name is part of the fingerprint. | A span that borrows also seeks the mark of its own id. |
 | Crosses the upgrade from 0.3.0, and only the inner span has a merchant | 200 for 100 | 0.3.0 saved the inner span, and 0.4.0 the outer. | A span that borrows also seeks its lender's fingerprint. |
 

@@ -15,7 +15,7 @@ Status: fixed. Found by outside tests of OpenTelemetry, and by reading.
 
 ## Fix
 
-[The new pairing](../../../decisions/spans/pairing-by-proof.md) follows ids without limit, and flags what it cannot prove. Results, ranges and queries widen their bounds by those flags. That entry has the options and the costs.
+[The new pairing](../../../superseded/pairing-by-proof.md) follows ids without limit, and flags what it cannot prove. Results, ranges and queries widen their bounds by those flags. That entry has the options and the costs.
 
 The outside test's script for the first and the fourth row now gets 20 and 40 for 20 requests each. It reads only `upper`, and so still reports the second.
 

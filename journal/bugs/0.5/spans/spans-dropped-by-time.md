@@ -10,7 +10,7 @@ Status: fixed. Found by an outside test of OpenTelemetry, in three shapes. Each 
 
 ## Fix
 
-All three dropped a span on half of the evidence. Now [ids and times must both agree](../../../decisions/spans/pairing-by-proof.md), and the pairing by time is deleted. That entry has the options and the costs.
+All three dropped a span on half of the evidence. Now [ids and times must both agree](../../../superseded/pairing-by-proof.md), and the pairing by time is deleted. That entry has the options and the costs.
 
 ## Test
 

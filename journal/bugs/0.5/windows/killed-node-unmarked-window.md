@@ -16,7 +16,7 @@ The roll call took a closed port to mean that the node held nobody up. Senders w
 
 A node that does not affirm that it was open puts every sender in doubt, anew in each window. A fresh batch does not hide an older one that is still being retried.
 
-This is part of [the one rule](../../../decisions/windows/cut-short-by-one-rule.md), where the costs and the failed attempts are.
+This is part of [the one rule](../../../superseded/cut-short-by-one-rule.md), where the costs and the failed attempts are.
 
 ## Test
 

@@ -25,4 +25,4 @@ None known.
 
 ## Test
 
-`RosterTest.oneWhoseEventsComeAtRandomAndInTimeOwesNothingHoweverLongItIsInDoubt` failed before. [The judge's fresh seeds](../../../decisions/windows/cut-short-by-one-rule.md#the-judge-came-first) are the other evidence.
+`RosterTest.oneWhoseEventsComeAtRandomAndInTimeOwesNothingHoweverLongItIsInDoubt` failed before. [The judge's fresh seeds](../../../superseded/cut-short-by-one-rule.md#the-judge-came-first) are the other evidence.

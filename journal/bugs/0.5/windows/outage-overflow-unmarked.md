@@ -10,7 +10,7 @@ All nodes were down for 60 s, and a client's buffer held 25 s. Four windows had 
 
 ## Cause
 
-The client's watermarks pass over what it has dropped, and [the new rule](../../../decisions/windows/cut-short-by-one-rule.md) took a watermark for proof that nothing is owed.
+The client's watermarks pass over what it has dropped, and [the new rule](../../../superseded/cut-short-by-one-rule.md) took a watermark for proof that nothing is owed.
 
 ## Fix
 

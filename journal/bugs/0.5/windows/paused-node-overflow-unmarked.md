@@ -1,6 +1,6 @@
 # The window in which a paused node returns lacks what its client dropped, and is not marked
 
-Status: fixed. Found by a check of the fixes to [`cut_short`](../../../decisions/windows/cut-short-by-one-rule.md).
+Status: fixed. Found by a check of the fixes to [`cut_short`](../../../superseded/cut-short-by-one-rule.md).
 
 A client knew only one node, and its buffer overflowed while that was paused for 44 s. After 3 of 4 pauses, the window of the node's return lacked 61 to 67%, without a mark.
 

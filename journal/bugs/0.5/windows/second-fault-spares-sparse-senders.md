@@ -1,6 +1,6 @@
 # While one node is down, the loss of another leaves windows half empty and unmarked
 
-Status: fixed. Found by a check of the fixes to [`cut_short`](../../../decisions/windows/cut-short-by-one-rule.md).
+Status: fixed. Found by a check of the fixes to [`cut_short`](../../../superseded/cut-short-by-one-rule.md).
 
 Forty senders each posted one event every 2 s. An unused node was killed, and 75 s later the ingest node of half of them. All six later windows lacked 25 to 50%, without a mark, in 2 of 2 runs.
 
@@ -8,7 +8,7 @@ It came with [the fix for sparse senders](quiet-senders-mark-windows.md). `Roste
 
 ## Fix
 
-The roll call tells a new fault from a node that stays away. Chance excuses only a silence that began after the latest new fault, and the twelve events count against that whole silence. It is part of [the second build of the rule](../../../decisions/windows/cut-short-by-one-rule.md#the-second-build).
+The roll call tells a new fault from a node that stays away. Chance excuses only a silence that began after the latest new fault, and the twelve events count against that whole silence. It is part of [the second build of the rule](../../../superseded/cut-short-by-one-rule.md#the-second-build).
 
 ## Cost
 

@@ -16,7 +16,7 @@ The roll call asked only nodes that owned a log or had a session. After 6 s the 
 
 An ingest member that is away puts senders in doubt without being asked, for ten minutes. A session that a window closed without stays on the roster while it is in doubt.
 
-This is part of [the one rule](../../../decisions/windows/cut-short-by-one-rule.md), where the costs and the failed attempts are.
+This is part of [the one rule](../../../superseded/cut-short-by-one-rule.md), where the costs and the failed attempts are.
 
 ## Test
 

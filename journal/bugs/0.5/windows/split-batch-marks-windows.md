@@ -16,7 +16,7 @@ The missing batch counted against every window, at the sender's whole usual size
 
 A missing batch can hold events only up to the window in which a later one came. Once that has closed, it counts neither for the mark nor against punctuality. Windows still wait for such a session until the grace.
 
-This is part of [the one rule](../../../decisions/windows/cut-short-by-one-rule.md), where the costs and the failed attempts are.
+This is part of [the one rule](../../../superseded/cut-short-by-one-rule.md), where the costs and the failed attempts are.
 
 ## Test
 

@@ -9,7 +9,7 @@ Two senders had 1,000 events every 40 s, and knew only a node that was then kill
 
 ## Fix
 
-A burst's count fades by an eighth through any smaller window. A sender is expected after the pause that it has made in each of its last eight rounds, so a skipped turn changes nothing. It is part of [the second build of the rule](../../../decisions/windows/cut-short-by-one-rule.md#the-second-build).
+A burst's count fades by an eighth through any smaller window. A sender is expected after the pause that it has made in each of its last eight rounds, so a skipped turn changes nothing. It is part of [the second build of the rule](../../../superseded/cut-short-by-one-rule.md#the-second-build).
 
 ## Cost
 

@@ -20,7 +20,7 @@ In the first three, one group marked the window outright, whatever the size of w
 A group now only says how many events are owed, and the root holds the sum against 1%. A group that knows no sender owes a hundredth of an event for an outage, which marks only a window that is all but empty.
 The reports of a node that fails the roll call are dropped unless they name their batches. Its senders are in doubt anyway.
 
-This is part of [the one rule](../../../decisions/windows/cut-short-by-one-rule.md), where the costs and the failed attempts are.
+This is part of [the one rule](../../../superseded/cut-short-by-one-rule.md), where the costs and the failed attempts are.
 
 ## Test
 
