@@ -49,6 +49,7 @@ class FormatShapesTest {
           "Attendance$Notes",
           "Bookies$Extent",
           "ClusterDefinition",
+          "EpochHistory",
           "Feeds$Stored",
           "Guidance",
           "Handovers$Leaver",
@@ -68,6 +69,9 @@ class FormatShapesTest {
           "TimeFloor$Level",
           "VoterRun",
           "WriteOffs$Listing");
+
+  /** The names under which renamed records are listed. A name itself is not stored. */
+  private static final Map<String, String> RECORDED_AS = Map.of("EpochHistory", "History");
 
   /** Requests that the last release has, but that no serving node sends in its newest format. */
   private static final Set<String> NEVER_SENT = Set.of("migration.how-far", "restore.notice");
@@ -157,7 +161,8 @@ class FormatShapesTest {
     for (JavaClass each : ServerLayoutTest.SERVER) {
       String name = each.getName().substring(each.getPackageName().length() + 1);
       if (STORED.contains(name)) {
-        shapes.add(name + " is stored as " + shapeOf(each.reflect()));
+        shapes.add(
+            RECORDED_AS.getOrDefault(name, name) + " is stored as " + shapeOf(each.reflect()));
       }
     }
     requests()

@@ -222,11 +222,11 @@ class BatchTest {
     other.unsigned(4).text("us").text("unused").text("eu").text("eu").unsigned(2);
     other.text("m").unsigned(3).signed(1000).raw(new byte[] {(byte) 0x85, 0}, 0, 2);
     other.text("n").unsigned(0).signed(-1).unsigned(6);
-    BatchLabel label = Batch.parse(other.toBytes()).label();
+    RetryInfo label = Batch.parse(other.toBytes()).label();
 
     assertThat(label)
         .isEqualTo(
-            new BatchLabel(
+            new RetryInfo(
                 digestOf(events), false, 77, 0, true, false, false, "", Batch.NO_WATERMARK));
     assertThat(label.digest()).as("logs hold it, so it must not change").isEqualTo(939998968);
   }

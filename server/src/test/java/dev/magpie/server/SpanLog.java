@@ -4,9 +4,9 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.Version;
-import dev.magpie.server.pipeline.shard.session.SavedBatches;
-import dev.magpie.server.pipeline.shard.session.SpanJudge.NewSpans;
-import dev.magpie.server.pipeline.shard.session.SpanSearch;
+import dev.magpie.server.group.spans.SpanJudge.NewSpans;
+import dev.magpie.server.group.spans.SpanSearch;
+import dev.magpie.server.group.state.SavedBatches;
 import java.util.ArrayList;
 import java.util.List;
 

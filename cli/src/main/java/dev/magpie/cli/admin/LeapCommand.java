@@ -6,7 +6,7 @@ import dev.magpie.client.http.NodeApi;
 import dev.magpie.protocol.ClusterStatus;
 import dev.magpie.protocol.Durations;
 import dev.magpie.protocol.Json;
-import dev.magpie.server.contracts.time.ClusterClock;
+import dev.magpie.server.clock.ClusterClock;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -8,7 +8,7 @@ import dev.magpie.protocol.Restore.Run;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.protocol.StoredSummary;
-import dev.magpie.server.pipeline.rollup.Hours;
+import dev.magpie.server.history.rollup.Hours;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

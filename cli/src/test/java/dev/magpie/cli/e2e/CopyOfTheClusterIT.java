@@ -1,8 +1,5 @@
 package dev.magpie.cli.e2e;
 
-import dev.magpie.server.pipeline.shard.GroupRequests;
-import dev.magpie.server.pipeline.shard.Noted;
-
 import static dev.magpie.cli.e2e.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +11,7 @@ import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.engine.metadata.Identity;
 import dev.magpie.server.engine.net.EventLoops;
 import dev.magpie.server.engine.net.NettyPeers;
-import dev.magpie.server.pipeline.shard.Groups;
+import dev.magpie.server.group.owner.GroupRequests;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -44,7 +41,8 @@ class CopyOfTheClusterIT {
 
       eventually(
           () ->
-              assertThatThrownBy(() -> copy.ask(address, new GroupRequests.SealedQuery(0), 5000).get())
+              assertThatThrownBy(
+                      () -> copy.ask(address, new GroupRequests.SealedQuery(0), 5000).get())
                   .hasMessageContaining("knows no member at elsewhere:7501"));
     }
   }

@@ -1,7 +1,7 @@
 package dev.magpie.lab.offline;
 
 import dev.magpie.protocol.Layout;
-import dev.magpie.server.pipeline.baseline.SlowLimits;
+import dev.magpie.server.group.window.SlowLimits;
 import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;

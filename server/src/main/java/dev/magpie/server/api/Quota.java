@@ -2,8 +2,8 @@ package dev.magpie.server.api;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.RetryInfo;
 import dev.magpie.server.contracts.runtime.FairShare;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 public final class Quota {
   /** Until a request is parsed its source is unknown, so the caller's host stands for it. */
   public record Caller(String token, String host) {
-    public static final Caller UNKNOWN = of(BatchLabel.NO_TOKEN);
+    public static final Caller UNKNOWN = of(RetryInfo.NO_TOKEN);
 
     public static Caller of(String token) {
       return new Caller(token, "");

@@ -1,5 +1,6 @@
 /**
- * What the pipeline and the failover need of the world: logs, the state of the cluster, messages
- * and time. The simulation replaces what lies behind these.
+ * What the protocol logic needs of the world: logs in {@code log}, the state of the cluster in
+ * {@code cluster}, and threads and messages in {@code runtime}. The simulation replaces what lies
+ * behind these.
  */
 package dev.magpie.server.contracts;

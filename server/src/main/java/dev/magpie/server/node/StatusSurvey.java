@@ -16,7 +16,7 @@ import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.engine.metadata.Metadata;
 import dev.magpie.server.engine.metadata.voter.Seating;
 import dev.magpie.server.failover.takeover.LogState;
-import dev.magpie.server.pipeline.publish.Publisher;
+import dev.magpie.server.result.publish.Publisher;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;

@@ -1,9 +1,9 @@
 package dev.magpie.server.security;
 
 import dev.magpie.protocol.Batch;
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.RetryInfo;
 import dev.magpie.protocol.TokenLimits;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Grant {
   /** For every caller of a cluster that is not secured. */
   public static final Grant ANYONE =
-      new Grant(BatchLabel.NO_TOKEN, TokenLimits.NONE, any -> true, null);
+      new Grant(RetryInfo.NO_TOKEN, TokenLimits.NONE, any -> true, null);
 
   private final String token;
   private final TokenLimits limits;
@@ -95,6 +95,6 @@ public final class Grant {
 
   private Batch label(Batch batch) {
     checkSource(batch.id().source());
-    return token.equals(BatchLabel.NO_TOKEN) ? batch : batch.sentWith(token, limits);
+    return token.equals(RetryInfo.NO_TOKEN) ? batch : batch.sentWith(token, limits);
   }
 }

@@ -16,7 +16,7 @@ import dev.magpie.protocol.Frames;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.protocol.Reply;
-import dev.magpie.server.pipeline.credit.TestCredits;
+import dev.magpie.server.ingest.credit.TestCredits;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

@@ -7,9 +7,9 @@ import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.api.Quota.Caller;
 import dev.magpie.server.contracts.runtime.HeapShares;
-import dev.magpie.server.pipeline.credit.Capacity;
-import dev.magpie.server.pipeline.fold.FoldLimits;
-import dev.magpie.server.pipeline.publish.LargeSummaries;
+import dev.magpie.server.ingest.credit.Capacity;
+import dev.magpie.server.result.fold.FoldLimits;
+import dev.magpie.server.result.publish.LargeSummaries;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.magpie.protocol.DrainStatus;
 import dev.magpie.protocol.Receipt;
-import dev.magpie.server.pipeline.credit.Capacity;
-import dev.magpie.server.pipeline.credit.TestCredits;
+import dev.magpie.server.ingest.credit.Capacity;
+import dev.magpie.server.ingest.credit.TestCredits;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;

@@ -9,7 +9,7 @@ import static dev.magpie.server.sim.Scenario.settled;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.contracts.time.ClusterClock;
+import dev.magpie.server.clock.ClusterClock;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;

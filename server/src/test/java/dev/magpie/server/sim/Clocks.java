@@ -1,6 +1,6 @@
 package dev.magpie.server.sim;
 
-import dev.magpie.server.contracts.time.ClusterClock;
+import dev.magpie.server.clock.ClusterClock;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Retries that come after their sessions have expired. The model objects if one is saved twice. */
 @Tag("slow")
 class ExpiryScenariosTest {
-  private static final String SESSION = "src/main/java/dev/magpie/server/pipeline/shard/session/";
+  private static final String SESSION = "src/main/java/dev/magpie/server/group/retry/";
 
   @Test
   void noRetryIsSavedTwiceAtAnyAge() {

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.RetryInfo;
 import dev.magpie.protocol.TokenLimits;
 import dev.magpie.server.contracts.runtime.HeapShares;
 import java.util.ArrayList;
@@ -70,8 +70,7 @@ class FairnessScenariosTest {
             size, new Event(world.scheduler.timeOfDayMs(), "m".repeat(40), "eu", 1));
     world.model.send(id, events);
     Batch batch =
-        Batch.of(id, events)
-            .sentWith(token == null ? BatchLabel.NO_TOKEN : token, TokenLimits.NONE);
+        Batch.of(id, events).sentWith(token == null ? RetryInfo.NO_TOKEN : token, TokenLimits.NONE);
     world.calls.ask(
         host,
         core -> Port.save(host, core, batch, Port.PATIENCE_MS),

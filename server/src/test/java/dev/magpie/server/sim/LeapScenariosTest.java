@@ -1,7 +1,7 @@
 package dev.magpie.server.sim;
 
-import static dev.magpie.server.contracts.time.ClusterClock.AGREEMENT_MS;
-import static dev.magpie.server.contracts.time.ClusterClock.MAX_LEAP_WINDOWS;
+import static dev.magpie.server.clock.ClusterClock.AGREEMENT_MS;
+import static dev.magpie.server.clock.ClusterClock.MAX_LEAP_WINDOWS;
 import static dev.magpie.server.sim.RetentionScenariosTest.SERVED;
 import static dev.magpie.server.sim.RetentionScenariosTest.restartAll;
 import static dev.magpie.server.sim.RetentionScenariosTest.statusesOf;

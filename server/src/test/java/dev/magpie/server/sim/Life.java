@@ -1,8 +1,8 @@
 package dev.magpie.server.sim;
 
+import dev.magpie.server.clock.ClusterClock;
 import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
-import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.node.Core;
 import java.util.ArrayDeque;
 import java.util.HashMap;

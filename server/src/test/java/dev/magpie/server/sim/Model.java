@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.luben.zstd.Zstd;
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchId;
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.ByteSource;
 import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Event;
@@ -13,6 +12,7 @@ import dev.magpie.protocol.EventFlags;
 import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.RetryInfo;
 import dev.magpie.protocol.SpanIds;
 import dev.magpie.protocol.WindowResult;
 import dev.magpie.server.Context;
@@ -494,7 +494,7 @@ final class Model {
       long size = heads.unsigned();
       latestMs += size > 0 ? heads.signed() : 0;
       long earliestMs = size > 0 ? latestMs - heads.unsigned() : 0;
-      boolean withdrawal = BatchLabel.readFrom(heads, 0).withdrawal();
+      boolean withdrawal = RetryInfo.readFrom(heads, 0).withdrawal();
       SpanIds spans = Fingerprint.namesSpans(id) ? new SpanIds(heads.sized()) : SpanIds.NONE;
       List<Event> events = new ArrayList<>();
       for (StoredNumbers stored : StoredNumbers.read(columns.get(7), items.get(7), (int) size)) {

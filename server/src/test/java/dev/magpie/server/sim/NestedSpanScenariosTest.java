@@ -15,7 +15,7 @@ import dev.magpie.server.api.otlp.Export;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import dev.magpie.server.contracts.runtime.HeapShares;
-import dev.magpie.server.pipeline.shard.Arbitrate;
+import dev.magpie.server.legacy.Arbitrate;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Event;
 import dev.magpie.protocol.WindowResult;
-import dev.magpie.server.pipeline.credit.Claim;
-import dev.magpie.server.pipeline.credit.Credit;
-import dev.magpie.server.pipeline.credit.Credits;
+import dev.magpie.server.ingest.credit.Claim;
+import dev.magpie.server.ingest.credit.Credit;
+import dev.magpie.server.ingest.credit.Credits;
 import dev.magpie.server.sim.Model.Published;
 import java.util.Collections;
 import java.util.List;

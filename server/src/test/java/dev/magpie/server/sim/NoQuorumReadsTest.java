@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Preconditions;
 import dev.magpie.protocol.Event;
 import dev.magpie.server.Context;
-import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.server.result.publish.ResultFeed;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

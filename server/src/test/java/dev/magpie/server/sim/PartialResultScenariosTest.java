@@ -10,7 +10,7 @@ import dev.magpie.protocol.ClusterSettings;
 import dev.magpie.protocol.Layout;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.cluster.Readiness;
-import dev.magpie.server.pipeline.fold.EndlessProgress;
+import dev.magpie.server.result.fold.EndlessProgress;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;

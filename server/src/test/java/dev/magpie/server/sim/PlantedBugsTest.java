@@ -49,14 +49,14 @@ class PlantedBugsTest {
             "answering before the entry is durable",
             List.of(TRUE_RECEIPT),
             new Edit(
-                SERVER + "pipeline/shard/BatchSaver.java",
+                SERVER + "group/owner/BatchSaver.java",
                 "answers.add(() -> letter.answer().complete(dating));",
                 "letter.answer().complete(dating); answers.add(() -> {});")),
         new Bug(
             "merging a shard twice",
             List.of(COUNTED_ONCE),
             new Edit(
-                SERVER + "pipeline/fold/WindowCollector.java", "!covered.overlaps(shards)", "true"),
+                SERVER + "result/fold/WindowCollector.java", "!covered.overlaps(shards)", "true"),
             new Edit(SUMMARY + "ShardSet.java", "if (overlaps(other))", "if (false)")),
         new Bug(
             "recording a late event under the next window",
@@ -68,65 +68,65 @@ class PlantedBugsTest {
         new Bug(
             "keeping an answer though late events have come",
             List.of(Promise.LATE_EVENTS),
-            new Edit(SERVER + "pipeline/rollup/Rollups.java", "known.posed.equals(posed)", "true")),
+            new Edit(SERVER + "history/rollup/Rollups.java", "known.posed.equals(posed)", "true")),
         new Bug(
             "skipping a shard's events",
             List.of(COUNTED_ONCE),
             new Edit(
-                SERVER + "pipeline/shard/WindowRecorder.java",
+                SERVER + "group/window/WindowRecorder.java",
                 "if (mayCount(head, open)) {",
                 "if (firstShard > 0 && mayCount(head, open)) {")),
         new Bug(
             "skipping a group whose part must be made again",
             List.of(COUNTED_ONCE),
-            new Edit(SERVER + "pipeline/shard/SealedParts.java", "gap.contains(window)", "true")),
+            new Edit(SERVER + "group/state/SealedParts.java", "gap.contains(window)", "true")),
         new Bug(
             "a high-water mark for retries",
             List.of(TRUE_RECEIPT),
             new Edit(
-                SERVER + "pipeline/shard/session/Session.java",
+                SERVER + "group/retry/Session.java",
                 "isBatchAt(place, sequence) ? place",
                 "place < size && sequenceAt(place) >= sequence ? place")),
         new Bug(
             "a receipt for other events under a used number",
             List.of(TRUE_RECEIPT),
             new Edit(
-                SERVER + "pipeline/shard/session/Sessions.java",
+                SERVER + "group/retry/Sessions.java",
                 "session.digestAt(place) != label.digest()",
                 "false")),
         new Bug(
             "taking a number only in the groups that get events",
             List.of(SAVED_ONCE, TRUE_RECEIPT),
             new Edit(
-                SERVER + "pipeline/ingest/Piece.java",
+                SERVER + "ingest/Piece.java",
                 "else if (numbered || slot == 0)",
                 "else if (false)")),
         new Bug(
             "forgetting the batches since the checkpoint",
             List.of(SAVED_ONCE),
             new Edit(
-                SERVER + "pipeline/shard/GroupState.java",
+                SERVER + "group/state/GroupState.java",
                 "saved.add(batch, entry.open(), next);",
                 "")),
         new Bug(
             "sealing early although a sender is late",
             List.of(SEALED_ON_TIME),
             new Edit(
-                SERVER + "pipeline/shard/ClosingRule.java",
+                SERVER + "group/closing/ClosingRule.java",
                 "awaited.late() ? latestMs",
                 "false ? latestMs")),
         new Bug(
             "a latency bound that is too narrow",
             List.of(BOUNDS_HOLD),
             new Edit(
-                SERVER + "pipeline/publish/Results.java",
+                SERVER + "result/publish/Results.java",
                 "found.lower(), found.upper()",
                 "found.lower(), found.value()")),
         new Bug(
             "a count bound that is too narrow",
             List.of(BOUNDS_HOLD),
             new Edit(
-                SERVER + "pipeline/publish/Results.java",
+                SERVER + "result/publish/Results.java",
                 "answer.unlistedUpper()",
                 "Math.max(0, answer.unlistedUpper() - 1)")),
         new Bug(
@@ -140,25 +140,25 @@ class PlantedBugsTest {
             "publishing the last window again after a takeover",
             List.of(PUBLISHED_ONCE),
             new Edit(
-                SERVER + "pipeline/publish/Publisher.java",
+                SERVER + "result/publish/Publisher.java",
                 "nextToGather = context.firstWindow() + term.nextIndex();",
                 "nextToGather = context.firstWindow() + Math.max(0, term.nextIndex() - 1);"),
             new Edit(
-                SERVER + "pipeline/publish/Publisher.java",
+                SERVER + "result/publish/Publisher.java",
                 "window != context.firstWindow() + term.nextIndex()",
                 "false")),
         new Bug(
             "showing a result before it is durable",
             List.of(PUBLISHED_ONCE),
             new Edit(
-                SERVER + "pipeline/publish/Publisher.java",
+                SERVER + "result/publish/Publisher.java",
                 "() -> feed.learnFromLog(window, json, head.expired()));",
                 "() -> {}); feed.learnFromLog(window, json, head.expired());")),
         new Bug(
             "naming a summary before it is durable",
             List.of(Promise.SUMMARY_STORED),
             new Edit(
-                SERVER + "pipeline/publish/SummaryWriter.java",
+                SERVER + "result/publish/SummaryWriter.java",
                 "} else if (log.isReady()) {",
                 "} else if (log.isReady()) { ref.complete(SummaryRef.inLog(log.end()));")),
         new Bug(
@@ -169,43 +169,43 @@ class PlantedBugsTest {
             "trimming what is not published",
             List.of(RETAINED),
             new Edit(
-                SERVER + "pipeline/shard/WindowSealer.java",
+                SERVER + "group/closing/WindowSealer.java",
                 "Math.min(published.getAsLong() + 1, parts.sealedBelow())",
                 "parts.sealedBelow()")),
         new Bug(
             "ageing events by the date",
             List.of(RETAINED),
             new Edit(
-                SERVER + "pipeline/shard/WindowSealer.java",
+                SERVER + "group/closing/WindowSealer.java",
                 "state.advanceStamp(served.ms(),",
                 "state.advanceStamp(context.timeMs(),")),
         new Bug(
             "ageing results by the date",
             List.of(RETAINED),
             new Edit(
-                SERVER + "pipeline/publish/Publisher.java",
+                SERVER + "result/publish/Publisher.java",
                 "= expiry.head(ration.spell());",
-                "= new ResultEntry.Head(new dev.magpie.server.pipeline.retention.Stamp(context.timeMs(),"
+                "= new ResultEntry.Head(new dev.magpie.server.retention.Stamp(context.timeMs(),"
                     + " feed.latest() + 1), expiry.head(ration.spell()).expired());")),
         new Bug(
             "believing one voter's clock",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
             new Edit(
-                SERVER + "contracts/time/ClusterClock.java",
+                SERVER + "clock/ClusterClock.java",
                 "slew(poll);",
                 "time.leapBy(Math.max(0, time.aheadMs(poll.replies().get(0).clock())));")),
         new Bug(
             "leaping as soon as all clocks agree",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
             new Edit(
-                SERVER + "contracts/time/Leaps.java",
+                SERVER + "clock/Leaps.java",
                 "Math.min(agreement.forMs(), poll.agreedForMs()) > AGREEMENT_MS",
                 "true")),
         new Bug(
             "a voter that starts from its own clock",
             List.of(SEALED_ON_TIME, Promise.OWN_WINDOW),
             new Edit(
-                SERVER + "contracts/time/ClusterClock.java",
+                SERVER + "clock/ClusterClock.java",
                 "private void start(Poll poll) {",
                 "private void start(Poll poll) { time.takeOnTrust(wall.millis());")));
   }

@@ -2,10 +2,10 @@ package dev.magpie.server.sim;
 
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.Receipt;
+import dev.magpie.server.ingest.Ingest;
+import dev.magpie.server.ingest.credit.Claim;
+import dev.magpie.server.ingest.credit.Credit;
 import dev.magpie.server.node.Core;
-import dev.magpie.server.pipeline.credit.Claim;
-import dev.magpie.server.pipeline.credit.Credit;
-import dev.magpie.server.pipeline.ingest.Ingest;
 import java.util.concurrent.CompletableFuture;
 
 /** Does what a node's port does with a frame: it waits for credit, is read, and is saved. */

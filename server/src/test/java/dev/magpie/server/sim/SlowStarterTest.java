@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.clock.ClusterClock;
+import dev.magpie.server.clock.ClusterClock.Voter;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.Member;
-import dev.magpie.server.contracts.time.ClusterClock;
-import dev.magpie.server.contracts.time.ClusterClock.Voter;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;

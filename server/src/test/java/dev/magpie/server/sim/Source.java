@@ -8,7 +8,7 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.pipeline.credit.Credits;
+import dev.magpie.server.ingest.credit.Credits;
 import dev.magpie.server.sim.Model.Sent;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,10 +2,10 @@ package dev.magpie.server.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.clock.ClusterClock;
 import dev.magpie.server.contracts.cluster.Availability;
 import dev.magpie.server.contracts.cluster.Member;
 import dev.magpie.server.contracts.cluster.Role;
-import dev.magpie.server.contracts.time.ClusterClock;
 import dev.magpie.server.engine.storage.MemoryDocuments;
 import java.time.Instant;
 import java.util.HashMap;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.server.Context;
 import dev.magpie.server.engine.storage.manifest.Segment;
-import dev.magpie.server.pipeline.publish.ResultFeed;
+import dev.magpie.server.result.publish.ResultFeed;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;

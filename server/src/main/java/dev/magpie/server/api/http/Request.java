@@ -4,7 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.Limits;
-import dev.magpie.server.pipeline.credit.Credit;
+import dev.magpie.server.ingest.credit.Credit;
 import dev.magpie.server.security.Grant;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;

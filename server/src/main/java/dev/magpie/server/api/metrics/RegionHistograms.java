@@ -3,7 +3,7 @@ package dev.magpie.server.api.metrics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.magpie.server.pipeline.rollup.LatencyBuckets;
+import dev.magpie.server.history.rollup.LatencyBuckets;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;

@@ -12,7 +12,7 @@ import dev.magpie.server.contracts.runtime.Loop;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.contracts.runtime.SharedQuestion;
-import dev.magpie.server.pipeline.shard.GroupRequests;
+import dev.magpie.server.group.owner.GroupRequests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package dev.magpie.server.api.otlp;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.pipeline.shard.session.PairedSpans;
+import dev.magpie.server.legacy.PairedSpans;
 import java.util.Locale;
 
 /** Why a span does not become an event, from a short list that can serve as a metric's label. */

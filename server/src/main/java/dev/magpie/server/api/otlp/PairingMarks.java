@@ -4,7 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.magpie.protocol.ByteSink;
 import dev.magpie.protocol.SpanIds.Mark;
 import dev.magpie.protocol.SpanIds.Use;
-import dev.magpie.server.pipeline.shard.session.PairedSpans;
+import dev.magpie.server.legacy.PairedSpans;
 
 /**
  * Writes the marks that 0.5 gave a span which came alone. That release saved nested server spans as

@@ -2,8 +2,8 @@ package dev.magpie.server.api.port;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.RetryInfo;
 import dev.magpie.server.api.Limits;
 import dev.magpie.server.api.Quota;
 import dev.magpie.server.api.Quota.Caller;
@@ -181,7 +181,7 @@ final class Gate implements HeldBytes.Holder {
 
   /** The name of the token that the caller last showed, if it was accepted. */
   String tokenName() {
-    return refused ? BatchLabel.NO_TOKEN : grant().token();
+    return refused ? RetryInfo.NO_TOKEN : grant().token();
   }
 
   boolean isSecured() {

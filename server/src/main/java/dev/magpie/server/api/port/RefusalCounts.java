@@ -1,8 +1,8 @@
 package dev.magpie.server.api.port;
 
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.RetryInfo;
 import dev.magpie.server.api.metrics.Page;
 import java.net.SocketAddress;
 import java.util.List;
@@ -40,7 +40,7 @@ final class RefusalCounts {
     List.of(400, 401, 403, 404, 409, 413, 429, 503)
         .forEach(status -> requests.put(status, new LongAdder()));
     for (Reason reason : Reason.values()) {
-      tallyOf(reason, BatchLabel.NO_TOKEN);
+      tallyOf(reason, RetryInfo.NO_TOKEN);
     }
   }
 

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.magpie.protocol.BatchId;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.http.Request;
-import dev.magpie.server.pipeline.credit.Claim;
+import dev.magpie.server.ingest.credit.Claim;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the claim of a batch in JSON, without parsing its events. */

@@ -2,7 +2,7 @@ package dev.magpie.server.api.routes;
 
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.api.http.Request;
-import dev.magpie.server.pipeline.rollup.LatencyQuestion;
+import dev.magpie.server.history.rollup.LatencyQuestion;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;

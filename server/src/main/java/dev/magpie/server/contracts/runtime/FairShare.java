@@ -1,6 +1,6 @@
 package dev.magpie.server.contracts.runtime;
 
-import dev.magpie.protocol.BatchLabel;
+import dev.magpie.protocol.RetryInfo;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,7 +43,7 @@ public final class FairShare {
   public boolean allows(String token, String source, long amount, long free) {
     Token holder = tokens.getOrDefault(token, NOBODY);
     long left = free - amount;
-    if (!token.equals(BatchLabel.NO_TOKEN)) {
+    if (!token.equals(RetryInfo.NO_TOKEN)) {
       left -= (holder.held + amount) / tokenPerFree;
     }
     return (holder.sources.getOrDefault(source, 0L) + amount) / sourcePerFree <= left;

@@ -2,11 +2,11 @@ package dev.magpie.server.engine.metadata;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Json;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.Reason;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.RetryInfo;
 import dev.magpie.server.config.NodeConfig;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.cluster.Documents.Document;
@@ -246,7 +246,7 @@ final class StoredRegions implements RegionRegistry {
           .because(Reason.REGIONS_FULL);
     }
     Map<String, String> registrants = new HashMap<>(old.registrants());
-    if (!token.equals(BatchLabel.NO_TOKEN)) {
+    if (!token.equals(RetryInfo.NO_TOKEN)) {
       fresh.forEach(name -> registrants.put(name, token));
       if (Collections.frequency(registrants.values(), token) > tokenLimit) {
         throw Refusal.invalid(

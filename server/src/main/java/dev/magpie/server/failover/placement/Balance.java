@@ -102,7 +102,7 @@ final class Balance {
       bin.siblings.add(bin);
       bins.put(node.id(), bin);
     }
-    Map<String, Integer> handicaps = Handicaps.byMachine(view);
+    Map<String, Integer> handicaps = MachineHandicaps.byMachine(view);
     machines.forEach((name, load) -> load.weight = handicaps.getOrDefault(name, 0));
   }
 

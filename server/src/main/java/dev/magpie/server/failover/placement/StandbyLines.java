@@ -38,7 +38,7 @@ final class StandbyLines {
     this.ring = new MachineRing(view);
     this.zoned = ring.machines().stream().map(Machine::zone).distinct().count() > 1;
     this.candidatesByMachine = candidates.stream().collect(Collectors.groupingBy(Member::machine));
-    this.machineLoads = Handicaps.byMachine(view);
+    this.machineLoads = MachineHandicaps.byMachine(view);
   }
 
   /** For each log that has an owner, its standbys in the order in which they would take over. */

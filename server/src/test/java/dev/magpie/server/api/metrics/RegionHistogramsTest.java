@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.magpie.protocol.Refusal;
-import dev.magpie.server.pipeline.rollup.LatencyBuckets;
+import dev.magpie.server.history.rollup.LatencyBuckets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

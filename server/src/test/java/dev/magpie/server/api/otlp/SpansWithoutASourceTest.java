@@ -13,7 +13,7 @@ import dev.magpie.protocol.Version;
 import dev.magpie.server.SpanLog;
 import dev.magpie.server.config.SpanAttributes;
 import dev.magpie.server.contracts.cluster.AttributeSchedule;
-import dev.magpie.server.pipeline.shard.session.SavedBatches;
+import dev.magpie.server.group.state.SavedBatches;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;

@@ -2,8 +2,8 @@ package dev.magpie.server.api.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.protocol.BatchLabel;
 import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.RetryInfo;
 import dev.magpie.server.api.Quota.Caller;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ class RequestBufferTest {
 
   private boolean receives(String host, int bytes) {
     RequestBuffer buffer =
-        new RequestBuffer(room, Runnable::run, () -> new Caller(BatchLabel.NO_TOKEN, host));
+        new RequestBuffer(room, Runnable::run, () -> new Caller(RetryInfo.NO_TOKEN, host));
     try {
       buffer.append(Unpooled.wrappedBuffer(new byte[bytes]), bytes, bytes);
       return received.add(buffer);

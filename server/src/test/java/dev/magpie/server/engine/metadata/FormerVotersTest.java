@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.magpie.protocol.BatchLabel;
+import dev.magpie.protocol.RetryInfo;
 import dev.magpie.server.config.Endpoint;
 import dev.magpie.server.contracts.cluster.Documents;
 import dev.magpie.server.contracts.cluster.Role;
@@ -668,7 +668,7 @@ class FormerVotersTest {
       switch (lost) {
         case "owner" -> writer.directory().claim("log", 0).get();
         case "guidance" -> writer.directory().amend(old -> old.withDrainOf("n")).get();
-        default -> writer.regions().register(List.of("eu"), BatchLabel.NO_TOKEN, 1).get();
+        default -> writer.regions().register(List.of("eu"), RetryInfo.NO_TOKEN, 1).get();
       }
       await(
           "it has heard",

@@ -2,7 +2,7 @@ package dev.magpie.server.engine.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.magpie.server.pipeline.publish.SteppedLoop;
+import dev.magpie.server.result.publish.SteppedLoop;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -9,7 +9,7 @@ import dev.magpie.server.engine.storage.fleet.Bookies;
 import dev.magpie.server.engine.storage.fleet.Fleet;
 import dev.magpie.server.engine.storage.fleet.Health;
 import dev.magpie.server.engine.storage.fleet.LedgerEntry;
-import dev.magpie.server.pipeline.publish.SteppedLoop;
+import dev.magpie.server.result.publish.SteppedLoop;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -156,7 +156,7 @@ class PlacementTest {
   void aBusyMachineWithSeveralNodesShedsLogsAsAWhole() {
     join("a1", "a2", "a3", "b", "c");
     settle();
-    Handicaps handicaps = new Handicaps();
+    MachineHandicaps handicaps = new MachineHandicaps();
     Map<String, Double> busy = Map.of("a1", 0.9, "a2", 0.9, "a3", 0.9, "b", 0.3, "c", 0.3);
     handicaps.judge(placement(), busy);
     guidance = guidance.withHandicaps(handicaps.judge(placement(), busy));

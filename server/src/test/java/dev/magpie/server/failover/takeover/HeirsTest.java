@@ -15,7 +15,7 @@ import dev.magpie.server.contracts.cluster.Ownership;
 import dev.magpie.server.contracts.cluster.Role;
 import dev.magpie.server.contracts.runtime.Peers;
 import dev.magpie.server.failover.takeover.Heartbeats.Reply;
-import dev.magpie.server.pipeline.publish.SteppedLoop;
+import dev.magpie.server.result.publish.SteppedLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

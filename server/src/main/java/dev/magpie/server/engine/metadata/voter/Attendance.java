@@ -41,7 +41,7 @@ final class Attendance {
     static final Notes NONE = new Notes(List.of(), new Promise(0, 0), List.of());
 
     /** Whether this voter has data, but has gone back to before that, or has been away since. */
-    boolean lacks(Promise admitted, History own) {
+    boolean lacks(Promise admitted, EpochHistory own) {
       // If it has served since, then its history would conflict with that of a copy.
       return own.lastEpoch() > 0
           && own.lastServedEpoch() < admitted.epoch()
@@ -52,7 +52,7 @@ final class Attendance {
      * Whether this voter has met that leader's run, or served beside a voter that it let in, so
      * that the admission was not in a copy.
      */
-    boolean knows(Promise admitted, History own) {
+    boolean knows(Promise admitted, EpochHistory own) {
       return own.epochs().stream().anyMatch(epoch -> epoch.mark() == admitted.leader())
           || (admitted.leader() != 0
               && entries.stream().anyMatch(seen -> seen.admittedBy() == admitted.leader()))

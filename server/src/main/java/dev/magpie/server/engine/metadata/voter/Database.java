@@ -75,11 +75,11 @@ final class Database extends ZKDatabase {
   private volatile long lastApplied;
   private final Path historyFile;
   // Its chain is always on disk. What it knows to be committed gets there a little later.
-  private final AtomicReference<History> history;
+  private final AtomicReference<EpochHistory> history;
   private final Object historyFileLock = new Object();
-  private History savedHistory;
+  private EpochHistory savedHistory;
   // That of the leader with which this voter catches up, until it is on disk.
-  private final AtomicReference<History> unsavedGoal = new AtomicReference<>();
+  private final AtomicReference<EpochHistory> unsavedGoal = new AtomicReference<>();
   // While the tree may hold what a leader has sent and the files lack: the seats from before.
   private volatile @Nullable List<Seat> seatsBeforeCatchingUp;
 
@@ -92,7 +92,7 @@ final class Database extends ZKDatabase {
     this.files = files;
     folder = new DatabaseFolder(files);
     this.historyFile = historyFile;
-    savedHistory = History.read(historyFile);
+    savedHistory = EpochHistory.read(historyFile);
     history = new AtomicReference<>(savedHistory);
     shortOfRoom = isShortOfRoom(files);
   }
@@ -101,7 +101,7 @@ final class Database extends ZKDatabase {
     return dir.resolve("version-2/history");
   }
 
-  History history() {
+  EpochHistory history() {
     return Objects.requireNonNull(history.get());
   }
 
@@ -157,9 +157,9 @@ final class Database extends ZKDatabase {
   }
 
   /** Call once the files hold all that the last of these epochs began with. */
-  void enter(int seats, List<History.Epoch> chain) throws IOException {
+  void enter(int seats, List<EpochHistory.Epoch> chain) throws IOException {
     synchronized (historyFileLock) {
-      History next = history().along(seats, chain);
+      EpochHistory next = history().along(seats, chain);
       if (!next.equals(savedHistory)) {
         files.write(() -> ListFile.write(historyFile, List.of(next)));
         savedHistory = next;
@@ -169,9 +169,9 @@ final class Database extends ZKDatabase {
   }
 
   /** Call before a leader with this chain sends what this voter lacks. */
-  void catchUpWith(int seats, List<History.Epoch> chain) {
+  void catchUpWith(int seats, List<EpochHistory.Epoch> chain) {
     seatsBeforeCatchingUp = recordedSeats();
-    unsavedGoal.set(new History(seats, chain, 0));
+    unsavedGoal.set(new EpochHistory(seats, chain, 0));
   }
 
   /** Call once the files hold all that the leader has sent for that. */
@@ -181,7 +181,7 @@ final class Database extends ZKDatabase {
 
   /** Call before the files take data of an epoch that this voter may not have entered. */
   private void saveGoal() throws IOException {
-    History goal = unsavedGoal.getAndSet(null);
+    EpochHistory goal = unsavedGoal.getAndSet(null);
     if (goal != null) {
       files.write(() -> ListFile.write(goalFile(), List.of(goal)));
     }
@@ -200,8 +200,8 @@ final class Database extends ZKDatabase {
    * where one would that had followed the epoch of its last write so far.
    */
   void enterEpochOfData() throws IOException {
-    History goal = History.read(goalFile());
-    Optional<List<History.Epoch>> chain = goal.chainUpTo(epochOfData());
+    EpochHistory goal = EpochHistory.read(goalFile());
+    Optional<List<EpochHistory.Epoch>> chain = goal.chainUpTo(epochOfData());
     if (chain.isPresent() && history().lastEpoch() < epochOfData()) {
       // Seats may have been added since.
       enter(Math.max(goal.seats(), history().seats()), chain.get());
@@ -240,7 +240,7 @@ final class Database extends ZKDatabase {
   /** Nothing waits for this, and a failure leaves the earlier file, which is still true. */
   void saveCommitted() {
     synchronized (historyFileLock) {
-      History now = history();
+      EpochHistory now = history();
       try {
         if (!now.equals(savedHistory) && files.takesWrites()) {
           DurableFiles.replaceLazily(historyFile, ListFile.contentOf(List.of(now)));

@@ -141,7 +141,7 @@ final class DatabaseFolder {
    * <p>Where logs overlap, it applies old writes over newer ones. All the newer ones must then
    * follow again, or they are missing too.
    */
-  boolean hasHoles(History chain) throws IOException {
+  boolean hasHoles(EpochHistory chain) throws IOException {
     SnapshotInfo loaded = files.getLastSnapshotInfo();
     long start = loaded == null ? 0 : loaded.zxid;
     long previous = start;
@@ -163,7 +163,7 @@ final class DatabaseFolder {
   /**
    * Where the chain no longer tells, a damaged snapshot between two writes may have filled a gap.
    */
-  private boolean hidesAHole(History chain, long position, long write) {
+  private boolean hidesAHole(EpochHistory chain, long position, long write) {
     return write != position + 1
         && chain.hasForgotten(ZxidUtils.getEpochFromZxid(write))
         && Stream.of(allFiles())

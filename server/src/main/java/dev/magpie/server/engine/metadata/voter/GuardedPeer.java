@@ -348,7 +348,7 @@ final class GuardedPeer extends QuorumPeer {
     writeEpoch(() -> super.setCurrentEpoch(epoch));
   }
 
-  private static List<History.Epoch> chainOf(Standing leading) {
+  private static List<EpochHistory.Epoch> chainOf(Standing leading) {
     return leading.history().chainThrough(Objects.requireNonNull(leading.term()));
   }
 

@@ -9,10 +9,10 @@ package dev.magpie.server.engine.metadata.voter;
  * @param synced the last write that it may have acknowledged
  */
 record KeptProof(
-    VoterRun run, Guard.Moment provenAt, History history, long synced, long promisedEpoch) {
+    VoterRun run, Guard.Moment provenAt, EpochHistory history, long synced, long promisedEpoch) {
 
   /** A voter that was being sent the whole database has no position to compare. */
-  boolean holdsFor(History loaded, long reached, long acceptedEpoch) {
+  boolean holdsFor(EpochHistory loaded, long reached, long acceptedEpoch) {
     return synced > 0
         && reached >= synced
         && acceptedEpoch >= promisedEpoch

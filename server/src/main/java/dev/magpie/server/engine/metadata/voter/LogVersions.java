@@ -16,12 +16,12 @@ final class LogVersions {
   private static final long NONE = Long.MAX_VALUE;
 
   private final long seat;
-  private final Supplier<History> history;
+  private final Supplier<EpochHistory> history;
   // By id: the last answer of each voter, if its version was not ours.
   private final Map<String, Standing> differing = new ConcurrentHashMap<>();
   private volatile Fingerprints ours = new Fingerprints();
 
-  LogVersions(long seat, Supplier<History> history) {
+  LogVersions(long seat, Supplier<EpochHistory> history) {
     this.seat = seat;
     this.history = history;
   }
@@ -98,7 +98,7 @@ final class LogVersions {
   }
 
   private boolean showsThatWeWentBack(Standing its) {
-    History own = history.get();
+    EpochHistory own = history.get();
     return getEpochFromZxid(differenceFrom(its)) == own.lastEpoch()
         && own.lastLeader() == seat
         && its.history().hasLastEpochOf(own);

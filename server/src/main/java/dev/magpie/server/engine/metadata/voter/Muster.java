@@ -18,12 +18,15 @@ final class Muster {
 
   private final Seating.Place place;
   private final OtherVoters otherVoters;
-  private final Supplier<History> history;
+  private final Supplier<EpochHistory> history;
   private final WaitReason reason;
   private Map<String, Standing> lastHeard = Map.of();
 
   Muster(
-      Seating.Place place, OtherVoters otherVoters, Supplier<History> history, WaitReason reason) {
+      Seating.Place place,
+      OtherVoters otherVoters,
+      Supplier<EpochHistory> history,
+      WaitReason reason) {
     this.place = place;
     this.otherVoters = otherVoters;
     this.history = history;

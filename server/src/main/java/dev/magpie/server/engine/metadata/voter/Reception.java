@@ -16,7 +16,7 @@ final class Reception {
   private final OtherVoters otherVoters;
   private final Executor disk;
   private final Supplier<@Nullable GuardedPeer> peer;
-  private final Supplier<History> history;
+  private final Supplier<EpochHistory> history;
   private final BooleanSupplier serves;
   private final Set<Endpoint> callers = ConcurrentHashMap.newKeySet();
 
@@ -24,7 +24,7 @@ final class Reception {
       OtherVoters otherVoters,
       Executor disk,
       Supplier<@Nullable GuardedPeer> peer,
-      Supplier<History> history,
+      Supplier<EpochHistory> history,
       BooleanSupplier serves) {
     this.otherVoters = otherVoters;
     this.disk = disk;

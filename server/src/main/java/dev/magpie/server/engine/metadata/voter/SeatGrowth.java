@@ -33,7 +33,7 @@ public final class SeatGrowth {
     require(own >= 0, config.id() + " is not one of today's voters, and only those need this");
     Path dir = Voter.folderOf(config, seats.get(own).handover());
     Path historyFile = Database.historyFileIn(dir);
-    History history = History.read(historyFile);
+    EpochHistory history = EpochHistory.read(historyFile);
     require(history.hasServed(), config.id() + " has no metadata; let it catch up first");
     require(
         own < history.seats(), config.id() + " is a new voter; move its old folder \"voter\" away");

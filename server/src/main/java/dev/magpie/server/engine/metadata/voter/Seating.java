@@ -70,7 +70,7 @@ public final class Seating {
   // How many seats the cluster is known to have grown to. Shorter lists are from before that.
   private volatile int grownCount;
   private volatile Supplier<List<Seat>> recorded = List::of;
-  private volatile Supplier<History> history = () -> History.EMPTY;
+  private volatile Supplier<EpochHistory> history = () -> EpochHistory.EMPTY;
   private volatile Supplier<List<Endpoint>> listedNow = List::of;
   // By seat: the last handover that its holder has said to be in its database.
   private final Map<Long, Long> recordedByOthers = new HashMap<>();
@@ -220,7 +220,7 @@ public final class Seating {
   }
 
   /** {@code recorded}: the seats in the database of this node's voter. */
-  void checkAgainst(Supplier<List<Seat>> recorded, Supplier<History> history) {
+  void checkAgainst(Supplier<List<Seat>> recorded, Supplier<EpochHistory> history) {
     this.recorded = recorded;
     this.history = history;
   }

@@ -35,7 +35,7 @@ record Standing(
     @Nullable VoterRun run,
     List<VoterRun> roster,
     boolean loaded,
-    History history,
+    EpochHistory history,
     boolean proven,
     long acceptedEpoch,
     @Nullable Term term,
@@ -79,7 +79,7 @@ record Standing(
       List<Seat> seats,
       long recordedHandover,
       List<VoterRun> roster,
-      History history,
+      EpochHistory history,
       long number,
       List<Witness.Sighting> company,
       Attendance.Notes attendance,
@@ -87,7 +87,7 @@ record Standing(
       @Nullable Introduction introduction)
       implements Peers.Request<Standing> {
     /** From a node that only wants the answer. */
-    static Ask tellingNothing(@Nullable String clusterId, History history) {
+    static Ask tellingNothing(@Nullable String clusterId, EpochHistory history) {
       return new Ask(
           clusterId,
           List.of(),
@@ -108,7 +108,7 @@ record Standing(
           List.of(),
           recordedHandover,
           List.of(),
-          History.EMPTY,
+          EpochHistory.EMPTY,
           0,
           List.of(),
           Attendance.Notes.NONE,

@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
  */
 final class Succession {
   /** {@code history}: that of a voter which has served among these seats, or else an empty one. */
-  record Known(List<Seat> seats, History history) {
-    static final Known NONE = new Known(List.of(), History.EMPTY);
+  record Known(List<Seat> seats, EpochHistory history) {
+    static final Known NONE = new Known(List.of(), EpochHistory.EMPTY);
 
     /** Whether those voters could serve without any that knows of these. */
     boolean supersedes(List<Seat> earlier) {
@@ -38,7 +38,7 @@ final class Succession {
     }
 
     /** Whether that history is shown to be an earlier state of this one, and no branch. */
-    boolean continues(History earlier) {
+    boolean continues(EpochHistory earlier) {
       return history.hasOriginOf(earlier)
           && !history.conflictsWith(earlier)
           && !history.hasForgotten(earlier.lastServedEpoch());

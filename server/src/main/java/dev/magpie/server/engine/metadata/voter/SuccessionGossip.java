@@ -52,7 +52,7 @@ final class SuccessionGossip {
   private final Peers peers;
   private final Seating seating;
   private final Supplier<@Nullable String> clusterId;
-  private final Supplier<History> history;
+  private final Supplier<EpochHistory> history;
   private final Supplier<List<Member>> members;
   // Not all that the disk names, since in a copy of the cluster those are the real voters.
   private final Set<Contact> usedVoters = ConcurrentHashMap.newKeySet();
@@ -64,7 +64,7 @@ final class SuccessionGossip {
       Peers peers,
       Seating seating,
       Supplier<@Nullable String> clusterId,
-      Supplier<History> history,
+      Supplier<EpochHistory> history,
       Supplier<List<Member>> members) {
     this.peers = peers;
     this.seating = seating;

@@ -58,7 +58,7 @@ final class SuccessionWatch {
   }
 
   /** That of the metadata which this node has used. */
-  private History history() {
+  private EpochHistory history() {
     Voter now = voter.get();
     return now != null && now.history().hasServed() ? now.history() : served.history();
   }
@@ -94,7 +94,7 @@ final class SuccessionWatch {
 
   /** Notes the committed seats at once, and their history when a voter has told it. */
   void note(List<Seat> told) {
-    seating.succession().learn(new Succession.Known(told, History.EMPTY));
+    seating.succession().learn(new Succession.Known(told, EpochHistory.EMPTY));
     List<Endpoint> voters = search.servers();
     if ((served.history().hasServed() && served.seats().equals(told))
         || !askingForHistory.isDone()
@@ -106,7 +106,7 @@ final class SuccessionWatch {
         peers
             .ask(
                 any.peerAddress(),
-                Standing.Ask.tellingNothing(null, History.EMPTY),
+                Standing.Ask.tellingNothing(null, EpochHistory.EMPTY),
                 VoterSearch.ASK_MS)
             .thenAccept(
                 its -> {

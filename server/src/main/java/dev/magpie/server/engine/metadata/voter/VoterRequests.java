@@ -68,7 +68,7 @@ public final class VoterRequests {
     return peers
         .ask(
             voter.peerAddress(),
-            Standing.Ask.tellingNothing(null, History.EMPTY),
+            Standing.Ask.tellingNothing(null, EpochHistory.EMPTY),
             OtherVoters.ASK_MS)
         .handle((its, silent) -> its != null && its.loaded());
   }

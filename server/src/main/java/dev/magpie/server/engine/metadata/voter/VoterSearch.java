@@ -192,7 +192,7 @@ final class VoterSearch {
    */
   CompletableFuture<Optional<Standing>> ask(String address) {
     Voter now = voter.get();
-    History ours = now == null ? History.EMPTY : now.history();
+    EpochHistory ours = now == null ? EpochHistory.EMPTY : now.history();
     List<Seat> seats = seating.seats();
     long number = Seating.indexOf(config.id(), seats) + 1L;
     // One that serves has a quorum behind it, so it gives no cause to doubt its disk.

@@ -45,13 +45,15 @@ class DatabaseTest {
   @BeforeEach
   void writeTwoLogs() throws IOException {
     reopen();
-    database.enter(1, List.of(new History.Epoch(1, 0, 0, 1)));
+    database.enter(1, List.of(new EpochHistory.Epoch(1, 0, 0, 1)));
     for (int number = 1; number <= 20; number++) {
       Request request = log(number);
       database.processTxn(request.getHdr(), request.getTxn(), null);
       if (number == 10) {
         database.enter(
-            1, List.of(new History.Epoch(1, 0, 0, 1), new History.Epoch(2, 0, zxidOf(10), 1)));
+            1,
+            List.of(
+                new EpochHistory.Epoch(1, 0, 0, 1), new EpochHistory.Epoch(2, 0, zxidOf(10), 1)));
         database.rollLog();
       }
     }
@@ -313,9 +315,9 @@ class DatabaseTest {
   /** The chain no longer says where the first epoch ended, but a snapshot went beyond write 10. */
   @Test
   void aDamagedSnapshotAmongForgottenEpochsCountsAsAHole() throws IOException {
-    List<History.Epoch> chain = new ArrayList<>(List.of(new History.Epoch(1, 0, 0, 1)));
-    for (long epoch = 3; chain.size() < History.KEPT_EPOCHS; epoch++) {
-      chain.add(new History.Epoch(epoch, 0, zxidOf(20), 1));
+    List<EpochHistory.Epoch> chain = new ArrayList<>(List.of(new EpochHistory.Epoch(1, 0, 0, 1)));
+    for (long epoch = 3; chain.size() < EpochHistory.KEPT_EPOCHS; epoch++) {
+      chain.add(new EpochHistory.Epoch(epoch, 0, zxidOf(20), 1));
     }
     database.enter(1, chain);
     reopen();

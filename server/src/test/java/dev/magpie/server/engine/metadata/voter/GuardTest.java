@@ -35,14 +35,14 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("slow")
 class GuardTest {
   private static final Position HERE = new Position(6, 100);
-  private static final History SERVED =
-      new History(3, List.of(new History.Epoch(6, 0, 0, 0)), 6L << 32);
+  private static final EpochHistory SERVED =
+      new EpochHistory(3, List.of(new EpochHistory.Epoch(6, 0, 0, 0)), 6L << 32);
   private static final Term OURS = new Term(run(1), 7, HERE);
   private static final Testimony NOTHING = new Testimony(new Sighting(0, 0, 0), List.of(), 0);
 
   @TempDir Path dir;
   private final Map<Integer, Supplier<Standing>> answers = new HashMap<>();
-  private History ours = SERVED;
+  private EpochHistory ours = SERVED;
   private volatile long pausedMs;
   private long seenOutside;
 
@@ -263,7 +263,7 @@ class GuardTest {
     assertThat(proof.holdsFor(SERVED, 99, 7)).isFalse();
     assertThat(proof.holdsFor(SERVED, 100, 6)).isFalse();
     assertThat(proof.holdsFor(SERVED.along(3, SERVED.chainThrough(OURS)), 100, 7)).isFalse();
-    assertThat(proof.holdsFor(History.EMPTY, 100, 7)).isFalse();
+    assertThat(proof.holdsFor(EpochHistory.EMPTY, 100, 7)).isFalse();
     assertThat(proof.holdsFor(historyUpTo(260, 0), 100, 260)).isFalse();
   }
 
@@ -293,7 +293,7 @@ class GuardTest {
                 moved,
                 0,
                 List.of(),
-                History.EMPTY,
+                EpochHistory.EMPTY,
                 0,
                 List.of(),
                 Attendance.Notes.NONE,
@@ -309,7 +309,7 @@ class GuardTest {
                 moved,
                 0,
                 List.of(run(2)),
-                History.EMPTY,
+                EpochHistory.EMPTY,
                 0,
                 List.of(),
                 Attendance.Notes.NONE,
@@ -542,12 +542,12 @@ class GuardTest {
     return otherVoters(3).goneBack(Map.of("v2", in(run(2), OURS, false), "v3", ahead));
   }
 
-  private static History historyUpTo(long last, long mark) {
-    List<History.Epoch> chain = new ArrayList<>(List.of(new History.Epoch(1, 0, 0, 0)));
+  private static EpochHistory historyUpTo(long last, long mark) {
+    List<EpochHistory.Epoch> chain = new ArrayList<>(List.of(new EpochHistory.Epoch(1, 0, 0, 0)));
     for (long epoch = last - 254; epoch <= last; epoch++) {
-      chain.add(new History.Epoch(epoch, mark, ((epoch - 1) << 32) + 1, 0));
+      chain.add(new EpochHistory.Epoch(epoch, mark, ((epoch - 1) << 32) + 1, 0));
     }
-    return new History(3, chain, last << 32);
+    return new EpochHistory(3, chain, last << 32);
   }
 
   /** All crashed as voter 3 began epoch 7. Voter 2 has no promise of it, and may be restored. */
@@ -564,7 +564,7 @@ class GuardTest {
     assertThat(otherVoters(3).goneBack(heard)).isEmpty();
   }
 
-  private static Standing third(History history, Attendance.Notes notes) {
+  private static Standing third(EpochHistory history, Attendance.Notes notes) {
     return new Standing(
         3,
         List.of(),

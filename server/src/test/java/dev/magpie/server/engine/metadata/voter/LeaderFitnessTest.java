@@ -130,7 +130,7 @@ class LeaderFitnessTest {
             new Seating(NodeConfig.parse(toml.toString(), dir)),
             1,
             peers,
-            () -> History.EMPTY,
+            () -> EpochHistory.EMPTY,
             new Roster(dir, Runnable::run, voter -> {}),
             new Attendance(dir),
             () -> System.nanoTime() / 1_000_000);

@@ -2,8 +2,8 @@ package dev.magpie.server.engine.metadata.voter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.magpie.server.engine.metadata.voter.EpochHistory.Epoch;
 import dev.magpie.server.engine.metadata.voter.Fingerprints.Print;
-import dev.magpie.server.engine.metadata.voter.History.Epoch;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -13,7 +13,7 @@ class LogVersionsTest {
   private static final Epoch SIXTH = new Epoch(6, 42, 0, 1);
   private static final int SHARED = 5;
 
-  private record Side(History history, LogVersions versions) {
+  private record Side(EpochHistory history, LogVersions versions) {
     Standing answerTo(Side asker) {
       Standing.Ask ask =
           new Standing.Ask(
@@ -109,7 +109,7 @@ class LogVersionsTest {
   }
 
   private static Side side(long seat, char version, int writes, long committed, Epoch... chain) {
-    History history = new History(5, List.of(chain), committed);
+    EpochHistory history = new EpochHistory(5, List.of(chain), committed);
     Fingerprints log = new Fingerprints();
     IntStream.rangeClosed(1, writes)
         .forEach(i -> log.add(new Print(at(i), i > SHARED ? version : 0)));

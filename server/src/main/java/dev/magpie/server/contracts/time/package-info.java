@@ -1,2 +1,0 @@
-/** A time of day that wrong clocks cannot quickly move: begin with {@link ClusterClock}. */
-package dev.magpie.server.contracts.time;

@@ -1,0 +1,188 @@
+package dev.magpie.server.group.entry;
+
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Version;
+import dev.magpie.server.retention.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One entry of a group's log. Whatever its kind, an entry seals every window below its oldest open
+ * one.
+ *
+ * <p>Along a log, {@code open.oldest()} and {@code reached} never fall, so the entries of a window
+ * can be found by binary search. The first batches after {@code reached} has risen begin a new run
+ * of the {@link Dictionary}, so those entries are all that a reader of the window needs.
+ *
+ * @param format whose rules apply to this entry. Along a log it never falls, and it rises only with
+ *     an entry that seals a window. Entries of earlier releases count as the previous format.
+ * @param open the windows that take this entry's events
+ * @param reached no event up to here lies in a later window; at least {@code open.oldest()}
+ * @param checkpoint where the latest checkpoint begins that is whole by the end of this entry
+ * @param stamp decides when the events expire
+ * @param timeMs the cluster's time when the entry was made
+ * @param catchUpMs for how much longer the owner allowed senders to catch up with outages. The
+ *     previous format does not state it
+ * @param behind if this is the entry that seals some windows, what they still lacked
+ * @param items the {@link Columns} of some batches, which stay packed, or one part of a checkpoint
+ */
+public record GroupEntry(
+    int format,
+    Kind kind,
+    OpenWindows open,
+    long reached,
+    long checkpoint,
+    Stamp stamp,
+    long timeMs,
+    long catchUpMs,
+    SourcesBehind behind,
+    NewLimits limits,
+    List<byte[]> items) {
+  /** One of the newest format that states no limits. */
+  public GroupEntry(
+      Kind kind,
+      OpenWindows open,
+      long reached,
+      long checkpoint,
+      Stamp stamp,
+      long timeMs,
+      SourcesBehind behind,
+      List<byte[]> items) {
+    this(
+        Version.FORMAT,
+        kind,
+        open,
+        reached,
+        checkpoint,
+        stamp,
+        timeMs,
+        0,
+        behind,
+        NewLimits.NONE,
+        items);
+  }
+
+  /** The order is part of the format. */
+  public enum Kind {
+    BATCHES,
+    CHECKPOINT_PART,
+    CHECKPOINT_END,
+    /** Has no items. The sessions are those of the entries before it, and one seal older. */
+    SEAL,
+    /** Has no items, and makes no session older. */
+    UNTIMELY_SEAL,
+    /** Its one item is the whole schedule of the spans' attributes, as it is decided now. */
+    ATTRIBUTES,
+    /** Its one item has the source and name of each session whose silence a retry has ended. */
+    RETRIES
+  }
+
+  /** An entry is closed at this size, which leaves room below the log's limit for a large batch. */
+  public static final int FULL_BYTES = 1 << 20;
+
+  private static final int VERSION = 7;
+
+  /** That of formats 9 and 10. */
+  private static final int PREVIOUS_VERSION = 6;
+
+  /** That of 0.3, whose seals say only how many sources were behind. */
+  private static final int OLDEST_VERSION = 5;
+
+  @SuppressWarnings("EnumOrdinal")
+  public byte[] toBytes() {
+    List<byte[]> stored =
+        kind == Kind.BATCHES
+            ? items
+            : items.stream().map(item -> Packing.pack(item, item.length)).toList();
+    ByteSink out = new ByteSink(128);
+    out.unsigned(format == Version.FORMAT ? VERSION : PREVIOUS_VERSION).unsigned(kind.ordinal());
+    out.signed(open.oldest()).signed(open.newest()).signed(reached).signed(checkpoint);
+    stamp.writeTo(out);
+    out.signed(timeMs);
+    if (format == Version.FORMAT) {
+      out.unsigned(catchUpMs);
+    }
+    behind.writeTo(out);
+    if (kind == Kind.BATCHES) {
+      limits.writeTo(out, open.oldest());
+    }
+    return out.toBytesWith(stored);
+  }
+
+  public static GroupEntry parse(byte[] bytes) {
+    ByteSource in = new ByteSource(bytes);
+    GroupEntry head = readHead(in);
+
+    List<byte[]> items = new ArrayList<>();
+    while (in.hasMore()) {
+      items.add(head.kind == Kind.BATCHES ? in.sized() : Packing.unpack(in.sized()));
+    }
+
+    return new GroupEntry(
+        head.format,
+        head.kind,
+        head.open,
+        head.reached,
+        head.checkpoint,
+        head.stamp,
+        head.timeMs,
+        head.catchUpMs,
+        head.behind,
+        head.limits,
+        items);
+  }
+
+  /** The entry without its items, which spares unpacking them. */
+  public static GroupEntry parseHead(byte[] bytes) {
+    return readHead(new ByteSource(bytes));
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private static GroupEntry readHead(ByteSource in) {
+    long version = in.unsigned();
+    if (version < OLDEST_VERSION || version > VERSION) {
+      throw new IllegalStateException("a log entry was written by another version of Magpie");
+    }
+    Kind kind = Kind.values()[(int) in.unsigned()];
+    OpenWindows open = new OpenWindows(in.signed(), in.signed());
+    return new GroupEntry(
+        version == VERSION ? Version.FORMAT : Version.PREVIOUS_FORMAT,
+        kind,
+        open,
+        in.signed(),
+        in.signed(),
+        Stamp.readFrom(in),
+        in.signed(),
+        version == VERSION ? in.unsigned() : 0,
+        SourcesBehind.readFrom(in, version == OLDEST_VERSION),
+        version == OLDEST_VERSION || kind != Kind.BATCHES
+            ? NewLimits.NONE
+            : NewLimits.readFrom(in, open.oldest()),
+        List.of());
+  }
+
+  public GroupEntry stating(NewLimits stated) {
+    return new GroupEntry(
+        format, kind, open, reached, checkpoint, stamp, timeMs, catchUpMs, behind, stated, items);
+  }
+
+  /** Their size when they are unpacked. */
+  public int itemBytes() {
+    return kind == Kind.BATCHES ? Columns.plainBytesOf(items) : sizeOf(items);
+  }
+
+  private static int sizeOf(List<byte[]> items) {
+    int size = 0;
+    for (byte[] item : items) {
+      size += item.length;
+    }
+    return size;
+  }
+
+  /** The entry's batches, of which the other kinds have none. */
+  public Columns columns() {
+    return kind == Kind.BATCHES ? Columns.parse(items) : Columns.NONE;
+  }
+}

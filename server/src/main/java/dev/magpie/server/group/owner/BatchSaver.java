@@ -1,0 +1,338 @@
+package dev.magpie.server.group.owner;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Reason;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.FlushSchedule;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.group.closing.WindowSealer;
+import dev.magpie.server.group.entry.Columns;
+import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.owner.Inbox.Letter;
+import dev.magpie.server.group.spans.SpanJudge.NewSpans;
+import dev.magpie.server.group.state.Admission;
+import dev.magpie.server.group.state.GroupState;
+import dev.magpie.server.group.window.SlowLimits;
+import dev.magpie.server.legacy.Arbitrate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a group's batches from its inbox into its log, and answers each once that is durable.
+ * Belongs to the term's loop.
+ */
+final class BatchSaver {
+  /**
+   * A span costs the loop many times as much as another event. After so many it takes a break, or
+   * on a full processor it would seem to hang, and all its groups would lose their logs.
+   */
+  private static final int SPANS_PER_STEP = 2048;
+
+  private final Context context;
+  private final Layout layout;
+  private final OwnerTerm term;
+  private final Loop loop;
+  private final GroupState state;
+  private final Inbox inbox;
+  private final SpanStage spans;
+  private final Admission admission;
+  private final WindowSealer sealer;
+  private final SaveTimer timer;
+  private final Supplier<SlowLimits> slowLimits;
+  private final Runnable nextStep;
+  private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
+  private final Deque<CompletableFuture<Arbitrate.Outcome>> arbitrations = new ArrayDeque<>();
+  // The letters that were taken from the inbox, and are left for a further step.
+  private final Deque<Letter> taken = new ArrayDeque<>();
+  private boolean stepScheduled;
+  // When it last appended batches. A retry or a refusal leaves no entry.
+  private long lastEventsMs;
+
+  /**
+   * @param nextStep runs after a break, if batches are left that it has taken from the inbox
+   */
+  BatchSaver(
+      Context context,
+      OwnerTerm term,
+      GroupState state,
+      Inbox inbox,
+      SpanStage spans,
+      Admission admission,
+      WindowSealer sealer,
+      SaveTimer timer,
+      Supplier<SlowLimits> slowLimits,
+      Runnable nextStep) {
+    this.context = context;
+    this.term = term;
+    this.state = state;
+    this.inbox = inbox;
+    this.spans = spans;
+    this.admission = admission;
+    this.sealer = sealer;
+    this.timer = timer;
+    this.slowLimits = slowLimits;
+    this.nextStep = nextStep;
+    this.layout = context.layout();
+    this.loop = term.loop();
+    this.lastEventsMs = loop.nowMs();
+  }
+
+  /** For the end of the term. */
+  void refuseAll(Refusal refusal) {
+    unanswered.forEach(letters -> Inbox.refuse(letters, refusal));
+    Inbox.refuse(List.copyOf(taken), refusal);
+    spans.refuseAll(refusal);
+    arbitrations.forEach(answer -> answer.completeExceptionally(refusal));
+  }
+
+  boolean isBetweenSteps() {
+    return !taken.isEmpty();
+  }
+
+  boolean hasWaitingBatches() {
+    return inbox.waiting() > 0 || spans.hasSearched();
+  }
+
+  long lastEventsMs() {
+    return lastEventsMs;
+  }
+
+  void saveWaiting() {
+    if (stepScheduled) {
+      // Or a tick and a beat would fill the break between two steps.
+      return;
+    }
+    if (sealer.awaitsTheTime()) {
+      // As after an append, so that the next try comes on the next beat.
+      timer.noteAppend();
+      timer.schedule();
+      return;
+    }
+    boolean hasRoom = sealer.hasRoomForEvents();
+    sealer.sealBeyondMaxWait(hasRoom);
+    boolean firstStep = taken.isEmpty();
+    List<Letter> letters = nextLetters();
+    if (letters.isEmpty()) {
+      return;
+    }
+    timer.noteAppend();
+    sealer.stamp();
+    unanswered.addLast(letters);
+    boolean mayBeBehind = context.clock().mayBeBehind();
+    OpenWindows open = state.openWindows();
+    List<Runnable> answers = new ArrayList<>(letters.size());
+    NextEntry entry = new NextEntry(open);
+    List<BatchId> retried = new ArrayList<>();
+    Batch lacksMemory = null;
+    long nowMs = context.timeMs();
+    if (firstStep) {
+      // To the senders, all steps together are one pause.
+      sealer.trouble().lookForPause();
+    }
+    for (Letter letter : letters) {
+      Batch batch = letter.batch();
+      try {
+        Batch added;
+        if (Fingerprint.namesSpans(batch.id())) {
+          added = saveSpans(letter, open, hasRoom, mayBeBehind, answers);
+        } else {
+          OpenWindows earlier = state.sessions().datingOf(batch.id(), batch.label());
+          if (earlier != null && state.noteRetry(batch)) {
+            retried.add(batch.id());
+          }
+          OpenWindows dating = earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
+          answers.add(() -> letter.answer().complete(dating));
+          added = earlier == null ? batch : null;
+        }
+        if (added != null) {
+          sealer.noteArrival(added, open, nowMs);
+          entry.add(added);
+        } else if (batch.size() > 0 || batch.spans().records() == 0) {
+          sealer.noteRepeat(batch);
+        }
+      } catch (Refusal refusal) {
+        lacksMemory = refusal.reason() == Reason.MEMORY_FULL ? batch : lacksMemory;
+        answers.add(() -> letter.answer().completeExceptionally(refusal));
+      }
+    }
+    entry.finish();
+    if (!retried.isEmpty() && hasRoom) {
+      state.logRetries(retried, retries -> send(retries.toBytes(), false));
+    }
+    checkState(answers.size() == letters.size(), "each batch gets one answer");
+    // Retries wait too: the entry that holds their first try may not be durable yet.
+    term.afterAppends(
+        () -> {
+          inbox.answered(unanswered.removeFirst());
+          answers.forEach(Runnable::run);
+        });
+    if (lacksMemory != null) {
+      sealer.makeRoom(lacksMemory, open);
+    }
+  }
+
+  private List<Letter> nextLetters() {
+    if (taken.isEmpty()) {
+      taken.addAll(spans.takeSearched());
+      taken.addAll(inbox.takeAll());
+    }
+    List<Letter> letters = new ArrayList<>(taken.size());
+    for (int count = 0; count < SPANS_PER_STEP && !taken.isEmpty(); ) {
+      Letter letter = taken.remove();
+      count += letter.batch().spans().size();
+      if (spans.isReady(letter)) {
+        letters.add(letter);
+      }
+    }
+    if (!taken.isEmpty() && !stepScheduled) {
+      stepScheduled = true;
+      term.schedule(
+          1,
+          () -> {
+            stepScheduled = false;
+            nextStep.run();
+          });
+    }
+    return letters;
+  }
+
+  /** Adds the letter's answer, and returns the batch of its new spans if that must be appended. */
+  private @Nullable Batch saveSpans(
+      Letter letter,
+      OpenWindows open,
+      boolean hasRoom,
+      boolean mayBeBehind,
+      List<Runnable> answers) {
+    NewSpans judged = spans.judge(letter, open);
+    Batch batch = judged.batch();
+    Refusal rejection = judged.rejection();
+    if (rejection != null) {
+      checkTime(letter.batch(), open, mayBeBehind);
+    }
+    if (batch != null) {
+      admit(batch, open, hasRoom, mayBeBehind);
+      spans.noteLogged(batch);
+    }
+    answers.add(
+        rejection == null
+            ? () -> letter.answer().complete(OpenWindows.ALL)
+            : () -> letter.answer().completeExceptionally(rejection));
+    return batch;
+  }
+
+  /**
+   * Counts the spans that an owner of 0.5 has held. They may use the disks' reserve. Those that do
+   * not fit stay held, and their window is said to lack them.
+   */
+  void countHeldSpansBelow(long window) {
+    OpenWindows open = state.openWindows();
+    List<Batch> due = state.spans().heldBelow(window, open);
+    boolean fit =
+        term.hasRoom() || due.stream().mapToLong(Columns::bytesOf).sum() <= term.fittingBytes();
+    if (!fit || state.lostBelow() > state.oldestOpen()) {
+      return;
+    }
+    NextEntry entry = new NextEntry(open);
+    for (Batch batch : due) {
+      try {
+        admission.admit(batch, open);
+      } catch (Refusal lacksMemory) {
+        continue;
+      }
+      state.saved().add(batch, open, term.nextIndex());
+      spans.noteLogged(batch);
+      entry.add(batch);
+    }
+    entry.finish();
+  }
+
+  /** Collects batches that were added to the sessions, and appends them when an entry is full. */
+  private final class NextEntry {
+    private final OpenWindows open;
+    private List<Batch> batches = new ArrayList<>();
+    private int bytes;
+
+    NextEntry(OpenWindows open) {
+      this.open = open;
+    }
+
+    void add(Batch batch) {
+      batches.add(batch);
+      bytes += Columns.bytesOf(batch);
+      if (bytes >= GroupEntry.FULL_BYTES) {
+        finish();
+      }
+    }
+
+    void finish() {
+      if (!batches.isEmpty()) {
+        append(batches, open);
+        batches = new ArrayList<>();
+        bytes = 0;
+      }
+    }
+  }
+
+  /** Answers once the decision is durable. */
+  CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch) {
+    return spans
+        .arbitrate(batch, this::logArbitration)
+        .thenCompose(
+            outcome -> {
+              CompletableFuture<Arbitrate.Outcome> answer = new CompletableFuture<>();
+              arbitrations.addLast(answer);
+              term.afterAppends(() -> arbitrations.removeFirst().complete(outcome));
+              return answer;
+            });
+  }
+
+  private void logArbitration(Batch batch) {
+    OpenWindows open = state.openWindows();
+    sealer.stamp();
+    admit(batch, open, sealer.hasRoomForEvents(), context.clock().mayBeBehind());
+    spans.noteLogged(batch);
+    append(List.of(batch), open);
+  }
+
+  private void checkTime(Batch batch, OpenWindows open, boolean mayBeBehind) {
+    if (mayBeBehind && layout.windowOf(batch.latestMs()) > open.newest()) {
+      sealer.trouble().noteBackpressure();
+      throw Refusal.unavailable("this node has been paused, and cannot tell the time yet");
+    }
+  }
+
+  private OpenWindows admit(Batch batch, OpenWindows open, boolean hasRoom, boolean mayBeBehind) {
+    if (!hasRoom) {
+      throw Refusal.unavailable("storage is full");
+    }
+    checkTime(batch, open, mayBeBehind);
+    state.saved().checkRoom(batch, open);
+    admission.admit(batch, open);
+    return state.saved().add(batch, open, term.nextIndex());
+  }
+
+  private void append(List<Batch> batches, OpenWindows open) {
+    checkState(open.oldest() >= state.oldestOpen(), "events were dated into a sealed window");
+    lastEventsMs = loop.nowMs();
+    // A lone sender, a closing window and a backlog would all feel the wait.
+    boolean calm = batches.size() > 1 && state.oldestOpen() >= context.currentWindow();
+    state.append(batches, open, slowLimits.get(), entry -> send(entry.toBytes(), calm));
+  }
+
+  private void send(byte[] entry, boolean mayWait) {
+    term.appendWithin(mayWait ? FlushSchedule.entryWaitMs(context.timeMs()) : 0, entry);
+  }
+}

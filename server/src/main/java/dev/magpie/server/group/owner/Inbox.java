@@ -1,0 +1,95 @@
+package dev.magpie.server.group.owner;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.contracts.runtime.Backlog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The batches that wait for a group's next entry. Credit keeps it short. But each node gives out
+ * credit by itself, so it also bounds the memory of all that are unanswered. Thread-safe.
+ */
+public final class Inbox {
+  /** About three seconds of a group's traffic at the reference load: enough to span a takeover. */
+  private static final int MAX_BYTES = 16 << 20;
+
+  /** Roughly what a waiting batch takes beside its bytes. */
+  private static final int OVERHEAD_BYTES = 300;
+
+  record Letter(Batch batch, CompletableFuture<OpenWindows> answer, Backlog.Place place) {}
+
+  private final Runnable onFirstLetter;
+  private final Backlog backlog = new Backlog();
+  private List<Letter> letters = new ArrayList<>();
+  private @Nullable Refusal closed;
+
+  public Inbox(Runnable onFirstLetter) {
+    this.onFirstLetter = onFirstLetter;
+  }
+
+  /** {@code roomBytes} is the most that the node has for this inbox. */
+  public synchronized CompletableFuture<OpenWindows> post(Batch batch, long roomBytes) {
+    if (closed != null) {
+      return CompletableFuture.failedFuture(closed);
+    }
+    Backlog.Place place =
+        backlog.tryAdd(batch, batch.wireBytes() + OVERHEAD_BYTES, Math.min(MAX_BYTES, roomBytes));
+    if (place == null) {
+      return CompletableFuture.failedFuture(Refusal.overloaded("a shard has too much to save"));
+    }
+    Letter letter = new Letter(batch, new CompletableFuture<>(), place);
+    letters.add(letter);
+    if (letters.size() == 1) {
+      onFirstLetter.run();
+    }
+    return letter.answer();
+  }
+
+  synchronized int waiting() {
+    return letters.size();
+  }
+
+  public List<Batch> waitingBatches() {
+    return peekAll().stream().map(Letter::batch).toList();
+  }
+
+  private synchronized List<Letter> peekAll() {
+    return List.copyOf(letters);
+  }
+
+  /** The letters go on counting against the bound until they are {@link #answered}. */
+  synchronized List<Letter> takeAll() {
+    List<Letter> taken = letters;
+    letters = new ArrayList<>();
+    return taken;
+  }
+
+  synchronized void answered(List<Letter> taken) {
+    taken.forEach(letter -> backlog.remove(letter.place()));
+  }
+
+  static void refuse(List<Letter> letters, Refusal refusal) {
+    letters.forEach(letter -> letter.answer().completeExceptionally(refusal));
+  }
+
+  /**
+   * Refuses all letters, but leaves the waiting ones in place. So an owner that wakes up and can
+   * still write seals no window without them.
+   */
+  void turnAway(Refusal refusal) {
+    synchronized (this) {
+      closed = refusal;
+    }
+    refuse(peekAll(), refusal);
+  }
+
+  /** Refuses all letters from now on, and returns those that were still waiting. */
+  synchronized List<Letter> close(Refusal refusal) {
+    closed = refusal;
+    return takeAll();
+  }
+}

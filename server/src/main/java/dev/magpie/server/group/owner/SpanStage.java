@@ -1,0 +1,130 @@
+package dev.magpie.server.group.owner;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.contracts.runtime.Refused;
+import dev.magpie.server.group.owner.Inbox.Letter;
+import dev.magpie.server.group.spans.SpanJudge.NewSpans;
+import dev.magpie.server.group.spans.SpanSearch;
+import dev.magpie.server.group.spans.Winners.Arbitration;
+import dev.magpie.server.group.state.GroupState;
+import dev.magpie.server.legacy.Arbitrate;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Turns a batch of spans into the batch of those that are new, for {@link BatchSaver}. That may
+ * take reads of the log, and the batch waits here meanwhile. Belongs to the term's loop.
+ */
+final class SpanStage {
+  private final GroupState state;
+  private final Inbox inbox;
+  private final SpanLookups lookups;
+  private final SaveTimer timer;
+  // Those of the batches that are not judged yet.
+  private final IdentityHashMap<Letter, SpanSearch> searches = new IdentityHashMap<>();
+  // The batches that were put aside for a search, and now wait for the next flush.
+  private final List<Letter> searched = new ArrayList<>();
+
+  SpanStage(GroupState state, Inbox inbox, SpanLookups lookups, SaveTimer timer) {
+    this.state = state;
+    this.inbox = inbox;
+    this.lookups = lookups;
+    this.timer = timer;
+  }
+
+  /** If not, the batch is put aside until {@link #takeSearched} gives it back. */
+  boolean isReady(Letter letter) {
+    Batch batch = letter.batch();
+    if (!Fingerprint.namesSpans(batch.id())) {
+      return true;
+    }
+    SpanSearch search =
+        searches.computeIfAbsent(
+            letter, first -> new SpanSearch(batch.id().source(), batch.spans()));
+    if (lookups.tryComplete(search)) {
+      return true;
+    }
+    lookups.await(
+        search,
+        () -> {
+          searched.add(letter);
+          timer.schedule();
+        },
+        refusal -> {
+          searches.remove(letter);
+          inbox.answered(List.of(letter));
+          letter.answer().completeExceptionally(refusal);
+        });
+    return false;
+  }
+
+  boolean hasSearched() {
+    return !searched.isEmpty();
+  }
+
+  List<Letter> takeSearched() {
+    List<Letter> taken = List.copyOf(searched);
+    searched.clear();
+    return taken;
+  }
+
+  boolean holdsUpOldestWindow() {
+    return lookups.holdsUp(state.oldestOpen(), hasSearched());
+  }
+
+  /** Takes a batch of spans that was ready earlier in this step of the loop. */
+  NewSpans judge(Letter letter, OpenWindows open) {
+    SpanSearch search = Objects.requireNonNull(searches.remove(letter));
+    lookups.catchUp(search);
+    return state.spans().judge(letter.batch(), search, open, state.format());
+  }
+
+  /** To be called for each batch of spans that goes into the log's next entry. */
+  void noteLogged(Batch batch) {
+    lookups.noteLogged(batch);
+  }
+
+  CompletableFuture<Boolean> hasSaved(SpanSearch search) {
+    return whenComplete(search, complete -> state.spans().hasSaved(complete));
+  }
+
+  /** The log gets what the arbiter must record, in the step in which that is decided. */
+  CompletableFuture<Arbitrate.Outcome> arbitrate(Batch batch, Consumer<Batch> log) {
+    return whenComplete(
+        new SpanSearch(batch.id().source(), batch.spans()),
+        complete -> {
+          Arbitration decided = state.spans().arbitrate(batch, complete, state.format());
+          if (decided.toLog() != null) {
+            log.accept(decided.toLog());
+          }
+          Refusal rejection = decided.rejection();
+          return new Arbitrate.Outcome(
+              decided.toSave().bytes(),
+              decided.toSave().spans().bytes(),
+              rejection == null ? null : Refused.of(rejection));
+        });
+  }
+
+  private <T> CompletableFuture<T> whenComplete(SpanSearch search, Function<SpanSearch, T> answer) {
+    if (lookups.tryComplete(search)) {
+      return CompletableFuture.completedFuture(answer.apply(search));
+    }
+    CompletableFuture<SpanSearch> scanned = new CompletableFuture<>();
+    lookups.await(search, () -> scanned.complete(search), scanned::completeExceptionally);
+    return scanned.thenCompose(same -> whenComplete(same, answer));
+  }
+
+  /** For the end of the term. */
+  void refuseAll(Refusal refusal) {
+    Inbox.refuse(searched, refusal);
+    lookups.refuseAll(refusal);
+  }
+}

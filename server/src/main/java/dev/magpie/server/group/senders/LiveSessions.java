@@ -1,0 +1,192 @@
+package dev.magpie.server.group.senders;
+
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.group.entry.Checkpoint;
+import dev.magpie.server.group.retry.Account;
+import dev.magpie.server.group.retry.SessionTracker;
+import java.util.Collection;
+
+/**
+ * Keeps the {@link SenderProgress} of those of a group's sessions that were heard lately, and tells
+ * what they still owe to a window. Not thread-safe.
+ */
+final class LiveSessions implements SessionTracker<TrackedSession> {
+  private static final long NOT_LIVE = TrackedSession.NOT_LIVE;
+
+  private static final double SHARE_OF_BUDGET = 0.08;
+
+  /** One session's. It allows one within each open window, and one across each end. */
+  private static final int MAX_GAPS = 2 * (ClusterSettings.MAX_OVERDUE_WINDOWS + 3);
+
+  private final Layout layout;
+  // A view of all sessions, be they live or not.
+  private final Collection<TrackedSession> sessions;
+  // Invariant: the number of those that have a progress, and of all their gaps.
+  private long tracked;
+  private long gaps;
+  // The last window in which a live sender was heard whose progress is not known: an exporter, or a
+  // session for whose progress there was no room.
+  private long untrackedWindow = NOT_LIVE;
+  // The last window that is known to have closed on time.
+  private long sealedWindow = NOT_LIVE;
+
+  LiveSessions(Layout layout, Collection<TrackedSession> sessions) {
+    this.layout = layout;
+    this.sessions = sessions;
+  }
+
+  @Override
+  public TrackedSession create(Account.Source source, long floor, long knownFromMs) {
+    return new TrackedSession(source, floor, knownFromMs);
+  }
+
+  @Override
+  public TrackedSession read(ByteSource in, Account.Source source) {
+    return new TrackedSession(in, source);
+  }
+
+  @Override
+  public void write(TrackedSession session, ByteSink out, int format) {
+    session.writeTo(out, format, layout);
+  }
+
+  @Override
+  public void add(TrackedSession session, BatchHead batch, OpenWindows open, long budgetBytes) {
+    long window = open.newest() - 1;
+    if (session.progress == null) {
+      if (bytes() + SenderProgress.BYTES > SHARE_OF_BUDGET * budgetBytes) {
+        untrackedWindow = window;
+        session.untrackedWindow = window;
+        return;
+      }
+      session.progress = new SenderProgress(session, batch.id().sequence());
+      session.untrackedWindow = NOT_LIVE;
+      count(session, 1);
+    }
+    int before = session.progress.gaps();
+    session.progress.add(batch, open, session, layout);
+    // Without room it still gets one, which shortens the histories.
+    boolean hasRoom = bytes() + 2 * Gap.BYTES <= SHARE_OF_BUDGET * budgetBytes;
+    session.progress.limitGapsTo(hasRoom ? MAX_GAPS : Math.max(1, before));
+    gaps += session.progress.gaps() - before;
+  }
+
+  void noteUntracked(long window) {
+    untrackedWindow = window;
+  }
+
+  @Override
+  public void count(TrackedSession session, int change) {
+    if (session.progress != null) {
+      tracked += change;
+      gaps += (long) change * session.progress.gaps();
+    }
+  }
+
+  boolean isEmpty() {
+    return tracked == 0 && untrackedWindow == NOT_LIVE;
+  }
+
+  /** Only numbers can show that. */
+  boolean lackNoBatch() {
+    return untrackedWindow == NOT_LIVE
+        && sessions.stream()
+            .noneMatch(session -> session.progress != null && session.progress.lacksBatch());
+  }
+
+  boolean hasHeard(String source, long window) {
+    return sessions.stream()
+        .anyMatch(
+            session ->
+                session.progress != null
+                    && session.progress.heardWindow() >= window
+                    && session.source.name.equals(source));
+  }
+
+  Awaited awaited(long window) {
+    boolean established = false;
+    boolean unmarked = untrackedWindow != NOT_LIVE;
+    boolean late = false;
+    boolean heldUp = false;
+    boolean quiet = false;
+    boolean overtaken = false;
+    boolean stuck = false;
+    for (TrackedSession session : sessions) {
+      SenderProgress progress = session.progress;
+      if (progress != null) {
+        established |= progress.isEstablished();
+        unmarked |= !progress.sendsWatermarks();
+        quiet |=
+            !progress.sendsWatermarks()
+                && progress.wasPunctual()
+                && (progress.heardWindow() <= window || progress.awaitsBatch());
+        if (progress.sendsWatermarks() && !progress.isDoneWith(window, layout)) {
+          late = true;
+          overtaken |= progress.lacksBatch();
+          stuck |= progress.wasPunctual() && progress.awaitsBatch();
+          heldUp |= progress.wasPunctual() && !progress.hasMarked(layout.endOf(window));
+        }
+      }
+    }
+    return new Awaited(established, unmarked, late, heldUp, quiet, overtaken, stuck);
+  }
+
+  void giveUpOnSilent(long window) {
+    for (TrackedSession session : sessions) {
+      SenderProgress progress = session.progress;
+      if (progress != null
+          && progress.sendsWatermarks()
+          && !progress.isDoneWith(window, layout)
+          && progress.heardWindow() <= window) {
+        progress.giveUp();
+      }
+    }
+  }
+
+  void doubtAll() {
+    for (TrackedSession session : sessions) {
+      if (session.progress != null) {
+        session.progress.doubt();
+      }
+    }
+  }
+
+  /** This window has closed on time. Those last heard before {@code liveFrom} cease to be live. */
+  void noteSeal(long window, long liveFrom, boolean waited) {
+    boolean inStep = !waited && window == sealedWindow + 1;
+    sealedWindow = window;
+    untrackedWindow = untrackedWindow < liveFrom ? NOT_LIVE : untrackedWindow;
+    for (TrackedSession session : sessions) {
+      count(session, -1);
+      if (session.progress != null && session.progress.heardWindow() >= liveFrom) {
+        session.progress.noteSeal(window, inStep, layout);
+      } else {
+        session.progress = null;
+      }
+      count(session, 1);
+      session.untrackedWindow =
+          session.untrackedWindow < liveFrom ? NOT_LIVE : session.untrackedWindow;
+    }
+  }
+
+  /** Each progress is written with its session. */
+  void writeTo(Checkpoint checkpoint) {
+    if (untrackedWindow != NOT_LIVE) {
+      checkpoint.begin(Checkpoint.Item.UNTRACKED).signed(untrackedWindow);
+    }
+  }
+
+  long bytes() {
+    return tracked * SenderProgress.BYTES + gaps * Gap.BYTES;
+  }
+
+  /** Beyond its share, if the log came from a node with a larger budget. */
+  long excessBytes(long budgetBytes) {
+    return Math.max(0, tracked * SenderProgress.BYTES - (long) (SHARE_OF_BUDGET * budgetBytes));
+  }
+}

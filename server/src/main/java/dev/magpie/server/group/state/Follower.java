@@ -1,0 +1,234 @@
+package dev.magpie.server.group.state;
+
+import dev.magpie.protocol.Refusal;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.log.DurableMark;
+import dev.magpie.server.contracts.log.LostEntries;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.GroupLog;
+import dev.magpie.server.group.window.WindowPart;
+import dev.magpie.server.group.window.WindowRecorder;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays a group's log as far as it is told. That can begin while another node still owns the
+ * group, which leaves little to do at a takeover. It reads only durable entries, and those are the
+ * same under every owner. Thread-safe.
+ */
+public final class Follower {
+  private record Wish(long window, CompletableFuture<WindowPart> part) {}
+
+  private final Context context;
+  private final int group;
+  private final GroupLog log;
+  private final GroupMemory memory;
+  private final GroupMemory.Lease lease;
+  private final LongSupplier published;
+  // Each replay continues the one before. After a failure, the next starts afresh.
+  private CompletableFuture<GroupState.@Nullable Replayer> last =
+      CompletableFuture.completedFuture(null);
+  // What the last replay went by. If an operator gives up the log's end, the next writer puts other
+  // entries there, so no replay is continued past a writer that it has not heard of.
+  private @Nullable DurableMark followed;
+  private volatile @Nullable OwnerTerm term;
+  private volatile @Nullable Wish wish;
+
+  private volatile long replayedMs = Long.MIN_VALUE;
+
+  // What the part that was last wished for takes.
+  private volatile long partBytes;
+
+  public Follower(Context context, int group, GroupMemory memory, LongSupplier published) {
+    this.memory = memory;
+    this.lease = memory.newLease();
+    this.context = context;
+    this.group = group;
+    this.log = new GroupLog(context, group);
+    this.published = published;
+  }
+
+  /** Holds the memory of the replays, and then of the owner. Close it when both are over. */
+  public GroupMemory.Lease lease() {
+    return lease;
+  }
+
+  /** When it last replayed an entry for a new owner. */
+  public long replayedMs() {
+    return replayedMs;
+  }
+
+  /** Replays the entries below the mark, unless it is still busy with earlier ones. */
+  public synchronized CompletableFuture<?> catchUp(DurableMark mark) {
+    if (last.isDone()
+        && mark.end() > 0
+        && (!last.isCompletedExceptionally() || lease.isWorthTrying())) {
+      if (followed != null && followed.writer() != mark.writer()) {
+        last = CompletableFuture.completedFuture(null);
+      }
+      followed = mark;
+      last = extend(mark.end(), true).thenApply(this::grantWish);
+    }
+    return last;
+  }
+
+  /**
+   * Completes if a replay comes upon this window's seal, and the window is then the last that is
+   * sealed. Only the oldest unpublished one of those asked for is looked out for.
+   */
+  public synchronized CompletableFuture<WindowPart> partOf(long window) {
+    Wish current = wish;
+    if (current == null || current.window() > window || current.window() <= published.getAsLong()) {
+      current = new Wish(window, new CompletableFuture<>());
+      wish = current;
+      partBytes = 0;
+    }
+    return current.window() == window
+        ? current.part()
+        : CompletableFuture.failedFuture(Refusal.unavailable("an older window comes first"));
+  }
+
+  public synchronized boolean isPartWanted() {
+    Wish current = wish;
+    return current != null && !current.part().isDone() && current.window() > published.getAsLong();
+  }
+
+  /** The state at the end of a log that has just been taken over. Must be the last call. */
+  public synchronized CompletableFuture<GroupState> finish(OwnerTerm taken) {
+    term = taken;
+    if (followed != null && !taken.follows(followed)) {
+      last = CompletableFuture.completedFuture(null);
+    }
+    partBytes = 0;
+    return lease.insist(taken, () -> replayAll(taken)).thenApply(GroupState.Replayer::finish);
+  }
+
+  private synchronized CompletableFuture<GroupState.Replayer> replayAll(OwnerTerm taken) {
+    CompletableFuture<GroupState.Replayer> replayed = extend(taken.nextIndex(), false);
+    // A further attempt starts afresh, and nothing must hold on to this one's state meanwhile.
+    last = CompletableFuture.completedFuture(null);
+    return replayed;
+  }
+
+  private GroupState.Replayer grantWish(GroupState.Replayer replayer) {
+    Wish current = wish;
+    GroupState state = replayer.state();
+    // After a takeover the recorder is the new owner's.
+    if (current == null || term != null) {
+      return replayer;
+    }
+    if (state.oldestOpen() > current.window() && state.recordedFrom() == current.window()) {
+      WindowRecorder recorder = state.release(current.window());
+      state.dropRecordersBelow(current.window() + 1);
+      partBytes = recorder.charge().bytes();
+      current.part().completeAsync(recorder::seal, context.compute());
+    }
+    return replayer;
+  }
+
+  private CompletableFuture<GroupState.Replayer> extend(long end, boolean mayBeAhead) {
+    return last.exceptionally(failure -> null)
+        .thenCompose(
+            replayer ->
+                replayer == null || (replayer.next() > end && !mayBeAhead)
+                    ? begin(end)
+                    : CompletableFuture.completedFuture(replayer))
+        .thenCompose(
+            replayer -> {
+              reserve(replayer.state(), replayer.next() < end ? memory.readBytes() : 0);
+              return replay(replayer, end).thenApply(done -> replayer);
+            })
+        .whenComplete(
+            (replayer, failure) ->
+                lease.resize(replayer == null ? 0 : replayer.state().heapBytes() + partBytes));
+  }
+
+  private CompletableFuture<Void> replay(GroupState.Replayer replayer, long end) {
+    return log.scan(replayer.next(), end)
+        .forEach(entry -> apply(entry, replayer))
+        .exceptionallyCompose(
+            failure -> {
+              LostEntries lost = LostEntries.in(failure);
+              if (lost == null) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              replayer.skipLost(lost.end());
+              return replay(replayer, end);
+            });
+  }
+
+  /** Once measured and without the sealed window, the state takes no more than it was charged. */
+  private void reserve(GroupState state, long readBytes) {
+    long besides = readBytes + partBytes;
+    if (state.heapBytes() > memory.allowance() || !lease.tryResize(state.heapBytes() + besides)) {
+      state.measure();
+      if (state.heapBytes() > memory.allowance()) {
+        state.dropRecordersBelow(state.oldestOpen());
+      }
+      lease.resizeOrFail(state.heapBytes() + besides);
+    }
+  }
+
+  private CompletableFuture<GroupState.Replayer> begin(long end) {
+    if (end == 0) {
+      return CompletableFuture.completedFuture(replayer(context.firstWindow(), 0));
+    }
+    return log.entryAt(end - 1)
+        .thenCompose(
+            tail -> {
+              long oldestOpen = tail.open().oldest();
+              // The publisher is probably waiting for the window that was sealed last.
+              return published.getAsLong() < oldestOpen - 1
+                  ? beginAt(oldestOpen - 1, tail, end)
+                      .exceptionallyCompose(trimmed -> beginAt(oldestOpen, tail, end))
+                  : beginAt(oldestOpen, tail, end);
+            })
+        .exceptionallyCompose(this::beginDespiteLoss);
+  }
+
+  /** Without the log's last entry or its first, only a replay of all that is kept will do. */
+  private CompletableFuture<GroupState.Replayer> beginDespiteLoss(Throwable failure) {
+    boolean expired =
+        Loop.cause(failure) instanceof Refusal refusal && refusal.status() == Refusal.EXPIRED;
+    if (!expired && LostEntries.in(failure) == null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return log.firstIndex()
+        .thenCompose(
+            first ->
+                log.entryAt(first)
+                    .handle((entry, problem) -> problem != null && LostEntries.in(problem) != null)
+                    .thenCompose(
+                        firstIsLost ->
+                            expired && !firstIsLost
+                                ? CompletableFuture.failedFuture(failure)
+                                : CompletableFuture.completedFuture(
+                                    replayer(context.firstWindow(), first))));
+  }
+
+  /** Sessions come from the checkpoint and what follows it; a window may begin earlier. */
+  private CompletableFuture<GroupState.Replayer> beginAt(long window, GroupEntry tail, long end) {
+    return log.startOf(window, end)
+        .thenApply(start -> replayer(window, Math.min(start, tail.checkpoint())));
+  }
+
+  private GroupState.Replayer replayer(long window, long index) {
+    return new GroupState(context, group, window).new Replayer(index);
+  }
+
+  private void apply(GroupEntry entry, GroupState.Replayer replayer) {
+    OwnerTerm taken = term;
+    if (taken != null) {
+      if (taken.hasEnded()) {
+        throw new CancellationException();
+      }
+      replayedMs = taken.loop().nowMs();
+    }
+    replayer.apply(entry, published.getAsLong());
+    reserve(replayer.state(), memory.readBytes());
+  }
+}

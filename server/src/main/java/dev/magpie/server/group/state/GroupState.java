@@ -1,0 +1,631 @@
+package dev.magpie.server.group.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Names;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Version;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.AttributeSchedule;
+import dev.magpie.server.contracts.cluster.FlushSchedule;
+import dev.magpie.server.group.entry.Columns;
+import dev.magpie.server.group.entry.Dictionary;
+import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.NewLimits;
+import dev.magpie.server.group.entry.SourcesBehind;
+import dev.magpie.server.group.retry.Sessions;
+import dev.magpie.server.group.senders.Senders;
+import dev.magpie.server.group.spans.SpanJudge;
+import dev.magpie.server.group.window.BatchSize;
+import dev.magpie.server.group.window.LoggedLimits;
+import dev.magpie.server.group.window.SlowLimits;
+import dev.magpie.server.group.window.WindowRecorder;
+import dev.magpie.server.retention.Ration;
+import dev.magpie.server.retention.Stamp;
+import dev.magpie.summary.FoldSettings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/**
+ * What a group's log implies: the saved batches, the open windows and their summaries. It makes the
+ * log's next entries, and whoever replays them gets the same state, but for the retries since the
+ * last checkpoint. Not thread-safe.
+ *
+ * <p>An owner's state runs ahead with the entries that are being appended, so that appends can
+ * overlap. That is safe because nothing is answered before those entries are durable, and the state
+ * is thrown away if one fails. A window's summaries are released only once its seal is durable, and
+ * so is every entry that has events of it.
+ */
+public final class GroupState {
+  /** A checkpoint of up to this size is written at every seal. The reference load's is smaller. */
+  private static final int SMALL_CHECKPOINT_BYTES = 32 << 10;
+
+  /** A seal that comes this long after its grace was held up by more than a busy thread. */
+  private static final long LATE_SEAL_MS = 200;
+
+  /** While the disks are full, a checkpoint waits for this multiple of the sessions' heap bytes. */
+  private static final int RARITY_WITHOUT_ROOM = 64;
+
+  /** A third of the silence after which the next owner would forget a session's batches. */
+  private static final long RETRIES_LOGGED_WITHIN_MS = 5 * 60_000;
+
+  /**
+   * So long before a window's end, on the last beat but one, its waiting counts go to the tables.
+   * Then the close has only those of its last moments left, and not up to a whole run.
+   */
+  private static final long CLOSE_LEAD_MS = 3 * FlushSchedule.PERIOD_MS / 2;
+
+  private static final long NO_RUN = Long.MIN_VALUE;
+
+  private final Context context;
+  private final FoldSettings foldSettings;
+  private final int group;
+
+  private final NavigableMap<Long, WindowRecorder> recorders = new TreeMap<>();
+  private final Dictionary names =
+      new Dictionary(() -> recorders.values().forEach(WindowRecorder::leaveDictionary));
+  // What the log had reached when this owner began the dictionary's run, while that goes on.
+  private long runReached = NO_RUN;
+  private long readiedWindow = Long.MIN_VALUE;
+  private long runSize = Dictionary.FULL_SIZE;
+  // For the sealed windows that are recorded: what each seal lacked, by the first window after it.
+  private final NavigableMap<Long, SourcesBehind> seals = new TreeMap<>();
+  private final LoggedLimits loggedLimits = new LoggedLimits();
+  // Invariant: the windows from this one on have all their durable events in the recorders.
+  private long recordedFrom;
+  private SourcesBehind lastSeal = SourcesBehind.NONE;
+  private long firstOfLastSeal;
+  private SavedBatches saved;
+  private int format = Version.PREVIOUS_FORMAT;
+  private long oldestOpen;
+  private long reached;
+  private long checkpoint;
+  private Stamp stamp = Stamp.NONE;
+  private long checkpointServedMs;
+  private long checkpointBytes;
+  // The batches since the last checkpoint, and a small checkpoint's worth for each seal.
+  private long bytesSinceCheckpoint;
+  private long unloggedRetries;
+  private boolean mayLackRoster;
+  private long lastEntryMs;
+  private long caughtUpMs;
+  // The windows below this one may have had events in entries that are lost.
+  private long lostBelow = Long.MIN_VALUE;
+
+  /** Empty, and will summarise the windows from this one on. */
+  public GroupState(Context context, int group, long firstWindow) {
+    this.context = context;
+    this.foldSettings = context.foldSettings();
+    this.group = group;
+
+    this.saved = nothingSaved();
+    this.oldestOpen = context.firstWindow();
+    this.reached = oldestOpen;
+    this.lastEntryMs = context.layout().startOf(oldestOpen);
+    this.recordedFrom = firstWindow;
+  }
+
+  /** Brings the state up to date with the entries of other terms. */
+  public final class Replayer {
+    // The parts of a checkpoint, by index. Those of a torn one are never loaded.
+    private final NavigableMap<Long, byte[]> parts = new TreeMap<>();
+    private long next;
+    private boolean checkpointLoaded;
+    private boolean afterLoss;
+    // Whether the dictionary has had every entry since its run began.
+    private boolean inRun;
+
+    /** The entries from this index on must hold a whole checkpoint, and the windows to record. */
+    public Replayer(long from) {
+      this.next = from;
+    }
+
+    long next() {
+      return next;
+    }
+
+    GroupState state() {
+      return GroupState.this;
+    }
+
+    /** Steps over entries that were given up. The next entry tells what they may have held. */
+    void skipLost(long end) {
+      next = end;
+      afterLoss = true;
+      inRun = false;
+      parts.clear();
+      // If the checkpoint is among them, the batches from here on are all that can be known.
+      checkpointLoaded = true;
+    }
+
+    /** The state, for an owner that continues the log from here. */
+    GroupState finish() {
+      if (afterLoss) {
+        reached = Math.max(reached, openWindows().newest());
+        noteLoss(reached, context.timeMs());
+      }
+      return GroupState.this;
+    }
+
+    /** The lost entries reached no further than this window, and were made before this time. */
+    private void noteLoss(long window, long timeMs) {
+      afterLoss = false;
+      lostBelow = Math.max(lostBelow, window + 1);
+      dropRecordersBelow(lostBelow);
+      sessions().noteLoss(timeMs);
+    }
+
+    public void apply(GroupEntry entry, long published) {
+      if (afterLoss) {
+        // A sender's clock may be a little fast.
+        noteLoss(entry.reached(), entry.timeMs() + context.layout().windowMs());
+      }
+      checkState(entry.format() >= format, "a log went back to an earlier format");
+      format = entry.format();
+      long below = entry.open().oldest();
+      if (below > oldestOpen && !entry.behind().at(below - 1).isNothing()) {
+        // Only a checkpoint tells whether a fault was the cause.
+        senders().roster().noteFault(entry.timeMs());
+      }
+      noteSeal(below, entry.behind(), entry.timeMs());
+      lastEntryMs = entry.timeMs();
+      caughtUpMs = entry.timeMs() + entry.catchUpMs();
+      reached = entry.reached();
+      checkpoint = entry.checkpoint();
+      stamp = entry.stamp();
+      // Of the sealed windows, only the last is worth its memory, and only until it is published.
+      // Nor is an open one that has been published without this group.
+      dropRecordersBelow(Math.max(oldestOpen - 1, published + 1));
+      switch (entry.kind()) {
+        case BATCHES -> bytesSinceCheckpoint += entry.itemBytes();
+        case SEAL, UNTIMELY_SEAL -> {
+          bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
+          if (entry.kind() == GroupEntry.Kind.SEAL) {
+            ageSessions(entry.timeMs());
+          }
+          // A new owner seals first, so this follows every checkpoint that is torn and not redone.
+          parts.clear();
+        }
+        case ATTRIBUTES ->
+            saved.setSpanAttributes(
+                AttributeSchedule.readFrom(new ByteSource(entry.items().get(0))));
+        case RETRIES -> {
+          bytesSinceCheckpoint += entry.itemBytes();
+          for (ByteSource in = new ByteSource(entry.items().get(0)); in.hasMore(); ) {
+            sessions().endSilenceOf(in.text(), in.text());
+          }
+        }
+        case CHECKPOINT_PART -> parts.put(next, entry.items().get(0));
+        case CHECKPOINT_END -> {
+          parts.put(next, entry.items().get(0));
+          loadCheckpoint();
+        }
+      }
+      Columns columns = entry.columns();
+      if (published < context.firstWindow()) {
+        loggedLimits.note(entry.limits(), columns.regions());
+      } else {
+        loggedLimits.forget();
+      }
+      for (BatchHead batch : columns.heads()) {
+        if (checkpointLoaded) {
+          saved.add(batch, entry.open(), next);
+          senders().noteSaved(batch, entry.open(), entry.timeMs());
+        }
+      }
+      summarise(entry.kind() == GroupEntry.Kind.BATCHES ? withNames(columns) : columns, entry);
+      next++;
+    }
+
+    /** Whoever lacks the start of a run lacks events of each window that the run has reached. */
+    private Columns withNames(Columns columns) {
+      inRun = (inRun || columns.beginsRun()) && reached >= recordedFrom;
+      if (!inRun) {
+        dropRecordersBelow(reached + 1);
+        return columns;
+      }
+      return columns.readInto(names);
+    }
+
+    private void loadCheckpoint() {
+      // Otherwise the replay began in the middle of it, and a later one is still to come.
+      if (parts.containsKey(checkpoint)) {
+        saved = nothingSaved();
+        parts.tailMap(checkpoint).values().forEach(saved::load);
+        noteCheckpoint(parts.tailMap(checkpoint).values());
+        mayLackRoster = format < Version.FORMAT && senders().roster().isEmpty();
+        checkpointLoaded = true;
+      }
+      parts.clear();
+    }
+  }
+
+  private SavedBatches nothingSaved() {
+    return new SavedBatches(context.settingsInForce(), sessionBudget());
+  }
+
+  private long sessionBudget() {
+    return GroupMemory.sessionBudget(
+        context.heap(), context.layout(), () -> GroupMemory.shardNodes(context));
+  }
+
+  /**
+   * The format of the log's next entries. It follows the cluster's at the next seal of a window, so
+   * every replay changes rules at the same entry.
+   */
+  public int format() {
+    return format;
+  }
+
+  /** Whether the checkpoint that it loaded may be of format 8 or 9, which have no roster. */
+  public boolean mayLackRoster() {
+    return mayLackRoster;
+  }
+
+  public SourcesBehind lastSeal() {
+    return lastSeal;
+  }
+
+  public SavedBatches saved() {
+    return saved;
+  }
+
+  public Sessions<?> sessions() {
+    return saved.sessions();
+  }
+
+  public SpanJudge spans() {
+    return saved.spans();
+  }
+
+  public Senders senders() {
+    return saved.senders();
+  }
+
+  /** The cluster's time at the last entry that was replayed. */
+  public long lastEntryMs() {
+    return lastEntryMs;
+  }
+
+  /**
+   * When the senders will have caught up with all outages, as far as the log's format states it.
+   */
+  public OptionalLong caughtUpMs() {
+    return format < Version.FORMAT ? OptionalLong.empty() : OptionalLong.of(caughtUpMs);
+  }
+
+  public void noteCaughtUp(long atMs) {
+    caughtUpMs = atMs;
+  }
+
+  public long oldestOpen() {
+    return oldestOpen;
+  }
+
+  /** No window below this one can be summarised, or may take more events. */
+  public long lostBelow() {
+    return lostBelow;
+  }
+
+  /** As the last entry has it, or the next is to have it. */
+  public Stamp stamp() {
+    return stamp;
+  }
+
+  /** The served time of the last checkpoint. */
+  public long checkpointServedMs() {
+    return checkpointServedMs;
+  }
+
+  /** A new owner may know of fewer published windows than the last one did. */
+  public void advanceStamp(long servedMs, long settledBelow) {
+    stamp = new Stamp(servedMs, Math.max(stamp.settledBelow(), settledBelow), stamp.rationed());
+  }
+
+  public void noteRationed(Ration.Spell spell) {
+    stamp = new Stamp(stamp.servedMs(), stamp.settledBelow(), spell);
+  }
+
+  /** An event may be dated up to one window ahead. */
+  public OpenWindows openWindows() {
+    return new OpenWindows(oldestOpen, Math.max(oldestOpen, context.currentWindow() + 1));
+  }
+
+  /**
+   * Gives the log an entry of batches that were added to the sessions with these open windows. It
+   * is summarised while the log writes it, and while its events are still in the cache.
+   */
+  public void append(
+      List<Batch> batches, OpenWindows open, SlowLimits planned, Consumer<GroupEntry> log) {
+    long nowMs = context.timeMs();
+    for (Batch batch : batches) {
+      senders().noteSaved(batch, open, nowMs);
+      reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
+    }
+    if (reached != runReached) {
+      names.restart();
+    }
+    boolean readiesClose = readiedWindow < oldestOpen && isAboutToEnd(oldestOpen);
+    Columns columns = Columns.of(batches, names, readiesClose ? 0 : runSize);
+    runReached = columns.endsRun() ? NO_RUN : reached;
+    SlowLimits inForce = loggedLimits.unless(planned).orFixed(context.settings().slowMs());
+    List<NewLimits.Limit> limits = new ArrayList<>();
+    for (long window = Math.max(recordedFrom, open.oldest()); window <= reached; window++) {
+      limits.addAll(
+          recorders
+              .computeIfAbsent(window, this::newRecorder)
+              .limitsToState(columns, open, inForce));
+    }
+    GroupEntry entry =
+        newEntry(GroupEntry.Kind.BATCHES, open, SourcesBehind.NONE, columns.items())
+            .stating(NewLimits.of(limits));
+    bytesSinceCheckpoint += entry.itemBytes();
+    log.accept(entry);
+    summarise(columns, entry);
+    if (readiesClose) {
+      readiedWindow = oldestOpen;
+      measure();
+    }
+  }
+
+  private boolean isAboutToEnd(long window) {
+    long leftMs = context.layout().endOf(window) - context.timeMs();
+    return leftMs > 0 && leftMs <= CLOSE_LEAD_MS;
+  }
+
+  /** Returns whether it ends a session's silence, of which the next owner must learn. */
+  public boolean noteRetry(BatchHead batch) {
+    boolean wasSilent = sessions().noteRetry(batch);
+    unloggedRetries += wasSilent ? 1 : 0;
+    return wasSilent;
+  }
+
+  /**
+   * Gives the log the entries that tell of such retries. Without them only a checkpoint does, and
+   * an owner that misses a retry may forget the session's batches sooner, which is always safe.
+   */
+  public void logRetries(List<BatchId> retried, Consumer<GroupEntry> log) {
+    unloggedRetries -= retried.size();
+    for (List<BatchId> some :
+        Lists.partition(retried, GroupEntry.FULL_BYTES / (2 * Names.MAX_BYTES))) {
+      ByteSink item = new ByteSink(64);
+      some.forEach(id -> item.text(id.source()).text(id.session()));
+      bytesSinceCheckpoint += item.size();
+      log.accept(
+          newEntry(
+              GroupEntry.Kind.RETRIES, openWindows(), SourcesBehind.NONE, List.of(item.toBytes())));
+    }
+  }
+
+  /** The entry that makes this the schedule of the spans' attributes. */
+  public GroupEntry decide(AttributeSchedule schedule) {
+    saved.setSpanAttributes(schedule);
+    byte[] item = schedule.writeTo(new ByteSink(128)).toBytes();
+    return newEntry(GroupEntry.Kind.ATTRIBUTES, openWindows(), SourcesBehind.NONE, List.of(item));
+  }
+
+  /**
+   * The entries, to go at this index, that seal all windows below the given one: a checkpoint if
+   * one is due, and otherwise a bare seal. They record what those windows still lack.
+   */
+  public Deque<GroupEntry> sealBelow(
+      long window,
+      long index,
+      boolean hasRoom,
+      long fittingBytes,
+      LongFunction<SourcesBehind> lackBelow) {
+    saved.setBudget(sessionBudget());
+    if (window > oldestOpen || index == 0) {
+      format = Math.max(format, context.format());
+    }
+    GroupEntry.Kind seal = GroupEntry.Kind.UNTIMELY_SEAL;
+    SourcesBehind behind = SourcesBehind.NONE;
+    if (window > oldestOpen) {
+      behind = lackBelow.apply(window);
+      noteSeal(window, behind, context.timeMs());
+      reached = Math.max(reached, window);
+      // Windows are sealed in a burst when they are overdue, or lost. That must not pass for time.
+      long due = context.layout().windowOf(context.timeMs() - context.graceMs());
+      if (window >= due && window <= context.currentWindow()) {
+        ageSessions(context.timeMs());
+        seal = GroupEntry.Kind.SEAL;
+      }
+    }
+    OpenWindows open = openWindows();
+    Deque<GroupEntry> entries = new ArrayDeque<>();
+    bytesSinceCheckpoint += SMALL_CHECKPOINT_BYTES;
+    List<byte[]> parts = isCheckpointDue(hasRoom) ? saved.checkpoint(format) : List.of();
+    // If the disks refused it, the log would never be served long enough for anything to expire.
+    if (parts.isEmpty() || (!hasRoom && saved.heapBytes() > 0 && bytesOf(parts) > fittingBytes)) {
+      entries.add(newEntry(seal, open, behind, List.of()));
+      return entries;
+    }
+    noteCheckpoint(parts);
+    for (byte[] part : parts) {
+      boolean last = entries.size() == parts.size() - 1;
+      if (last) {
+        checkpoint = index;
+      }
+      GroupEntry.Kind kind =
+          last ? GroupEntry.Kind.CHECKPOINT_END : GroupEntry.Kind.CHECKPOINT_PART;
+      entries.add(newEntry(kind, open, behind, List.of(part)));
+    }
+    return entries;
+  }
+
+  private void ageSessions(long sealedMs) {
+    long dueMs = context.layout().endOf(firstOfLastSeal) + context.graceMs();
+    saved.age(oldestOpen, sealedMs > dueMs + LATE_SEAL_MS);
+  }
+
+  /**
+   * All groups of a row hear of each batch. The first counts the source, so that it counts once.
+   */
+  public boolean speaksFor(String source) {
+    return context.layout().groupOf(context.layout().rowStartOf(source)) == group;
+  }
+
+  private void noteSeal(long below, SourcesBehind behind, long timeMs) {
+    if (below > oldestOpen) {
+      seals.put(below, behind);
+      lastSeal = behind;
+      firstOfLastSeal = oldestOpen;
+      long dueMs = context.layout().endOf(oldestOpen) + context.graceMs();
+      senders().noteSeal(oldestOpen, below, timeMs <= dueMs + LATE_SEAL_MS);
+    }
+    oldestOpen = below;
+  }
+
+  private GroupEntry newEntry(
+      GroupEntry.Kind kind, OpenWindows open, SourcesBehind behind, List<byte[]> items) {
+    long nowMs = context.timeMs();
+    return new GroupEntry(
+        format,
+        kind,
+        open,
+        reached,
+        checkpoint,
+        stamp,
+        nowMs,
+        Math.max(0, caughtUpMs - nowMs),
+        behind,
+        NewLimits.NONE,
+        items);
+  }
+
+  /**
+   * Senders decide how large a checkpoint is. So a large one waits until as much else has been
+   * logged, which at most doubles both what is written and what a new owner reads. Retries without
+   * an entry shorten that wait to five minutes.
+   *
+   * <p>The disks' reserve must last until events expire. So without room a checkpoint is written
+   * only if the last one keeps them from being trimmed, or so rarely that it adds under 300 bytes
+   * to each seal. A log's first checkpoint has no sessions, and is therefore always due.
+   */
+  private boolean isCheckpointDue(boolean hasRoom) {
+    long ageMs = stamp.servedMs() - checkpointServedMs;
+    boolean retriesAreDue = unloggedRetries > 0 && ageMs >= RETRIES_LOGGED_WITHIN_MS;
+    if (hasRoom && retriesAreDue) {
+      return true;
+    }
+    // The table's heap bounds the next checkpoint, and is the lesser once a flood has expired.
+    long bytes = Math.min(checkpointBytes, saved.heapBytes());
+    boolean holdsUpTrimming = ageMs > context.retentionMs();
+    return bytesSinceCheckpoint
+        >= (hasRoom || holdsUpTrimming ? bytes : RARITY_WITHOUT_ROOM * saved.heapBytes());
+  }
+
+  private void noteCheckpoint(Collection<byte[]> parts) {
+    checkpointServedMs = stamp.servedMs();
+    checkpointBytes = bytesOf(parts);
+    bytesSinceCheckpoint = 0;
+    unloggedRetries = 0;
+  }
+
+  private static long bytesOf(Collection<byte[]> parts) {
+    return parts.stream().mapToLong(part -> part.length).sum();
+  }
+
+  /** Where the last whole checkpoint begins. */
+  public long checkpoint() {
+    return checkpoint;
+  }
+
+  /** Adds the batches of an entry to their windows. */
+  private void summarise(Columns columns, GroupEntry entry) {
+    for (long window = Math.max(recordedFrom, entry.open().oldest());
+        window <= entry.reached();
+        window++) {
+      recorders.computeIfAbsent(window, this::newRecorder);
+    }
+    // Also those beyond what is reached. A batch that only spans a window was charged to it, and
+    // that charge cannot be lowered until its recorder has seen the batch.
+    if (entry.format() > Version.PREVIOUS_FORMAT) {
+      recorders.values().forEach(WindowRecorder::recordLateEvents);
+    }
+    recorders.values().forEach(recorder -> recorder.add(columns, entry.open(), entry.limits()));
+  }
+
+  /** The recorders of the windows in which the batch may have events. */
+  List<WindowRecorder> recordersFor(Batch batch, OpenWindows open) {
+    List<WindowRecorder> found = new ArrayList<>(2);
+    if (batch.size() == 0) {
+      return found;
+    }
+    long last = Math.min(open.newest(), context.layout().windowOf(batch.latestMs()));
+    for (long window = open.oldest(); window <= Math.max(last, open.oldest()); window++) {
+      WindowRecorder recorder = recorders.computeIfAbsent(window, this::newRecorder);
+      if (recorder.mayCount(batch, open)) {
+        found.add(recorder);
+      }
+    }
+    return found;
+  }
+
+  /** See {@link BatchSize#exceeds}. */
+  boolean exceeds(long limitBytes, Batch batch) {
+    return BatchSize.exceeds(limitBytes, batch, group, context.layout());
+  }
+
+  /** An upper bound on what this takes, until its windows' parts are made. */
+  long heapBytes() {
+    long bytes = saved.heapBytes() + senders().roster().heapBytes() + names.heapBytes();
+    for (WindowRecorder recorder : recorders.values()) {
+      bytes += recorder.heapBytes();
+    }
+    return bytes;
+  }
+
+  /** From the next entry on, a run of the dictionary ends once it has this size. */
+  void limitRuns(long size) {
+    runSize = Math.min(size, Dictionary.FULL_SIZE);
+  }
+
+  /** Lowers {@link #heapBytes} as far as it will go. */
+  void measure() {
+    recorders.values().forEach(WindowRecorder::measure);
+  }
+
+  /** The oldest window that can be released. */
+  long recordedFrom() {
+    return recordedFrom;
+  }
+
+  /** Gives up the recorder of a window whose seal is durable. */
+  WindowRecorder release(long window) {
+    WindowRecorder recorder =
+        Objects.requireNonNullElseGet(recorders.remove(window), () -> newRecorder(window));
+    recorder.leaveDictionary();
+    Map.Entry<Long, SourcesBehind> seal = seals.higherEntry(window);
+    if (seal != null) {
+      recorder.sources().noteBehind(seal.getValue().at(window));
+    }
+    return recorder;
+  }
+
+  void dropRecordersBelow(long window) {
+    recordedFrom = Math.max(recordedFrom, window);
+    recorders.headMap(window).clear();
+    seals.headMap(recordedFrom, true).clear();
+  }
+
+  WindowRecorder newRecorder(long window) {
+    return new WindowRecorder(context.layout(), foldSettings, group, window);
+  }
+}

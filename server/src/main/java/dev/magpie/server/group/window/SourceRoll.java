@@ -1,0 +1,48 @@
+package dev.magpie.server.group.window;
+
+import dev.magpie.protocol.Layout;
+import dev.magpie.server.group.entry.Shortfall;
+import dev.magpie.summary.Doubts;
+import dev.magpie.summary.Failures;
+import java.util.HashSet;
+import java.util.Set;
+
+/** The sources of one window in one group. Not thread-safe. */
+public final class SourceRoll {
+  /** One source in a set, even among colliding hash codes, and in the sealed part and its bytes. */
+  static final int BYTES_EACH = 56 + 11 + SourceId.HEAP_BYTES + 4 * Long.BYTES;
+
+  private final Layout layout;
+  // Those whose rows lie in this group alone, and those that other groups may have too.
+  private final Set<SourceId> own = new HashSet<>();
+  private final Set<SourceId> shared = new HashSet<>();
+  private Shortfall behind = Shortfall.NONE;
+
+  SourceRoll(Layout layout) {
+    this.layout = layout;
+  }
+
+  /** Notes a source that has events in the window. */
+  void add(String source) {
+    (layout.spansGroups(layout.rowStartOf(source)) ? shared : own).add(SourceId.of(source));
+  }
+
+  /** Notes what the seal did not wait for any longer. */
+  public void noteBehind(Shortfall shortfall) {
+    behind = shortfall;
+  }
+
+  int size() {
+    return own.size() + shared.size();
+  }
+
+  WindowCounts counts(long redated, long sampled, Failures failures, Doubts doubts) {
+    return new WindowCounts(
+        redated,
+        sampled,
+        failures,
+        doubts,
+        new WindowCounts.Sources(own.size(), shared.stream().sorted().toList()),
+        behind);
+  }
+}

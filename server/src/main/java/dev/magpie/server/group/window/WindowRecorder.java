@@ -1,0 +1,280 @@
+package dev.magpie.server.group.window;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchHead;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Names;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.group.entry.BatchCursor;
+import dev.magpie.server.group.entry.Columns;
+import dev.magpie.server.group.entry.Dictionary;
+import dev.magpie.server.group.entry.NewLimits;
+import dev.magpie.server.group.entry.Scratch;
+import dev.magpie.server.group.window.WindowCharge.Growth;
+import dev.magpie.summary.Doubts;
+import dev.magpie.summary.Failures;
+import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.GroupFold;
+import dev.magpie.summary.LateEvents;
+import dev.magpie.summary.ShardRecorder;
+import dev.magpie.summary.ShardTable;
+import dev.magpie.summary.suspect.SuspectRecorder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Summarises one window of one group, shard by shard. Not thread-safe. */
+public final class WindowRecorder {
+  private final Layout layout;
+  private final long window;
+  private final int firstShard;
+  private final ShardRecorder[] shards;
+  private final GroupFold fold;
+  private final MerchantCounts counts;
+  private final WindowCharge charge;
+  private final SourceRoll sources;
+  private final LateEvents.Recorder late;
+  private final SuspectRecorder suspects = new SuspectRecorder();
+  // The size of the batches that were charged for, and are not yet in an entry.
+  private long coming;
+  private boolean measured = true;
+  private boolean recordsLateEvents;
+  private long redated;
+  private long sampled;
+  private final Doubts.Recorder doubts = new Doubts.Recorder();
+  private final SortedMap<String, Long> failed = new TreeMap<>();
+
+  public WindowRecorder(Layout layout, FoldSettings foldSettings, int group, long window) {
+    this.layout = layout;
+    this.window = window;
+    this.firstShard = layout.firstShardOf(group);
+    this.shards = new ShardRecorder[layout.firstShardOf(group + 1) - firstShard];
+    Arrays.setAll(shards, i -> new ShardRecorder(foldSettings, firstShard + i));
+    this.fold = new GroupFold(List.of(shards), foldSettings);
+    this.counts = new MerchantCounts(layout, firstShard, shards);
+    this.charge = new WindowCharge(shards.length);
+    this.sources = new SourceRoll(layout);
+    this.late = new LateEvents.Recorder(window, layout.windowMs());
+  }
+
+  /** The latest window in which any of the batch's events counts. */
+  public static long lastWindowOf(Batch batch, OpenWindows open, Layout layout) {
+    long latest = layout.windowOf(batch.latestMs());
+    if (latest <= open.newest()) {
+      return open.place(latest);
+    }
+    long last = open.oldest();
+    for (Batch.Cursor event = batch.cursor(); event.next(); ) {
+      last = Math.max(last, open.place(layout.windowOf(event.timeMs())));
+    }
+    return last;
+  }
+
+  /** Covers the seal too. */
+  public WindowCharge charge() {
+    return charge;
+  }
+
+  public SourceRoll sources() {
+    return sources;
+  }
+
+  /** What the batch adds to this window, by a look at each of its events. */
+  public Growth growthOf(Batch batch, OpenWindows open) {
+    return Growth.of(batch, timeMs -> open.place(layout.windowOf(timeMs)) == window);
+  }
+
+  public long window() {
+    return window;
+  }
+
+  /**
+   * An estimate of what the batch's events really add, from one of so many equal runs of them. The
+   * events after that run are not even decoded. It serves only to tell which senders fill the
+   * group.
+   */
+  long likelyBytes(Batch batch, OpenWindows open, int run, int runs) {
+    int rowStart = layout.rowStartOf(batch.id().source()) - firstShard;
+    int from = batch.size() * run / runs;
+    int to = batch.size() * (run + 1) / runs;
+    long bytes = 0;
+    for (Batch.Cursor event = batch.cursor(); event.next() && event.index() < to; ) {
+      if (event.index() >= from && open.place(layout.windowOf(event.timeMs())) == window) {
+        int offset = event.merchantOffset();
+        int length = event.merchantLength();
+        bytes +=
+            shards[rowStart + layout.columnOf(batch.bytes(), offset, length)].likelyBytesFor(
+                    batch.bytes(), offset, length)
+                + fold.likelyBytesFor(event.region(), WindowCharge.RECORDER_BYTES);
+      }
+    }
+    return bytes * runs;
+  }
+
+  /** Charges for a batch that {@link #mayCount} here, and is about to be appended. */
+  public void expect(Batch batch, Growth growth, int newRegions) {
+    charge.add(growth, newRegions);
+    coming += batch.size();
+  }
+
+  /** The limits for slow events that an entry of these batches must state for this window. */
+  public List<NewLimits.Limit> limitsToState(
+      Columns columns, OpenWindows open, SlowLimits planned) {
+    return columns.heads().stream().anyMatch(head -> mayCount(head, open))
+        ? BadEvents.limitsToState(suspects, window, columns.regions(), planned)
+        : List.of();
+  }
+
+  /** From here on, the log's format lets the part tell the own windows of its redated events. */
+  public void recordLateEvents() {
+    recordsLateEvents = true;
+  }
+
+  /** Records those of an entry's events that count in this window. */
+  public void add(Columns columns, OpenWindows open, NewLimits limits) {
+    long events = 0;
+    for (BatchHead head : columns.heads()) {
+      events += mayCount(head, open) ? head.size() : 0;
+    }
+    if (events == 0) {
+      return;
+    }
+    if (coming >= events) {
+      coming -= events;
+    } else {
+      // An entry of another term, which nobody here has charged for.
+      Growth growth = Growth.atWorst(events, events * Names.MAX_BYTES, columns.regions());
+      charge.add(growth, charge.countNew(columns.regions()));
+      charge.addSources(columns.heads().size());
+    }
+    measured = false;
+    BadEvents bad = new BadEvents(suspects, window, columns, limits);
+    Tally tally = new Tally(columns, fold, bad, doubts);
+    counts.turnTo(columns.names(), events);
+    for (BatchCursor batch = columns.cursorWithNames(); batch.next(); ) {
+      BatchHead head = batch.head();
+      if (mayCount(head, open)) {
+        add(batch, columns.names(), open, tally, bad);
+      }
+    }
+    bad.endEntry();
+    if (columns.endsRun()) {
+      leaveDictionary();
+    }
+    sampled += tally.sampled();
+    for (int region = 0; region < columns.regions().size(); region++) {
+      if (tally.failedIn(region) > 0) {
+        failed.merge(columns.regions().get(region), (long) tally.failedIn(region), Long::sum);
+      }
+    }
+  }
+
+  private void add(
+      BatchCursor batch, Dictionary names, OpenWindows open, Tally tally, BadEvents bad) {
+    BatchHead head = batch.head();
+    String source = head.id().source();
+    int rowStart = layout.rowStartOf(source) - firstShard;
+    int counted = head.size();
+    if (head.earliestMs() >= layout.startOf(window) && head.latestMs() < layout.endOf(window)) {
+      addStretch(batch, rowStart, 0, counted, tally);
+      tally.addFlags(batch, event -> true);
+    } else {
+      counted = addByTime(batch, names, rowStart, open, tally);
+    }
+    if (counted > 0 && bad.endBatch(source, !layout.spansGroups(firstShard + rowStart), counted)) {
+      sources.add(source);
+    }
+  }
+
+  /** For a batch with times outside the window. Returns how many of its events count here. */
+  private int addByTime(
+      BatchCursor batch, Dictionary names, int rowStart, OpenWindows open, Tally tally) {
+    int size = batch.head().size();
+    long[] timesMs = Scratch.ofThisThread().longs(size);
+    batch.readTimes(timesMs);
+    int from = 0;
+    int counted = size;
+    for (int i = 0; i < size; i++) {
+      long own = layout.windowOf(timesMs[i]);
+      if (open.place(own) != window) {
+        addStretch(batch, rowStart, from, i, tally);
+        from = i + 1;
+        counted--;
+      } else if (own != window) {
+        redated++;
+        if (recordsLateEvents && late.add(own)) {
+          late.name(own, names.nameOf(batch.merchantOf(i)));
+        }
+      }
+    }
+    addStretch(batch, rowStart, from, size, tally);
+    tally.addFlags(batch, event -> open.place(layout.windowOf(timesMs[event])) == window);
+    return counted;
+  }
+
+  private void addStretch(BatchCursor batch, int rowStart, int from, int to, Tally tally) {
+    if (from < to) {
+      counts.add(rowStart, batch, from, to);
+      tally.addLatencies(batch, from, to);
+    }
+  }
+
+  /** Lowers the charge as far as it will go. That visits every latency recorder. */
+  public void measure() {
+    if (!measured) {
+      counts.release();
+      charge.measure(
+          shards, counts, suspects, fold.reservedBytes(), fold.regions(), sources.size(), coming);
+      measured = true;
+    }
+  }
+
+  /** Must come before the dictionary's run ends, and before another thread gets this recorder. */
+  public void leaveDictionary() {
+    counts.handOver();
+    measured = false;
+  }
+
+  /** The charge, and what grows with the group's dictionary and with the late events. */
+  public long heapBytes() {
+    return charge.bytes() + counts.heapBytes() + late.heapBytes();
+  }
+
+  /** False only if none of the batch's events counts in this window. */
+  public boolean mayCount(BatchHead head, OpenWindows open) {
+    return open.contains(window)
+        && ((head.earliestMs() < layout.endOf(window) && head.latestMs() >= layout.startOf(window))
+            || (window == open.oldest() && open.redatesAny(head, layout)));
+  }
+
+  /** Complete only after the seal. */
+  public List<ShardTable> tables() {
+    return Arrays.stream(shards).map(ShardRecorder::table).toList();
+  }
+
+  /**
+   * Folds the group's shards: the first stage of both trees. Each region's recorders are let go as
+   * the part grows, so the two together stay within the charge. Only {@link #tables} may follow.
+   */
+  public WindowPart seal() {
+    return fold(fold::forget);
+  }
+
+  /** The same part, but nothing is let go. */
+  WindowPart preview() {
+    return fold(region -> {});
+  }
+
+  private WindowPart fold(Consumer<String> whenFolded) {
+    counts.handOver();
+    counts.release();
+    return new WindowPart(
+        fold.seal(window, whenFolded),
+        sources.counts(redated, sampled, new Failures(failed), doubts.summarize()),
+        suspects.summarize(),
+        late.summarize(),
+        0);
+  }
+}

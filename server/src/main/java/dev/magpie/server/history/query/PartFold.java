@@ -1,0 +1,84 @@
+package dev.magpie.server.history.query;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.magpie.server.Context;
+import dev.magpie.summary.QuerySummary;
+import dev.magpie.summary.Stage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Collects the parts of one query, and folds them in bounded memory. Thread-safe. */
+final class PartFold {
+
+  private record Held(int group, long window, QuerySummary summary) {}
+
+  private final Context context;
+  private final Executor inTurn;
+  private final QueryMemory memory;
+
+  // These belong to that executor.
+  private final List<Held> parts = new ArrayList<>();
+  private final QueryMemory.Charge charge;
+  private boolean closed;
+
+  PartFold(Context context, Executor threads, QueryMemory memory) {
+    this.memory = memory;
+    this.context = context;
+    this.inTurn = MoreExecutors.newSequentialExecutor(threads);
+    this.charge = memory.newCharge();
+  }
+
+  /** Gives false if too much waits to be folded. The part must then be asked for again. */
+  CompletableFuture<Boolean> offer(int group, Scans.Part part) {
+    if (!memory.tryQueue(part.summary().length)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          memory.dequeue(part.summary().length);
+          if (!closed) {
+            take(new Held(group, part.to(), QuerySummary.fromBytes(part.summary())));
+          }
+          return true;
+        },
+        inTurn);
+  }
+
+  CompletableFuture<QuerySummary> root() {
+    return CompletableFuture.supplyAsync(() -> fold(Stage.ROOT), inTurn);
+  }
+
+  void close() {
+    inTurn.execute(
+        () -> {
+          closed = true;
+          parts.clear();
+          recharge();
+        });
+  }
+
+  private void take(Held part) {
+    parts.add(part);
+    recharge();
+    if (charge.isTight()) {
+      parts.add(new Held(-1, 0, fold(Stage.NODE)));
+      recharge();
+    }
+    charge.check();
+  }
+
+  /** In a fixed order, so that the answer does not depend on which part came first. */
+  private QuerySummary fold(Stage stage) {
+    parts.sort(Comparator.comparingInt(Held::group).thenComparingLong(Held::window));
+    List<QuerySummary> all = parts.stream().map(Held::summary).toList();
+    parts.clear();
+    return QuerySummary.fold(all, context.foldSettings(), stage);
+  }
+
+  private void recharge() {
+    charge.set(parts.stream().mapToLong(part -> part.summary().heapBytes()).sum());
+  }
+}

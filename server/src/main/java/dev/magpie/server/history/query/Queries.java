@@ -1,0 +1,210 @@
+package dev.magpie.server.history.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.magpie.protocol.EventFilter;
+import dev.magpie.protocol.QueryAnswer;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loans;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.history.restore.RestoredPast;
+import dev.magpie.server.history.rollup.LatencyQuestion;
+import dev.magpie.server.history.rollup.RedatedWindows;
+import dev.magpie.server.history.rollup.Rollups;
+import dev.magpie.server.history.rollup.WindowRuns;
+import dev.magpie.server.result.publish.ResultFeed;
+import dev.magpie.server.result.publish.Results;
+import dev.magpie.summary.QuerySummary;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.counter.KeyCount;
+import dev.magpie.summary.counter.TopKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/** Answers queries over the saved events, and scans for those of other nodes. Thread-safe. */
+public final class Queries {
+  /** Less than the time for which the command waits. */
+  private static final long MAX_MS = 25_000;
+
+  /** Even the smallest heap gives the scans this much for summaries, and the folds as well. */
+  static final long MIN_BYTES = 4 << 20;
+
+  public static final int MAX_RUNNING = 16;
+
+  /** Of one query. The last names the shards whose windows expire under it, and goes on. */
+  private static final int MAX_RUNS = 4;
+
+  private record Query(
+      long from,
+      long to,
+      EventFilter filter,
+      LatencyQuestion latencies,
+      CompletableFuture<QueryAnswer> answer) {}
+
+  private final Context context;
+  private final Loop loop;
+  private final Executor threads;
+  private final ResultFeed feed;
+  private final RestoredPast past;
+  private final Rollups rollups;
+  private final Semaphore running = new Semaphore(MAX_RUNNING);
+  private final QueryMemory foldMemory;
+  private final Loans.Line foldLine;
+
+  /** The loop gets only short tasks. */
+  public Queries(
+      Context context,
+      Loop loop,
+      ScanThreads threads,
+      ResultFeed feed,
+      RestoredPast past,
+      Rollups rollups,
+      Loans loans) {
+    this.rollups = rollups;
+    this.context = context.withCompute(threads.executor());
+    this.loop = loop;
+    this.threads =
+        new ResultsFirst(threads.executor(), loop, context.layout(), context.clock(), feed::latest);
+    this.feed = feed;
+    this.past = past;
+    long bytes = context.heap().queries();
+    long foldBytes = Math.max(MIN_BYTES, bytes / 4);
+    this.foldMemory = new QueryMemory(foldBytes);
+    // Parts that wait for a thread take as much again.
+    this.foldLine = loans.line(2 * foldBytes, loop);
+    new Scans(context, loop, new ScanThreads(this.threads, threads.count()), bytes * 3 / 4, loans)
+        .serve();
+  }
+
+  /** Both ends are included. Complete or cancel the future to stop the query on all nodes. */
+  public CompletableFuture<QueryAnswer> ask(
+      long from, long to, EventFilter filter, LatencyQuestion latencies) {
+    WindowRuns.checkStart(from, context.layout());
+    Loans.Loan loan = foldLine.draw();
+    if (!running.tryAcquire()) {
+      loan.close();
+      throw Refusal.overloaded("this node is running " + MAX_RUNNING + " queries already");
+    }
+    CompletableFuture<QueryAnswer> answer = new CompletableFuture<>();
+    Query query = new Query(from, to, filter, latencies, answer);
+    answer.whenComplete(
+        (value, failure) -> {
+          running.release();
+          loan.close();
+        });
+    loan.whenRecalled().whenComplete((never, why) -> answer.completeExceptionally(why));
+    Futures.doneOrAfter(answer, loop, MAX_MS)
+        .thenRun(() -> answer.completeExceptionally(tooSlow()));
+    // "Not published" is never said from a view that may lag.
+    loop.after(
+        (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
+            .thenCompose(
+                latest ->
+                    past.lookFor(from)
+                        .thenCompose(
+                            first ->
+                                rollups
+                                    .findRedated(from, to, filter.datedByEvent())
+                                    .thenComposeAsync(
+                                        redated -> run(query, redated, first, latest, MAX_RUNS),
+                                        loop))),
+        answer::complete,
+        failure -> answer.completeExceptionally(Retry.asRefusal(failure)));
+    return answer;
+  }
+
+  private CompletableFuture<QueryAnswer> run(
+      Query query, RedatedWindows redated, long first, long latest, int runsLeft) {
+    PartFold fold = new PartFold(context, threads, foldMemory);
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    ended.thenRun(fold::close);
+    query.answer.whenComplete((value, failure) -> ended.complete(null));
+    return new QueryRun(
+            context,
+            loop,
+            feed,
+            query.filter,
+            new Rollup.Windows(query.from, query.to),
+            redated,
+            fold,
+            ended::isDone,
+            runsLeft > 1)
+        .scan(first, latest)
+        .thenCompose(
+            covered ->
+                fold.root()
+                    .thenApplyAsync(root -> answerOf(covered, root, query.latencies), threads))
+        .exceptionallyComposeAsync(
+            failure -> {
+              ended.complete(null);
+              return Loop.cause(failure) instanceof QueryRun.Overtaken
+                  ? run(query, redated, first, latest, runsLeft - 1)
+                  : CompletableFuture.failedFuture(failure);
+            },
+            loop);
+  }
+
+  private static Refusal tooSlow() {
+    // Not 503, which would have clients repeat the whole scan.
+    return Refusal.invalid(
+        "to",
+        "ends a range that takes over %d s to scan; ask for a shorter one"
+            .formatted(MAX_MS / 1000));
+  }
+
+  /** For so many further events, each of which may be anyone's. */
+  private static TopKeys widened(TopKeys top, long events) {
+    return events == 0
+        ? top
+        : new TopKeys(
+            top.entries().stream()
+                .map(key -> new KeyCount(key.key(), key.lower(), key.upper() + events, false))
+                .toList(),
+            top.unlistedUpper() + events);
+  }
+
+  private QueryAnswer answerOf(
+      QueryRun.Covered covered, QuerySummary root, LatencyQuestion latencies) {
+    WindowRuns span = covered.span();
+    List<Rollup.Missing> missing = span.missing(covered.gaps());
+    TopKeys merchants = widened(root.topMerchants(WindowResult.TOP), covered.maybeLate());
+    TopKeys sources = widened(root.topSources(WindowResult.TOP), covered.maybeLate());
+    List<RangeSummary.Run> cutShort = new ArrayList<>(covered.cutShort());
+    cutShort.addAll(past.cutShort(span.keptFrom(), span.keptEnd() - 1));
+    LatencyQuestion.Answer timed = latencies.answer(root);
+    return new QueryAnswer(
+        span.from(),
+        span.to(),
+        context.layout().startOf(span.from()),
+        context.layout().endOf(span.to()),
+        Rollup.statusOf(missing),
+        span.windowsWithout(missing),
+        missing,
+        WindowRuns.windowsOf(RangeSummary.union(cutShort)),
+        root.events(),
+        root.redated(),
+        covered.late(),
+        covered.lateIsExact(),
+        root.sampled(),
+        root.failures().total(),
+        Results.merchantsOf(merchants, root.sampled(), root.doubts()::leastOfMerchant),
+        merchants.unlistedUpper(),
+        Results.merchantsOf(sources, root.sampled(), root.doubts()::leastOfSource).stream()
+            .map(
+                line ->
+                    new QueryAnswer.Source(
+                        line.merchant(), line.count(), line.lower(), line.upper(), line.certain()))
+            .toList(),
+        sources.unlistedUpper(),
+        timed.regions(),
+        timed.all());
+  }
+}

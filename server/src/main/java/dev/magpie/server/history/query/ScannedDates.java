@@ -1,0 +1,31 @@
+package dev.magpie.server.history.query;
+
+import dev.magpie.summary.WindowTally;
+import dev.magpie.summary.wire.WireReader;
+import dev.magpie.summary.wire.WireWriter;
+
+/**
+ * The events that pass a query's filter and have their own time in its range, by their own window.
+ *
+ * @param onTime those that count in it
+ * @param late those that count in a later one
+ */
+record ScannedDates(WindowTally onTime, WindowTally late) {
+  static final ScannedDates NONE = new ScannedDates(WindowTally.NONE, WindowTally.NONE);
+
+  ScannedDates plus(ScannedDates other) {
+    return new ScannedDates(onTime.plus(other.onTime), late.plus(other.late));
+  }
+
+  byte[] toBytes() {
+    WireWriter out = new WireWriter();
+    onTime.writeTo(out);
+    late.writeTo(out);
+    return out.toByteArray();
+  }
+
+  static ScannedDates fromBytes(byte[] bytes) {
+    WireReader in = new WireReader(bytes);
+    return new ScannedDates(WindowTally.readFrom(in), WindowTally.readFrom(in));
+  }
+}

@@ -1,0 +1,30 @@
+package dev.magpie.server.history.rollup;
+
+/** A reader's question, in a form that can be sent to another node. Both ends are included. */
+record Asked(
+    Kind kind, long from, long to, Step step, LatencyQuestion latencies, String merchant, int top) {
+  enum Kind {
+    ROLLUP,
+    MERCHANT,
+    SERIES,
+    BUCKETS,
+    REPORT,
+    CSV_REPORT,
+    SUMMARY
+  }
+
+  Asked(Kind kind, long from, long to, LatencyQuestion latencies) {
+    this(kind, from, to, Step.ofWindows(1), latencies, "", 0);
+  }
+
+  Question<?> about(WindowRuns span) {
+    return switch (kind) {
+      case ROLLUP -> new RangeQuestion(span, latencies);
+      case MERCHANT -> new MerchantQuestion(span, merchant, step);
+      case SERIES -> new SeriesQuestion(span, step, latencies);
+      case BUCKETS -> new LatencyBuckets.Of(span);
+      case REPORT, CSV_REPORT -> new ReportQuestion(span, step, top, kind == Kind.CSV_REPORT);
+      case SUMMARY -> new SummaryQuestion(span);
+    };
+  }
+}

@@ -1,0 +1,209 @@
+package dev.magpie.server.history.rollup;
+
+import dev.magpie.summary.LateEvents;
+import dev.magpie.summary.RangeSummary;
+import dev.magpie.summary.RangeSummary.Run;
+import dev.magpie.summary.WindowTally;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.function.Predicate;
+
+/**
+ * Takes the parts of a range in order, and credits the late events that each holds to the part of
+ * their own window. Not thread-safe.
+ */
+final class LateTally {
+  /**
+   * What one merchant has of a part's late events.
+   *
+   * @param events at least so many are its own
+   * @param uncounted at most so many of its own count after the part
+   */
+  record Share(long events, long uncounted, List<Run> cutShort) {}
+
+  /** Of some late events: how many there are, and how many of those count after their part. */
+  private record Count(long all, long after) {
+    static final Count NONE = new Count(0, 0);
+
+    Count plus(Count other) {
+      return new Count(all + other.all, after + other.after);
+    }
+  }
+
+  /** Its figures are final once the tally has {@link #finish}ed. */
+  final class Part {
+    private final long from;
+    private final long to;
+    private final List<Run> marked;
+    private final Map<String, Count> wantedMerchants = new HashMap<>();
+    private WindowTally onTime;
+    private WindowTally late = WindowTally.NONE;
+    private List<Run> overOnePercent;
+    private Count events;
+    private Count named = Count.NONE;
+
+    private Part(RangeSummary summary, LateEvents own) {
+      from = summary.from();
+      to = summary.to();
+      marked = summary.cutShort();
+      onTime = own.onTime();
+      overOnePercent = own.settledShort();
+      events = new Count(own.settled(), 0);
+    }
+
+    private void credit(WindowTally held, SortedMap<LateEvents.Key, Long> names, boolean after) {
+      WindowTally mine = held.within(from, to);
+      late = late.plus(mine);
+      events = events.plus(new Count(mine.total(), after ? mine.total() : 0));
+      LateEvents.within(names, from, to)
+          .forEach(
+              (key, count) -> {
+                Count more = new Count(count, after ? count : 0);
+                named = named.plus(more);
+                if (isWanted.test(key.merchant())) {
+                  wantedMerchants.merge(key.merchant(), more, Count::plus);
+                }
+              });
+    }
+
+    private void judge() {
+      overOnePercent = join(overOnePercent, LateEvents.cutShort(late, onTime));
+      late = WindowTally.NONE;
+      onTime = WindowTally.NONE;
+    }
+
+    long events() {
+      return events.all;
+    }
+
+    List<Run> cutShort() {
+      return join(marks(), overOnePercent);
+    }
+
+    /** Those that hold whoever's events are asked about. */
+    private List<Run> marks() {
+      return join(marked, RangeSummary.within(otherMarks, from, to));
+    }
+
+    /** At most so many of the merchant's events count after the part. */
+    long uncountedOf(String merchant) {
+      return wantedMerchants.getOrDefault(merchant, Count.NONE).after + events.after - named.after;
+    }
+
+    /**
+     * A window is judged by the merchant's own events if it is a part by itself and all its late
+     * events are named. Otherwise, unless none can be the merchant's, it is judged by all events.
+     *
+     * @param counted the part has at most so many of the merchant's events
+     */
+    Share shareOf(String merchant, long counted) {
+      Count own = wantedMerchants.getOrDefault(merchant, Count.NONE);
+      boolean exact = named.all == events.all;
+      List<Run> byAll = exact && (own.all == 0 || from == to) ? List.of() : overOnePercent;
+      boolean isShort = LateEvents.cutShort(own.all, counted - (own.all - own.after));
+      return new Share(
+          own.all,
+          uncountedOf(merchant),
+          join(marks(), isShort && byAll.isEmpty() ? List.of(new Run(from, to)) : byAll));
+    }
+  }
+
+  private final WindowRuns span;
+
+  private final long horizon;
+  private final Predicate<String> isWanted;
+
+  // Those that later parts may still hold late events of.
+  private final Queue<Part> open = new ArrayDeque<>();
+  private final List<Run> cutShort = new ArrayList<>();
+  private final Map<String, Long> wanted = new HashMap<>();
+  private long events;
+  private long namedEvents;
+  private boolean exact;
+  private List<Run> otherMarks = List.of();
+
+  /** {@code isWanted} picks the merchants whose {@link Share}s may be asked for. */
+  LateTally(WindowRuns span, long windowMs, Predicate<String> isWanted) {
+    this.span = span;
+
+    this.horizon = LateEvents.horizonOf(windowMs);
+    this.isWanted = isWanted;
+    this.exact = span.firstExpired() == LateEvents.NO_WINDOW;
+  }
+
+  Part add(RangeSummary summary) {
+    LateEvents held = summary.lateEvents();
+    closeBefore(summary.from() - horizon);
+    credit(held.late(), held.named());
+    Part part = new Part(summary, held);
+    part.credit(held.late(), held.named(), false);
+    open.add(part);
+    events += held.settled();
+    exact &= !held.mayHide(span.from(), span.to(), span.to());
+    return part;
+  }
+
+  void finish(Lookahead lookahead) {
+    exact &= lookahead.exact();
+    otherMarks = RangeSummary.within(lookahead.cutShort(), span.keptFrom(), span.keptEnd() - 1);
+    credit(lookahead.late(), lookahead.named());
+    closeBefore(Long.MAX_VALUE);
+  }
+
+  private void credit(WindowTally held, SortedMap<LateEvents.Key, Long> names) {
+    LateEvents.within(names, span.from(), span.to())
+        .forEach(
+            (key, count) -> {
+              namedEvents += count;
+              if (isWanted.test(key.merchant())) {
+                wanted.merge(key.merchant(), count, Long::sum);
+              }
+            });
+    long inRange = held.within(span.from(), span.to()).total();
+    if (inRange > 0) {
+      events += inRange;
+      open.forEach(part -> part.credit(held, names, true));
+    }
+  }
+
+  private void closeBefore(long window) {
+    while (!open.isEmpty() && open.element().to < window) {
+      Part part = open.remove();
+      part.judge();
+      RangeSummary.extendRuns(cutShort, part.cutShort());
+    }
+  }
+
+  /** It includes those of the range's windows that are missing, and so have no part. */
+  long events() {
+    return events;
+  }
+
+  boolean isExact() {
+    return exact;
+  }
+
+  /** At least so many of them are this merchant's. */
+  long eventsOf(String merchant) {
+    return wanted.getOrDefault(merchant, 0L);
+  }
+
+  boolean isExactForEachMerchant() {
+    return exact && namedEvents == events;
+  }
+
+  List<Run> cutShort() {
+    return join(cutShort, otherMarks);
+  }
+
+  private static List<Run> join(List<Run> some, List<Run> others) {
+    List<Run> all = new ArrayList<>(some);
+    all.addAll(others);
+    return RangeSummary.union(all);
+  }
+}

@@ -1,0 +1,361 @@
+package dev.magpie.server.history.rollup;
+
+import static dev.magpie.server.history.rollup.LatencyQuestion.USUAL;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.cache.Cache;
+import dev.magpie.protocol.Json;
+import dev.magpie.protocol.Lacks;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Version;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.cluster.Documents;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.contracts.runtime.Loans;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.history.restore.RestoredPast;
+import dev.magpie.server.history.rollup.Asked.Kind;
+import dev.magpie.server.result.publish.LargeSummaries;
+import dev.magpie.server.result.publish.ResultFeed;
+import dev.magpie.summary.RangeSummary.Run;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Answers questions about ranges of windows. Thread-safe.
+ *
+ * <p>All the work is done on one loop that does nothing else, so readers can take one core at most,
+ * and never one of the threads that take events or fold a window. Equal questions share an answer.
+ */
+public final class Rollups {
+  /** Two, so that one can fold while the other waits for storage. */
+  private static final int MAX_RUNNING = 2;
+
+  /** A summary lists hardly more merchants. */
+  private static final int MAX_REPORTED = 4000;
+
+  public static final int MAX_DAYS = 400;
+  public static final int MAX_WAITING = 32;
+  static final String BUSY = "this node is busy with other ranges";
+
+  /** It is encoded once, here, however many readers ask or leave without waiting for it. */
+  public record Answer(byte[] json, Lacks lacks) {
+    /** Lost windows may come back with a node that was given up. */
+    private boolean isFinal() {
+      return lacks.missing().stream().noneMatch(run -> run.reason().equals(Missing.LOST));
+    }
+
+    private long heapBytes() {
+      return 500 + json.length + WindowRuns.bytesOf(lacks);
+    }
+  }
+
+  /**
+   * A question at one moment.
+   *
+   * @param latest the last window that is searched for the range's late events
+   * @param cutShort the range's windows that a restore has marked
+   */
+  private record Posed(Question<?> question, long latest, List<Run> cutShort) {}
+
+  /** An answer stays good while new windows bring no late event of its range. */
+  private record Known(Posed posed, Lookahead later, Answer answer) {
+    long heapBytes() {
+      return later.heapBytes() + answer.heapBytes();
+    }
+  }
+
+  private final Context context;
+  private final Loop loop;
+  private final ResultFeed feed;
+  private final RestoredPast past;
+  private final Archive archive;
+  private final PeriodSummaries periods;
+  private final LargerNodes larger;
+
+  // These belong to the loop.
+  private final Cache<Question<?>, Known> answers;
+  private final Map<Posed, CompletableFuture<Answer>> open = new HashMap<>();
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
+
+  public Rollups(
+      Context context,
+      Documents documents,
+      Loop loop,
+      ResultFeed feed,
+      RestoredPast past,
+      Loans loans) {
+    this.past = past;
+    this.answers = Archive.cacheOf(context.heap().answers(), Known::heapBytes);
+    this.context = context;
+    this.loop = loop;
+    this.feed = feed;
+    this.archive = new Archive(context, documents, loop, feed, past, loans);
+    this.periods = new PeriodSummaries(context, archive, loop);
+    this.larger = new LargerNodes(context, archive, this::askHere);
+  }
+
+  /** Stores blocks and trims for as long as this node is the publisher. */
+  public void accompany(OwnerTerm publisher) {
+    publisher.schedule(
+        0, () -> new Archivist(context, publisher, feed, archive, loop, periods).start());
+  }
+
+  /** Whether the history from before the cluster's first window may be deleted. */
+  public boolean hasRestoredHistoryExpired() {
+    return archive.history().horizon(feed.resultsTrimmableBelow()) > context.firstWindow();
+  }
+
+  /** Both ends are included. */
+  public CompletableFuture<Answer> rollup(long from, long to, LatencyQuestion latencies) {
+    return ask(new Asked(Kind.ROLLUP, from, to, latencies));
+  }
+
+  /** Each point is at least as long as the step, apart from the first and the last. */
+  public CompletableFuture<Answer> history(String merchant, long from, long to, Step leastStep) {
+    return ask(new Asked(Kind.MERCHANT, from, to, leastStep, USUAL, merchant, 0));
+  }
+
+  public CompletableFuture<Answer> series(
+      long from, long to, Step leastStep, LatencyQuestion latencies) {
+    return ask(new Asked(Kind.SERIES, from, to, leastStep, latencies, "", 0));
+  }
+
+  public CompletableFuture<LatencyBuckets> buckets(long from, long to) {
+    return ask(new Asked(Kind.BUCKETS, from, to, USUAL))
+        .thenApply(answer -> Json.read(answer.json(), LatencyBuckets.class));
+  }
+
+  public CompletableFuture<Answer> report(
+      long from, long to, Step step, long merchants, boolean asCsv) {
+    if (merchants < 1 || merchants > MAX_REPORTED) {
+      throw Refusal.invalid("top", "must be 1 to " + MAX_REPORTED);
+    }
+    Kind kind = asCsv ? Kind.CSV_REPORT : Kind.REPORT;
+    return ask(new Asked(kind, from, to, step, USUAL, "", (int) merchants));
+  }
+
+  public CompletableFuture<Answer> summary(long from, long to) {
+    return ask(new Asked(Kind.SUMMARY, from, to, USUAL));
+  }
+
+  /**
+   * Where else the events with their own time in {@code [from, to]} count, up to the latest window.
+   *
+   * @param findsAll for a reader that goes by their own time, and so needs every one. It is refused
+   *     until the upgrade is finalized, since a node of 0.5 would not heed that
+   */
+  public CompletableFuture<RedatedWindows> findRedated(long from, long to, boolean findsAll) {
+    if (context.format() < Version.FORMAT) {
+      if (findsAll) {
+        throw Refusal.invalid("dated", "can be event only after magpie upgrade --finalize");
+      }
+      return completedFuture(RedatedWindows.UNKNOWN);
+    }
+
+    long first = context.firstWindow();
+    long latest = feed.latest();
+    RedatedWindows.Search search =
+        new RedatedWindows.Search(from, to, findsAll, Hours.of(context), archive::canSplit);
+    WindowRuns after = spanOf(Math.max(first, Math.min(to, latest) + 1), latest);
+    WindowRuns before =
+        spanOf(first, findsAll ? Math.max(first - 1, Math.min(from - 1, latest)) : first - 1);
+    return completedFuture(search)
+        .thenComposeAsync(
+            same ->
+                archive.borrowing(
+                    context.heap().rangeFold() + LogStore.MAX_ENTRY_BYTES,
+                    loan -> {
+                      ArchiveWalk walk = new ArchiveWalk(archive, loan, loop.nowMs());
+                      return search
+                          .through(after, walk)
+                          .thenCompose(done -> search.through(before, walk));
+                    }),
+            loop)
+        .handle(
+            (done, failure) ->
+                failure == null ? search.found() : RedatedWindows.anyOf(after, before));
+  }
+
+  /** In windows. */
+  public static long longestRange(Layout layout) {
+    return TimeUnit.DAYS.toMillis(MAX_DAYS) / layout.windowMs() + 1;
+  }
+
+  private CompletableFuture<Answer> ask(Asked asked) {
+    return askHere(asked)
+        .exceptionallyComposeAsync(
+            failure ->
+                needsLargerNode(failure)
+                    ? larger.ask(asked, failure)
+                    : CompletableFuture.failedFuture(failure),
+            loop);
+  }
+
+  private static boolean needsLargerNode(Throwable failure) {
+    return LargeSummaries.isBeyondHeap(failure) || Loans.isShortage(failure);
+  }
+
+  private CompletableFuture<Answer> askHere(Asked asked) {
+    long from = asked.from();
+    long to = asked.to();
+    WindowRuns.checkStart(from, context.layout());
+    if (to < from || to - from >= longestRange(context.layout())) {
+      throw Refusal.invalid(
+          "to",
+          "must end a range of 1 to %d windows: %d days. This one begins with window %d, at %s"
+              .formatted(
+                  longestRange(context.layout()),
+                  MAX_DAYS,
+                  from,
+                  Instant.ofEpochMilli(context.layout().startOf(from))));
+    }
+    // "Not published" is never said from a view that may lag.
+    return (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
+        .thenCompose(latest -> past.lookFor(from))
+        .thenComposeAsync(earliest -> answer(asked), loop);
+  }
+
+  /** If windows expire while they are read, a second try names them as expired. */
+  private CompletableFuture<Answer> answer(Asked asked) {
+    long oldest = archive.oldestKept();
+    return share(asked.about(spanOf(asked.from(), asked.to())))
+        .exceptionallyCompose(
+            failure ->
+                archive.oldestKept() > Math.max(asked.from(), oldest)
+                    ? share(asked.about(spanOf(asked.from(), asked.to())))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private WindowRuns spanOf(long from, long to) {
+    long first = from < context.firstWindow() ? past.firstWindow() : context.firstWindow();
+    WindowRuns span = WindowRuns.of(from, to, first, past.oldestSummary(), feed.latest());
+    HistoryLog history = archive.history();
+    return history.isKept()
+        ? span.withHistory(
+            new Hours(context.layout().windowMs(), first), history.horizon(feed.oldestKept()))
+        : span;
+  }
+
+  private CompletableFuture<Answer> share(Question<?> question) {
+    WindowRuns span = question.span();
+    boolean hasExpired = span.expiredFrom() == span.from() && span.keptFrom() == span.end();
+    boolean looksAhead =
+        question.tellsOfLateEvents() && !hasExpired && span.publishedEnd() == span.end();
+    Posed posed =
+        new Posed(
+            question,
+            looksAhead ? feed.latest() : Long.MIN_VALUE,
+            past.cutShort(span.from(), span.to()));
+    Known known = answers.getIfPresent(question);
+    if (known != null && known.posed.equals(posed)) {
+      return completedFuture(known.answer);
+    }
+
+    CompletableFuture<Answer> underWay = open.get(posed);
+    if (underWay != null) {
+      return underWay;
+    }
+    if (waiting.size() >= MAX_WAITING) {
+      throw Refusal.overloaded(BUSY);
+    }
+    CompletableFuture<Answer> outcome = new CompletableFuture<>();
+    long askedMs = loop.nowMs();
+    open.put(posed, outcome);
+    waiting.add(() -> run(posed, askedMs, outcome));
+    startNext();
+    return outcome;
+  }
+
+  /** On a small heap, one report takes the share of both. */
+  private int maxRunning() {
+    return context.heap().rangeFold() < ReportQuestion.LEAST_ROOM_BYTES ? 1 : MAX_RUNNING;
+  }
+
+  private void startNext() {
+    if (!waiting.isEmpty() && open.size() - waiting.size() < maxRunning()) {
+      waiting.remove().run();
+    }
+  }
+
+  private void run(Posed posed, long askedMs, CompletableFuture<Answer> outcome) {
+    loop.after(
+        archive.borrowing(
+            ReportQuestion.roomIn(context.heap()) + LogStore.MAX_ENTRY_BYTES,
+            loan -> answer(posed, () -> new ArchiveWalk(archive, loan, askedMs))),
+        answer -> {
+          finish(posed);
+          outcome.complete(answer);
+        },
+        failure -> {
+          finish(posed);
+          outcome.completeExceptionally(Retry.asRefusal(failure));
+        });
+  }
+
+  /** Empty if the later windows cannot be read. That need not cost the reader the range's own. */
+  private CompletableFuture<Optional<Lookahead>> lookAhead(Posed posed, ArchiveWalk walk) {
+    WindowRuns span = posed.question.span();
+    WindowRuns later = spanOf(span.keptEnd(), Math.max(span.keptEnd() - 1, posed.latest));
+    return Lookahead.read(span, later, posed.cutShort, Hours.of(context), walk)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                needsLargerNode(failure)
+                    ? CompletableFuture.failedFuture(failure)
+                    : completedFuture(Optional.empty()));
+  }
+
+  /**
+   * The later windows are read beside the range's own, unless they may show that a known answer
+   * still holds, or the heap is too small for both reads.
+   */
+  private CompletableFuture<Answer> answer(Posed posed, Supplier<ArchiveWalk> walks) {
+    Question<?> question = posed.question;
+    Known known = answers.getIfPresent(question);
+    CompletableFuture<Optional<Lookahead>> read = lookAhead(posed, walks.get());
+    CompletableFuture<Lookahead> later =
+        read.thenApplyAsync(
+            found -> found.orElseGet(() -> Lookahead.unread(question.span())), loop);
+    CompletableFuture<Answer> answer =
+        known == null && archive.readsAtOnce() == Block.CHILDREN
+            ? encode(question, later, walks.get())
+            : later.thenCompose(
+                found ->
+                    known != null && known.later.equals(found)
+                        ? completedFuture(known.answer)
+                        : encode(question, later, walks.get()));
+    return answer.thenCombine(
+        read,
+        (made, found) -> {
+          if (made.isFinal() && found.isPresent()) {
+            answers.put(question, new Known(posed, found.get(), made));
+          }
+          return made;
+        });
+  }
+
+  private <A> CompletableFuture<Answer> encode(
+      Question<A> question, CompletableFuture<Lookahead> later, ArchiveWalk walk) {
+    return question
+        .answer(context, walk, later)
+        .thenApply(value -> new Answer(question.encode(value), question.lacksIn(value)));
+  }
+
+  private void finish(Posed posed) {
+    open.remove(posed);
+    startNext();
+  }
+}

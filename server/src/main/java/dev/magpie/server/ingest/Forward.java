@@ -1,0 +1,75 @@
+package dev.magpie.server.ingest;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.ByteSource;
+import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.RetryInfo;
+import dev.magpie.protocol.SpanIds;
+import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.contracts.runtime.Futures;
+import dev.magpie.server.contracts.runtime.Loop;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.contracts.runtime.Refused;
+import dev.magpie.server.contracts.runtime.Retry;
+import dev.magpie.server.group.owner.Groups;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks a group's owner to save some pieces. Their labels, their limits and the ids of any spans are
+ * end to end, in order.
+ */
+@Peers.Named("ingest.forward")
+record Forward(int group, List<byte[]> pieces, byte[] labels)
+    implements Peers.BulkyRequest<Forward.Outcomes> {
+  /** Every piece is saved in its own windows, unless its position is listed. */
+  record Outcomes(Map<Integer, OpenWindows> redated, Map<Integer, Refused> refused) {}
+
+  static Forward of(int group, List<Batch> pieces) {
+    ByteSink labels = new ByteSink(32 * pieces.size());
+    for (Batch piece : pieces) {
+      piece.label().writeTo(labels, 0);
+      piece.limits().writeTo(labels);
+      if (Fingerprint.namesSpans(piece.id())) {
+        labels.sized(piece.spans().bytes());
+      }
+    }
+    return new Forward(group, pieces.stream().map(Batch::bytes).toList(), labels.toBytes());
+  }
+
+  /** What the owner does. */
+  CompletableFuture<Outcomes> saveIn(Groups groups) {
+    List<CompletableFuture<OpenWindows>> saves = new ArrayList<>(pieces.size());
+    ByteSource in = new ByteSource(labels);
+    for (byte[] piece : pieces) {
+      RetryInfo label = RetryInfo.readFrom(in, 0);
+      Batch batch = Batch.parsePiece(piece, label, TokenLimits.readFrom(in));
+      if (Fingerprint.namesSpans(batch.id())) {
+        batch = batch.withSpans(new SpanIds(in.sized()));
+      }
+      saves.add(groups.save(group, batch));
+    }
+    return Futures.all(saves).handle((done, failure) -> outcomesOf(saves));
+  }
+
+  private static Outcomes outcomesOf(List<CompletableFuture<OpenWindows>> saves) {
+    Outcomes outcomes = new Outcomes(new HashMap<>(), new HashMap<>());
+    for (int i = 0; i < saves.size(); i++) {
+      CompletableFuture<OpenWindows> save = saves.get(i);
+      if (save.isCompletedExceptionally()) {
+        Throwable failure = Loop.cause(save.handle((dating, thrown) -> thrown).join());
+        Refusal refusal = failure instanceof Refusal known ? known : Retry.asRefusal(failure);
+        outcomes.refused().put(i, Refused.of(refusal));
+      } else if (!save.join().equals(OpenWindows.ALL)) {
+        outcomes.redated().put(i, save.join());
+      }
+    }
+    return outcomes;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.magpie.server.ingest;
+
+import dev.magpie.server.contracts.cluster.ClusterView;
+import dev.magpie.server.contracts.cluster.Crowd;
+import dev.magpie.server.contracts.cluster.Member;
+import dev.magpie.server.contracts.cluster.Role;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ingest nodes that are up and stay, in an order that all nodes share.
+ *
+ * @param view from which they were taken
+ */
+public record IngestNodes(ClusterView view, List<Member> nodes) {
+  static IngestNodes of(ClusterView view) {
+    return new IngestNodes(
+        view,
+        view.members().values().stream()
+            .filter(
+                node ->
+                    node.has(Role.INGEST) && view.stays(node) && view.present().contains(node.id()))
+            .sorted(Comparator.comparingInt(node -> Crowd.scatter(node.id())))
+            .toList());
+  }
+
+  /** A client needs a few to turn to, not the whole crowd. Each number gives another few. */
+  public List<String> someUrls(int number, Predicate<String> fit) {
+    return IntStream.range(0, nodes.size())
+        .mapToObj(i -> nodes.get(Math.floorMod((long) number + i, nodes.size())).url())
+        .filter(fit)
+        .limit(Crowd.SMALL)
+        .toList();
+  }
+
+  /**
+   * Where a source should enter if its group's owner takes no clients. Groups and ingest nodes are
+   * laid side by side on one line, or every ingest node would be connected to every owner. Absent
+   * in a small cluster, where any will do.
+   */
+  @Nullable Member forSource(String source, int group, int groups) {
+    if (nodes.isEmpty() || Crowd.stretch(view) == 1) {
+      return null;
+    }
+    long place = (long) group * nodes.size() + Crowd.scatter(source) % nodes.size();
+    return nodes.get((int) (place / groups));
+  }
+}

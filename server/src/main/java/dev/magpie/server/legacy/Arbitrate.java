@@ -1,0 +1,43 @@
+package dev.magpie.server.legacy;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.RetryInfo;
+import dev.magpie.protocol.SpanIds;
+import dev.magpie.protocol.TokenLimits;
+import dev.magpie.server.contracts.runtime.Peers;
+import dev.magpie.server.contracts.runtime.Refused;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a source's arbiter whether release 0.5 has picked other events for the spans of a batch. See
+ * {@code Winners}.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+@Peers.Named("shard.arbitrate")
+public record Arbitrate(int group, byte[] events, byte[] spans, RetryInfo label, TokenLimits limits)
+    implements Peers.BulkyRequest<Arbitrate.Outcome> {
+  /** The spans to save, and the answer to give once they are saved, unless that is a receipt. */
+  public record Outcome(byte[] events, byte[] spans, @Nullable Refused rejection) {
+    public Batch insteadOf(Batch asked) {
+      return Batch.parsePiece(events, asked.label(), asked.limits()).withSpans(new SpanIds(spans));
+    }
+  }
+
+  /** Spans without marks have no ids, and so cannot be nested. */
+  public static boolean isNeededFor(Batch batch, Layout layout) {
+    return batch.spans().records() > batch.spans().size()
+        && layout.spansGroups(layout.rowStartOf(batch.id().source()));
+  }
+
+  /** The source's name also picks a column, so that all groups of a row share this work. */
+  public static Arbitrate of(Batch batch, Layout layout) {
+    int group = layout.groupOf(layout.shardOf(batch.id().source(), "of " + batch.id().source()));
+    return new Arbitrate(
+        group, batch.bytes(), batch.spans().bytes(), batch.label(), batch.limits());
+  }
+
+  public Batch batch() {
+    return Batch.parsePiece(events, label, limits).withSpans(new SpanIds(spans));
+  }
+}

@@ -1,0 +1,219 @@
+package dev.magpie.server.legacy;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.Fingerprint;
+import dev.magpie.protocol.Refusal;
+import dev.magpie.protocol.SpanIds;
+import dev.magpie.protocol.SpanIds.Mark;
+import dev.magpie.protocol.SpanIds.Use;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds one batch against what release 0.5 has logged. That release saved nested server spans as
+ * one event, with marks for the spans within it. Two rules keep such a request from counting again:
+ *
+ * <ul>
+ *   <li>A span that those marks name is a retry.
+ *   <li>A span is doubtful if 0.5 has counted, without doubt, an inner span of its trace within it.
+ * </ul>
+ *
+ * <p>With {@link HeldSpans} and {@code Winners}, it goes when no release of format 10 may run
+ * beside this one. See journal/decisions/spans/each-span-alone.md. Not thread-safe.
+ */
+public final class PairedSpans {
+  /** The last format whose logs a release that pairs spans may take over. */
+  public static final int LAST_FORMAT = 10;
+
+  /** Of the fingerprints, without their last byte, which is a tag. */
+  public static final Comparator<byte[]> KEY_ORDER =
+      (one, other) ->
+          Arrays.compare(one, 0, Fingerprint.BYTES - 1, other, 0, Fingerprint.BYTES - 1);
+
+  // A span's traits. They are stored, so these bits must not change.
+  /** No server span of its process can be above it. */
+  public static final int ROOT = 2;
+
+  /** Its SDK states that its parent is of the same process. */
+  public static final int LOCAL = 4;
+
+  /** It has marks for spans below it. */
+  private static final int SURROUNDS = 8;
+
+  /** It is no root, and its request has counted without doubt. */
+  private static final int FIRST = 16;
+
+  public static final int OWN_MERCHANT = 1 << 16;
+  public static final int OWN_REGION = 1 << 17;
+
+  /** Its event's own flags lie from this bit on. */
+  public static final int FLAGS_SHIFT = 18;
+
+  /** How far an inner span may reach beyond its outer one. */
+  public static final long SLACK_US = 100_000;
+
+  /** The traits from bit 16 on lie above the end's microseconds. */
+  private static final int MICROS_BITS = 10;
+
+  private static final String NESTED = "parent_span_id";
+
+  /** The records {@code [from, to)} of a batch: one that names a span, and then its marks. */
+  private record Marked(
+      SpanIds ids, int from, int to, long trace, int traits, long startUs, long endUs) {
+    boolean is(int trait) {
+      return (traits & trait) != 0;
+    }
+
+    boolean liesWithin(Marked outer) {
+      return startUs >= outer.startUs - SLACK_US && endUs <= outer.endUs + SLACK_US;
+    }
+
+    /** The first stands for its own id, and the others for those below it. */
+    IntStream idMarks() {
+      return IntStream.range(from, to).filter(at -> ids.useOf(at) == Use.KEEP_OUTER);
+    }
+
+    boolean names(Marked other) {
+      return other
+          .idMarks()
+          .limit(1)
+          .anyMatch(own -> idMarks().anyMatch(at -> ids.longOf(at) == other.ids.longOf(own)));
+    }
+  }
+
+  private final SpanIds spans;
+  private final ListMultimap<Long, Marked> byTrace = ArrayListMultimap.create();
+  // These go by the batch's records.
+  private final BitSet counted = new BitSet();
+  private final BitSet ignored = new BitSet();
+  private final BitSet doubtful = new BitSet();
+  private final Map<Integer, byte[]> arbitratedAs = new HashMap<>();
+
+  public PairedSpans(SpanIds spans) {
+    this.spans = spans;
+    for (Marked span : markedIn(spans)) {
+      byTrace.put(span.trace, span);
+      // A node of 0.5 that has read the export has not applied the rules for a local parent.
+      ignored.set(span.from, span.is(LOCAL) && !span.is(OWN_MERCHANT));
+      doubtful.set(span.from, span.is(LOCAL));
+    }
+  }
+
+  /** Takes a batch of the same source from the log. */
+  public void scan(SpanIds logged) {
+    for (Marked old : markedIn(logged)) {
+      for (Marked span : old.is(SURROUNDS | FIRST) ? byTrace.get(old.trace) : List.<Marked>of()) {
+        if (old.is(SURROUNDS) && span.liesWithin(old) && old.names(span)) {
+          if (logged.useOf(old.from) == Use.ARBITRATED) {
+            arbitratedAs.put(span.from, disguised(logged.keyOf(old.from)));
+          } else {
+            counted.set(span.from);
+          }
+        } else if (old.is(FIRST) && old.liesWithin(span)) {
+          doubtful.set(span.from);
+        }
+      }
+    }
+  }
+
+  /** Whether the span of this record is part of an event that is saved. */
+  public boolean hasCounted(int record) {
+    return counted.get(record);
+  }
+
+  public boolean isIgnored(int record) {
+    return ignored.get(record);
+  }
+
+  public boolean isDoubtful(int record) {
+    return doubtful.get(record);
+  }
+
+  /** The fingerprint under which an arbiter has judged the request of this record's span. */
+  public byte[] arbitratedAs(int record) {
+    return arbitratedAs.getOrDefault(record, spans.keyOf(record));
+  }
+
+  /** Whether a {@link #scan} of these could find anything. */
+  public static boolean hasPairs(SpanIds logged) {
+    return markedIn(logged).stream().anyMatch(span -> span.is(SURROUNDS | FIRST));
+  }
+
+  /** Tells a node of 0.5 that spans are left out though nothing is lost. */
+  public static Refusal nested() {
+    return new Refusal(Refusal.TOO_OLD, NESTED, "a server span lies within another of its process");
+  }
+
+  /** An owner of 0.5 gives that answer too, for the spans that it has paired. */
+  public static boolean isNested(Refusal rejection) {
+    return NESTED.equals(rejection.field());
+  }
+
+  /** Copies those marks of a span that an owner of 0.5 needs in the log. */
+  public static void copyMarks(SpanIds spans, int span, ByteSink out) {
+    for (int at = spans.recordOf(span) + 1; at < spans.endOf(span); at++) {
+      Use use = spans.useOf(at);
+      if (use == Use.DETAIL || Use.KEPT.contains(use)) {
+        out.raw(spans.bytes(), at * SpanIds.BYTES_EACH, SpanIds.BYTES_EACH);
+      }
+    }
+  }
+
+  public static void writeDetails(ByteSink out, long trace, int traits, long startUs, long endUs) {
+    ByteBuffer key = ByteBuffer.allocate(Fingerprint.BYTES);
+    key.putLong(trace).putShort((short) traits);
+    new Mark(Use.DETAIL, endUs / 1000, key.array()).writeTo(out);
+    key.clear().putLong(endUs - startUs);
+    key.putShort((short) (((long) (traits >>> Short.SIZE) << MICROS_BITS) | (endUs % 1000)));
+    new Mark(Use.DETAIL, 0, key.array()).writeTo(out);
+  }
+
+  /** Those spans that have details. These follow the span's record, and its trace's if any. */
+  private static List<Marked> markedIn(SpanIds ids) {
+    List<Marked> marked = new ArrayList<>();
+    for (int from = 0, to; from < ids.records(); from = to) {
+      to = from + 1;
+      while (to < ids.records() && !namesSpan(ids, to)) {
+        to++;
+      }
+      Marked span = namesSpan(ids, from) ? read(ids, from, to) : null;
+      if (span != null) {
+        marked.add(span);
+      }
+    }
+    return marked;
+  }
+
+  private static boolean namesSpan(SpanIds ids, int record) {
+    Use use = ids.useOf(record);
+    return use == null || use == (ids.timeOf(record) > 0 ? Use.KEEP : Use.ARBITRATED);
+  }
+
+  private static @Nullable Marked read(SpanIds ids, int from, int to) {
+    int at = from + 1 < to && ids.useOf(from + 1) == Use.TRACE ? from + 2 : from + 1;
+    if (at + 1 >= to || ids.useOf(at) != Use.DETAIL) {
+      return null;
+    }
+    int tail = ids.tailOf(at + 1);
+    long endUs = 1000 * ids.timeOf(at) + tail % (1 << MICROS_BITS);
+    int traits = ((tail >>> MICROS_BITS) << Short.SIZE) | ids.tailOf(at);
+    return new Marked(ids, from, to, ids.longOf(at), traits, endUs - ids.longOf(at + 1), endUs);
+  }
+
+  /** Its own inverse. An arbiter's note of a span must not pass for that span's save. */
+  public static byte[] disguised(byte[] fingerprint) {
+    byte[] key = fingerprint.clone();
+    key[0] ^= 1;
+    return key;
+  }
+}

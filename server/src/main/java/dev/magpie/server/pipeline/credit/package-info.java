@@ -1,5 +1,0 @@
-/**
- * Flow control: when a node takes a sender's request, and whose it takes first. Begin with {@link
- * dev.magpie.server.pipeline.credit.Credits}.
- */
-package dev.magpie.server.pipeline.credit;

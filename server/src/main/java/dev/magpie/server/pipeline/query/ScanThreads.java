@@ -1,6 +1,0 @@
-package dev.magpie.server.pipeline.query;
-
-import java.util.concurrent.Executor;
-
-/** The threads that scan and fold for queries. Nothing else may wait for them. */
-public record ScanThreads(Executor executor, int count) {}

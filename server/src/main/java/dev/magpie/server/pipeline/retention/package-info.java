@@ -1,5 +1,0 @@
-/**
- * When stored events, results and summaries expire. {@link Stamp} states the one rule for all of
- * them, which no clock has a part in.
- */
-package dev.magpie.server.pipeline.retention;

@@ -1,0 +1,115 @@
+package dev.magpie.server.result.baseline;
+
+import dev.magpie.protocol.Change;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Collects the changes of one window, and carries on those of the window before. */
+final class ChangeList {
+  /** What has differed for this long, in windows that teach, is the new normal. */
+  static final long ACCEPTED_AFTER_MS = 6 * 3_600_000;
+
+  /** Nothing is compared with a baseline of fewer windows. */
+  static final int MIN_WINDOWS = 3;
+
+  enum Verdict {
+    USUAL,
+    /** The baseline must not learn from this window. */
+    CHANGED,
+    /** The baseline must begin anew. */
+    ACCEPTED
+  }
+
+  /** A change, and how many windows since its first taught nothing. */
+  record Listed(Change change, long skipped) {
+    /** After the windows {@code [from, end)} have taught nothing. It may have begun among them. */
+    Listed skipping(long from, long end) {
+      return new Listed(change, skipped + end - Math.max(from, change.since()));
+    }
+  }
+
+  private final long window;
+  private final long windowMs;
+  private final WindowQuality quality;
+  private final Map<String, Listed> byKey = new HashMap<>();
+  private final List<Listed> found = new ArrayList<>();
+
+  ChangeList(long window, long windowMs, WindowQuality quality, List<Listed> before) {
+    this.window = window;
+    this.windowMs = windowMs;
+    this.quality = quality;
+    before.forEach(listed -> byKey.put(listed.change.kind() + listed.change.name(), listed));
+  }
+
+  /**
+   * Lists a change if there is one. It takes more to begin one than to keep it, so that none
+   * flickers.
+   *
+   * @param lasts whether the window shows enough to keep it, whatever it lacks
+   * @param mayLast whether it might, if it had just its own events. In a window that teaches
+   *     nothing, a change that only may last is repeated with its old figures
+   */
+  Verdict judge(
+      String kind,
+      String name,
+      double usual,
+      double now,
+      boolean lasts,
+      BooleanSupplier mayLast,
+      BooleanSupplier begins) {
+    Listed before = byKey.get(kind + name);
+    if (before != null && !lasts && !quality.teaches() && mayLast.getAsBoolean()) {
+      found.add(before);
+      return Verdict.CHANGED;
+    }
+    if (!lasts || (before == null && !begins.getAsBoolean())) {
+      return Verdict.USUAL;
+    }
+    long since = before == null ? window : before.change.since();
+    long skipped = before == null ? 0 : before.skipped;
+    if (quality.teaches() && (window - since - skipped) * windowMs >= ACCEPTED_AFTER_MS) {
+      return Verdict.ACCEPTED;
+    }
+    double scale = kind.equals(Change.REGION_FAILING) ? 1e6 : 1;
+    Change change =
+        new Change(
+            kind, name, since, Math.rint(usual * scale) / scale, Math.rint(now * scale) / scale);
+    found.add(new Listed(change, skipped));
+    return Verdict.CHANGED;
+  }
+
+  /** For a region of which the window says nothing. */
+  void repeatRegion(String name) {
+    Stream.of(Change.REGION_FAILING, Change.REGION_SILENT, Change.REGION_SLOW)
+        .map(kind -> byKey.get(kind + name))
+        .filter(Objects::nonNull)
+        .forEach(found::add);
+  }
+
+  /** Those that the window before listed. */
+  List<String> namesOf(String kind) {
+    return byKey.values().stream()
+        .map(Listed::change)
+        .filter(change -> change.kind().equals(kind))
+        .map(Change::name)
+        .toList();
+  }
+
+  /** By kind, and then the largest difference first. */
+  List<Listed> toList() {
+    return found.stream()
+        .sorted(
+            Comparator.comparing(
+                Listed::change,
+                Comparator.comparingInt((Change change) -> Change.KINDS.indexOf(change.kind()))
+                    .thenComparingDouble(change -> -Math.abs(change.now() - change.usual()))
+                    .thenComparing(Change::name)))
+        .toList();
+  }
+}

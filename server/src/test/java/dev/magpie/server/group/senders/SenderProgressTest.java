@@ -1,0 +1,164 @@
+package dev.magpie.server.group.senders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchBuilder;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Version;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which windows a live session's watermarks and numbers affirm. */
+class SenderProgressTest {
+  private final GroupOfSenders group = new GroupOfSenders();
+
+  @Test
+  void aWatermarkAffirmsAWindowOnlyOnceItHasReachedTheEnd() {
+    group.send(0, 0, 9990);
+    assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 999L));
+    group.send(1, 9990, 10_000);
+    assertThat(group.unaffirmed()).isEmpty();
+  }
+
+  @Test
+  void aMissingBatchLeavesItsWindowUnaffirmedHoweverLittleTimeItSpans() {
+    group.send(0, 0, 5000);
+    group.send(2, 5000, 10_000);
+
+    assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 1000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {17, 22})
+  void aLaterWindowsMissingBatchNeitherMarksNorHoldsAWindow(int lateAfter) {
+    for (int i = 0; i < 25; i++) {
+      if (i != 5 && i != 15) {
+        sendSecond(i);
+      }
+      if (i == lateAfter) {
+        group.reload(Version.FORMAT);
+        group.save(group.batchOf(5, 5000, 6000).withWatermark(group.timeOf(6000)), i * 1000L);
+      }
+    }
+
+    assertThat(unaffirmedOf(2)).containsExactly(false, true);
+    assertThat(group.memory.senders().laggardsAt(group.window)).isEmpty();
+  }
+
+  @Test
+  void aWindowBetweenTwoMissingBatchesIsAffirmed() {
+    IntStream.range(0, 30).filter(i -> i != 5 && i != 25).forEach(this::sendSecond);
+
+    assertThat(unaffirmedOf(3)).containsExactly(true, false, true);
+  }
+
+  /** The client's buffer was full from 15 s to 32 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUnusedNumberLeavesTheTimeOfDroppedEventsUnaffirmedEvenOnceItIsSettled(boolean settled) {
+    group.send(0, 0, 15_000);
+    group.send(2, 32_000, 33_000);
+    BatchBuilder events = new BatchBuilder();
+    group.eventsOf(33_000, 50_000).forEach(events::add);
+    Batch last = Batch.parse(events.toBytes(new BatchId("api", "s", 3), settled ? 3 : 1));
+    group.save(last.withWatermark(Long.MAX_VALUE), 50_000);
+    group.reload(Version.FORMAT);
+
+    assertThat(unaffirmedOf(6)).containsExactly(false, true, true, true, false, false);
+    assertThat(group.memory.senders().awaited(group.window + 4).late()).isEqualTo(!settled);
+  }
+
+  @Test
+  void aCheckpointOfFormat10KeepsAMissingBatch() {
+    group.send(0, 0, 15_000);
+    group.send(2, 22_000, 29_000);
+    group.reload(Version.PREVIOUS_FORMAT);
+    group.send(3, 29_000, 40_000);
+    assertThat(unaffirmedOf(4)).containsExactly(false, true, true, false);
+
+    group.save(group.batchOf(1, 15_000, 22_000), 40_000);
+    assertThat(unaffirmedOf(4)).containsOnly(false);
+  }
+
+  /** Its watermarks follow its clock, while it records late from its very first window on. */
+  @ParameterizedTest
+  @ValueSource(longs = {300, 2000, 12_000})
+  void eventsThatUndercutTheSessionsOwnWatermarkAreUnaffirmed(long lagMs) {
+    for (int i = 0; i < 10; i++) {
+      Batch batch = group.batchOf(i, i * 1000L - lagMs, (i + 1) * 1000L - lagMs);
+      group.save(batch.withWatermark(group.timeOf((i + 1) * 1000L)), (i + 1) * 1000L);
+    }
+    group.reload(Version.FORMAT);
+
+    assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 9 * Math.min(100, lagMs / 10)));
+    group.seal();
+    group.send(10, 0, 10_000);
+    assertThat(group.unaffirmed()).isEmpty();
+  }
+
+  @Test
+  void oneStragglerCountsAsOneEvent() {
+    group.send(0, 0, 5000);
+    List<Event> events = new ArrayList<>(group.eventsOf(5000, 10_000));
+    events.addAll(group.eventsOf(-30_000, -29_990));
+    Batch batch = Batch.of(new BatchId("api", "s", 1), events);
+    group.save(batch.withWatermark(group.timeOf(10_000)), 10_000);
+
+    assertThat(group.unaffirmed()).isEqualTo(Map.of("api", 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void batchesInAnyOrderAffirmOnlyCompleteWindowsAndAllThatAreFarFromAMissingOne(long seed) {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, 80).boxed().toList());
+    Collections.shuffle(order, new Random(seed));
+    Set<Integer> sent = new HashSet<>();
+    for (int i : order) {
+      Batch batch = group.batchOf(i, i * 1000L, (i + 1) * 1000L);
+      group.save(batch.withWatermark(group.timeOf((i + 1) * 1000L)), 80_000);
+      sent.add(i);
+      group.reload(Version.FORMAT);
+      List<Boolean> unaffirmed = unaffirmedOf(8);
+      for (int window = 0; window < 8; window++) {
+        boolean complete = IntStream.range(10 * window, 10 * window + 10).allMatch(sent::contains);
+        assertThat(unaffirmed.get(window) || complete).isTrue();
+        boolean withNeighbours =
+            IntStream.rangeClosed(Math.max(0, 10 * window - 2), Math.min(79, 10 * window + 10))
+                .allMatch(sent::contains);
+        assertThat(unaffirmed.get(window) && withNeighbours).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void gapsAreChargedUntilTheyAreFilled() {
+    group.send(0, 0, 1000);
+    group.send(1, 1000, 2000);
+    long without = group.memory.heapBytes();
+    group.send(3, 3000, 4000);
+    assertThat(group.memory.heapBytes()).isEqualTo(without + Gap.BYTES);
+    group.send(2, 2000, 3000);
+    assertThat(group.memory.heapBytes()).isEqualTo(without);
+  }
+
+  private void sendSecond(int second) {
+    group.send(second, second * 1000L, (second + 1) * 1000L);
+  }
+
+  private List<Boolean> unaffirmedOf(int windows) {
+    return IntStream.range(0, windows)
+        .mapToObj(i -> !group.memory.senders().unaffirmed(group.window + i).isEmpty())
+        .toList();
+  }
+}

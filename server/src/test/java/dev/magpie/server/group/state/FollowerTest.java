@@ -1,0 +1,367 @@
+package dev.magpie.server.group.state;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ClusterSettings;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Version;
+import dev.magpie.protocol.WindowResult;
+import dev.magpie.server.Context;
+import dev.magpie.server.contracts.log.DurableMark;
+import dev.magpie.server.contracts.log.LogStore;
+import dev.magpie.server.contracts.log.LogWriter;
+import dev.magpie.server.contracts.log.LostEntries;
+import dev.magpie.server.contracts.runtime.DirectLoop;
+import dev.magpie.server.contracts.runtime.HeapShares;
+import dev.magpie.server.failover.takeover.OwnerTerm;
+import dev.magpie.server.group.Directories;
+import dev.magpie.server.group.NoPeers;
+import dev.magpie.server.group.closing.AnnouncedBatches;
+import dev.magpie.server.group.closing.ClosingRule;
+import dev.magpie.server.group.closing.Interruptions;
+import dev.magpie.server.group.closing.RollCall;
+import dev.magpie.server.group.closing.Shortfalls;
+import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.GroupLog;
+import dev.magpie.server.group.entry.SourcesBehind;
+import dev.magpie.server.group.window.SlowLimits;
+import dev.magpie.server.group.window.WindowPart;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The simulated logs never lose a durable entry. Real ones can, if an operator gives up disks. */
+class FollowerTest {
+  private final ClusterSettings settings =
+      new ClusterSettings(Layout.of(10_000, 1, 1), "auto", "auto", 0, 8000, 3_600_000);
+  private final ListLog log = new ListLog();
+
+  @SuppressWarnings("NullAway")
+  private final Context context =
+      new Context(
+          "n",
+          settings,
+          0,
+          Directories.empty(),
+          log,
+          NoPeers.OF_NEWEST_FORMAT,
+          () -> 0,
+          Runnable::run,
+          new HeapShares(2L << 30));
+
+  private final GroupState owner = new GroupState(context, 0, 0);
+  private final Follower follower =
+      new Follower(context, 0, new GroupMemory(1 << 30, () -> 0, 0), () -> -1);
+
+  @BeforeEach
+  void followTheFirstWriter() {
+    owner
+        .sealBelow(0, 0, true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
+        .forEach(entry -> log.append(entry.toBytes()));
+    save("first");
+    follower.catchUp(log.mark()).join();
+  }
+
+  @Test
+  void aTakeoverFromTheWriterThatWasFollowedReadsNothingAgain() {
+    log.reads = 0;
+
+    assertThat(datingOf(takeOver(), "first")).isNotNull();
+    assertThat(log.reads).isZero();
+  }
+
+  @Test
+  void aTakeoverSeesWhatAnUnheardWriterPutInPlaceOfALostEnd() {
+    log.entries.remove(log.entries.size() - 1);
+    log.writer++;
+    save("second");
+
+    SavedBatches memory = takeOver();
+    assertThat(datingOf(memory, "first")).isNull();
+    assertThat(datingOf(memory, "second")).isNotNull();
+  }
+
+  @Test
+  void aTakeoverStepsOverALostEntryAndVouchesForNothingThatItMayHaveHeld() {
+    log.writer++;
+    save("lost");
+    save("later");
+    log.lost = log.entries.size() - 2;
+
+    GroupState state = stateAfterTakeOver();
+    assertThat(datingOf(state.saved(), "first")).isNotNull();
+    assertThat(datingOf(state.saved(), "later")).isNotNull();
+    assertThatThrownBy(() -> datingOf(state.saved(), "lost")).hasMessageContaining("too old");
+    assertThat(state.lostBelow()).isEqualTo(1);
+    assertThat(state.recordedFrom()).isEqualTo(1);
+
+    SavedBatches reloaded = new SavedBatches(settings, 1 << 20);
+    state.saved().checkpoint(Version.FORMAT).forEach(reloaded::load);
+    assertThatThrownBy(() -> datingOf(reloaded, "lost")).hasMessageContaining("too old");
+  }
+
+  @Test
+  void aWindowThatMayHaveLostEventsHasNoPartAndTheNextOneHas() {
+    log.writer++;
+    save("lost");
+    save("later");
+    log.lost = log.entries.size() - 2;
+    GroupState state = stateAfterTakeOver();
+    OwnerTerm term = new OwnerTerm("group-0", 4, new DirectLoop());
+    term.takeOver(log, () -> {});
+    GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
+    SealedParts parts =
+        new SealedParts(context, term, new GroupLog(context, 0), state, memory, () -> {});
+    CompletableFuture<WindowPart> askedEarly = parts.partOf(0);
+
+    state
+        .sealBelow(2, log.start(), true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
+        .forEach(entry -> log.append(entry.toBytes()));
+    parts.sealBelow(2, log.start());
+    assertThat(askedEarly).isCompletedExceptionally();
+    assertThat(parts.partOf(0)).isCompletedExceptionally();
+    assertThat(parts.partOf(1)).isCompleted();
+  }
+
+  @Test
+  void aLostLastEntrySpoilsEveryWindowThatWasOpen() {
+    log.writer++;
+    save("lost");
+    log.lost = log.entries.size() - 1;
+
+    GroupState state = stateAfterTakeOver();
+    assertThat(datingOf(state.saved(), "first")).isNotNull();
+    assertThat(state.lostBelow()).isEqualTo(owner.openWindows().newest() + 1);
+  }
+
+  @Test
+  void theBatchesAfterALostCheckpointAreStillKnown() {
+    log.writer++;
+    log.lost = 0;
+
+    assertThat(datingOf(takeOver(), "first")).isNotNull();
+  }
+
+  @Test
+  void aScanThatFailsToUnpackAnEntrySkipsNothingAtTheNextTry() {
+    save("second");
+    owner
+        .sealBelow(1, log.start(), true, Long.MAX_VALUE, below -> SourcesBehind.NONE)
+        .forEach(e -> log.append(e.toBytes()));
+    int last = log.entries.size() - 1;
+    byte[] whole = log.entries.get(last);
+    // Its head is intact, but a further item is cut short.
+    log.entries.set(last, Bytes.concat(whole, new byte[] {9}));
+    GroupLog.Scan scan = new GroupLog(context, 0).scan(0, log.start());
+    assertThat(scan.next(1 << 20)).isCompletedExceptionally();
+
+    log.entries.set(last, whole);
+    assertThat(scan.next(1 << 20).join()).hasSameSizeAs(log.entries);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void windowsThatAreSealedTogetherEachCountTheSourcesBehindThem(boolean byAnEarlierOwner) {
+    // The source "api" sends no watermarks. This one is done with the windows 0 and 1.
+    Batch marked =
+        Batch.of(new BatchId("web", "s", 0), List.of(new Event(0, "m", "r", 1)))
+            .withWatermark(20_000);
+    owner.append(
+        List.of(marked),
+        owner.openWindows(),
+        SlowLimits.NONE,
+        entry -> log.append(entry.toBytes()));
+    if (byAnEarlierOwner) {
+      GroupState.Replayer earlier = new GroupState(context, 0, 0).new Replayer(0);
+      log.entries.forEach(entry -> earlier.apply(GroupEntry.parse(entry), -1));
+      earlier
+          .finish()
+          .sealBelow(99, log.start(), true, Long.MAX_VALUE, shortfallsOf(earlier.state())::below)
+          .forEach(e -> log.append(e.toBytes()));
+    }
+    GroupState state = stateAfterTakeOver();
+    OwnerTerm term = new OwnerTerm("group-0", 4, new DirectLoop());
+    term.takeOver(log, () -> {});
+    GroupMemory memory = new GroupMemory(1 << 30, () -> 0, 0);
+    SealedParts parts =
+        new SealedParts(context, term, new GroupLog(context, 0), state, memory, () -> {});
+    state
+        .sealBelow(99, log.start(), true, Long.MAX_VALUE, shortfallsOf(state)::below)
+        .forEach(e -> log.append(e.toBytes()));
+    parts.sealBelow(99, log.start());
+
+    for (long window = 0; window < 99; window++) {
+      WindowResult.Sources sources = parts.partOf(window).join().counts().sources();
+      assertThat(sources.behind()).as("window %d", window).isEqualTo(window < 2 ? 1 : 2);
+      assertThat(sources.behindNames())
+          .isEqualTo(window < 2 ? List.of("api") : List.of("web", "api"));
+    }
+  }
+
+  private Shortfalls shortfallsOf(GroupState state) {
+    ClosingRule rule = new ClosingRule(context.settingsInForce());
+    Interruptions interruptions = new Interruptions(context.layout(), context.timeMs());
+    return new Shortfalls(
+        context,
+        state,
+        rule,
+        interruptions,
+        new RollCall(context, new DirectLoop(), List::of),
+        new AnnouncedBatches(List::of, context.layout()));
+  }
+
+  private void save(String session) {
+    Batch batch = batchOf(session);
+    owner.append(
+        List.of(batch), owner.openWindows(), SlowLimits.NONE, entry -> log.append(entry.toBytes()));
+  }
+
+  private static @Nullable OpenWindows datingOf(SavedBatches memory, String session) {
+    Batch batch = batchOf(session);
+    return memory.sessions().datingOf(batch.id(), batch.label());
+  }
+
+  private static Batch batchOf(String session) {
+    return Batch.of(new BatchId("api", session, 0), List.of(new Event(0, "m", "r", 1)));
+  }
+
+  private SavedBatches takeOver() {
+    return stateAfterTakeOver().saved();
+  }
+
+  private GroupState stateAfterTakeOver() {
+    OwnerTerm term = new OwnerTerm("group-0", 3, new DirectLoop());
+    term.takeOver(log, () -> {});
+    return follower.finish(term).join();
+  }
+
+  private static final class ListLog implements LogStore, LogWriter {
+    final List<byte[]> entries = new ArrayList<>();
+    long writer;
+    int reads;
+    int lost = -1;
+
+    @Override
+    public CompletableFuture<LogWriter> takeOver(String log, long epoch) {
+      writer++;
+      return completedFuture(this);
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> read(String log, long from, long to) {
+      reads++;
+      if (from == lost) {
+        return CompletableFuture.failedFuture(new LostEntries(log, from, from + 1));
+      }
+      return completedFuture(
+          entries.subList((int) from, (int) (from < lost ? Math.min(lost, to) : to)));
+    }
+
+    @Override
+    public void expectReads(String log, DurableMark mark) {}
+
+    @Override
+    public void expectReadsByHearsay(String log, DurableMark mark) {}
+
+    @Override
+    public boolean canFence(String log) {
+      return true;
+    }
+
+    @Override
+    public long delayMs() {
+      return 0;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> exists(String log) {
+      return completedFuture(true);
+    }
+
+    @Override
+    public CompletableFuture<Long> firstIndex(String log) {
+      return completedFuture(0L);
+    }
+
+    @Override
+    public CompletableFuture<Void> trim(String log, long before) {
+      return completedFuture(null);
+    }
+
+    @Override
+    public long start() {
+      return entries.size();
+    }
+
+    @Override
+    public CompletableFuture<Void> append(byte[] entry) {
+      entries.add(entry);
+      return completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Long> confirmEnd() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public DurableMark mark() {
+      return new DurableMark(writer, entries.size(), writer);
+    }
+
+    @Override
+    public boolean follows(DurableMark earlier) {
+      return earlier.segment() == writer - 1;
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return true;
+    }
+
+    @Override
+    public boolean isSpent() {
+      return false;
+    }
+
+    @Override
+    public long fittingBytes() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean hasFailed() {
+      return false;
+    }
+
+    @Override
+    public boolean reachesQuorum() {
+      return true;
+    }
+
+    @Override
+    public boolean tryDisks() {
+      return true;
+    }
+
+    @Override
+    public int copies() {
+      return 3;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,144 @@
+package dev.magpie.server.group.window;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.magpie.protocol.Batch;
+import dev.magpie.protocol.BatchId;
+import dev.magpie.protocol.ByteSink;
+import dev.magpie.protocol.Event;
+import dev.magpie.protocol.Layout;
+import dev.magpie.protocol.OpenWindows;
+import dev.magpie.server.group.entry.Columns;
+import dev.magpie.server.group.entry.Dictionary;
+import dev.magpie.server.group.entry.NewLimits;
+import dev.magpie.summary.FoldSettings;
+import dev.magpie.summary.GroupFold;
+import dev.magpie.summary.ShardRecorder;
+import dev.magpie.summary.counter.CountQueue;
+import java.lang.ref.WeakReference;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WindowRecorderTest {
+  /** A group is one row, several rows, and a part of a row. */
+  @ParameterizedTest
+  @CsvSource({"4, 4", "8, 2", "1, 3"})
+  void theOwnerAndAReplayPutEachEventWhereTheLayoutSays(int spread, int groups) {
+    Layout layout = new Layout(1000, 16, spread, groups);
+    FoldSettings settings = FoldSettings.of(16, spread);
+    OpenWindows open = new OpenWindows(5, 6);
+    WindowRecorder owner = new WindowRecorder(layout, settings, 1, 5);
+    WindowRecorder replay = new WindowRecorder(layout, settings, 1, 5);
+    List<ShardRecorder> oneByOne =
+        IntStream.range(layout.firstShardOf(1), layout.firstShardOf(2))
+            .mapToObj(shard -> new ShardRecorder(settings, shard))
+            .toList();
+    GroupFold group = new GroupFold(oneByOne, settings);
+    List<CountQueue> counts = oneByOne.stream().map(ShardRecorder::newCountQueue).toList();
+    Dictionary written = new Dictionary(owner::leaveDictionary);
+    Dictionary read = new Dictionary(replay::leaveDictionary);
+    Random random = new Random(1);
+    long redated = 0;
+    for (int entry = 0; entry < 30; entry++) {
+      List<Batch> batches = new ArrayList<>();
+      for (int sender = 0; sender < 40; sender++) {
+        String source = "s" + sender;
+        List<Event> events = new ArrayList<>();
+        long fromMs = random.nextLong(4700, 7200);
+        for (int left = random.nextInt(1000); left > 0; left--) {
+          String merchant = "m" + random.nextInt(1 << random.nextInt(11));
+          String region = "r" + random.nextInt(1 << random.nextInt(3));
+          long latencyUs = random.nextLong(1L << random.nextInt(34));
+          long timeMs = fromMs + random.nextInt(300);
+          int shard = layout.shardOf(source, merchant);
+          if (layout.groupOf(shard) == 1) {
+            events.add(new Event(timeMs, merchant, region, latencyUs));
+            if (layout.windowOf(timeMs) != 6) {
+              counts
+                  .get(shard - layout.firstShardOf(1))
+                  .add(merchant.getBytes(StandardCharsets.UTF_8), 0, merchant.length(), 1);
+              group.region(region).add(latencyUs);
+              redated += layout.windowOf(timeMs) == 5 ? 0 : 1;
+            }
+          }
+        }
+        batches.add(Batch.of(new BatchId(source, "t", entry), events));
+      }
+      if (entry % 7 == 0) {
+        written.restart();
+      }
+      Columns columns = Columns.of(batches, written, Dictionary.FULL_SIZE);
+      owner.add(columns, open, NewLimits.NONE);
+      replay.add(
+          Columns.parse(new ArrayList<>(columns.items())).readInto(read), open, NewLimits.NONE);
+    }
+
+    counts.forEach(CountQueue::release);
+    byte[] expected = group.seal(5, region -> {}).toBytes();
+    for (WindowPart part : List.of(owner.seal(), replay.seal())) {
+      assertThat(part.summaries().toBytes()).isEqualTo(expected);
+      assertThat(part.counts().redated()).isEqualTo(redated);
+    }
+  }
+
+  /** The tables overflow, so the order in which counts reach them shows in the part. */
+  @Test
+  void anOwnerThatIsMeasuredAtAnyTimeMakesTheSamePartAsAReplay() {
+    Layout layout = new Layout(10_000, 2, 1, 1);
+    WindowRecorder owner = new WindowRecorder(layout, FoldSettings.of(2, 1), 0, 0);
+    WindowRecorder replay = new WindowRecorder(layout, FoldSettings.of(2, 1), 0, 0);
+    Dictionary written = new Dictionary(owner::leaveDictionary);
+    Dictionary read = new Dictionary(replay::leaveDictionary);
+    OpenWindows open = new OpenWindows(0, 1);
+    Random random = new Random(2);
+    for (int entry = 0; entry < 100; entry++) {
+      List<Event> events =
+          IntStream.range(0, 2000)
+              .mapToObj(i -> new Event(0, "m" + random.nextInt(1 << random.nextInt(24)), "r", i))
+              .toList();
+      List<Batch> batches = List.of(Batch.of(new BatchId("s", "t", entry), events));
+      Columns columns = Columns.of(batches, written, random.nextInt(Dictionary.FULL_SIZE));
+      owner.add(columns, open, NewLimits.NONE);
+      replay.add(
+          Columns.parse(new ArrayList<>(columns.items())).readInto(read), open, NewLimits.NONE);
+      if (columns.endsRun() || entry % 17 == 0) {
+        written.restart();
+      }
+      if (random.nextBoolean()) {
+        owner.measure();
+      }
+    }
+
+    assertThat(owner.seal().toBytes()).isEqualTo(replay.seal().toBytes());
+  }
+
+  @Test
+  void entriesThatListManyRegionsForOneEventDoNotPileUp() {
+    ByteSink bytes = new ByteSink(0).unsigned(1).text("s").text("t").unsigned(0).unsigned(0);
+    bytes.unsigned(1000);
+    for (int region = 0; region < 1000; region++) {
+      bytes.text("%0128d".formatted(region));
+    }
+    bytes.unsigned(1).text("m").unsigned(0).signed(0).unsigned(5);
+    Batch batch = Batch.parse(bytes.toBytes());
+    WindowRecorder recorder =
+        new WindowRecorder(new Layout(10_000, 1, 1, 1), FoldSettings.of(1, 1), 0, 0);
+
+    List<WeakReference<Columns>> entries = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      Columns columns = Columns.of(List.of(batch));
+      entries.add(new WeakReference<>(columns));
+      recorder.add(columns, new OpenWindows(0, 1), NewLimits.NONE);
+    }
+    System.gc();
+
+    assertThat(entries.stream().filter(entry -> entry.get() != null).count()).isLessThan(50);
+    assertThat(recorder.seal().summaries().events()).isEqualTo(400);
+  }
+}

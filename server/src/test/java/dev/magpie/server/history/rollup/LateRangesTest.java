@@ -1,0 +1,176 @@
+package dev.magpie.server.history.rollup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Range;
+import dev.magpie.protocol.MerchantHistory;
+import dev.magpie.protocol.MerchantReport;
+import dev.magpie.protocol.Rollup;
+import dev.magpie.protocol.Rollup.Windows;
+import dev.magpie.protocol.Series;
+import dev.magpie.protocol.Timestamps;
+import dev.magpie.server.Context;
+import dev.magpie.server.result.publish.ArchiveRig;
+import dev.magpie.summary.LateEvents;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What ranges say of events that count in a later window. Each window lasts half an hour. */
+class LateRangesTest {
+  private static final long RETENTION_MS = 30 * 86_400_000L;
+  private static final int DAY = 48;
+
+  private final ArchiveRig rig =
+      new ArchiveRig(1_800_000, Timestamps.parseMs("2026-12-20T00:00:00Z"), RETENTION_MS);
+  private final long first = rig.firstWindow;
+
+  @Test
+  void anAnswerChangesOnceLateEventsOfItsRangeArePublished() {
+    publish(4);
+    assertThat(rollup(first, first + 2).lateEvents()).isZero();
+
+    publishLate(first + 1, "big", 2);
+    assertThat(rollup(first, first + 2).lateEvents()).isEqualTo(2);
+    assertThat(rollup(first, first + 2).cutShort()).isEmpty();
+
+    publishLate(first + 1, "big", 1);
+    assertLate(first, first + 2, 3, new Windows(first + 1, first + 1));
+    assertLate(first, rig.latest(), 3, new Windows(first + 1, first + 1));
+    assertLate(first + 2, rig.latest(), 0);
+  }
+
+  @Test
+  void theHistoryStillListsAWindowAfterItsResultHasExpiredAndTheNodeHasRestarted() {
+    rig.archive();
+    publish(2 * DAY - 1);
+    long outage = first + DAY - 1;
+    publishLate(outage, "big", 50);
+    publish(40 * DAY);
+    rig.restart(RETENTION_MS);
+    rig.archive();
+
+    Windows listed = new Windows(outage, outage);
+    assertLate(outage - 1, outage, 50, listed);
+    assertLate(first, first + DAY - 1, 50, listed);
+    assertLate(first, rig.latest(), 50, listed);
+    assertLate(outage + 1, rig.latest(), 0);
+    Series days =
+        rig.ask(
+            all -> all.series(first, rig.latest(), Step.parse("1d"), LatencyQuestion.USUAL),
+            Series.class);
+    assertThat(days.points().stream().filter(Series.Point::cutShort).map(Series.Point::lateEvents))
+        .containsExactly(50L);
+    assertThat(days.points().get(0).lateEvents()).isEqualTo(50);
+    assertThat(history("big", first, rig.latest(), "1d").cutShort()).containsExactly(listed);
+    assertThat(history("small", first, rig.latest(), "1d").cutShort()).isEmpty();
+  }
+
+  @Test
+  void anEventThatIsOverADayLateMakesTheCountOfItsTimeALowerBound() {
+    rig.archive();
+    publish(5 * DAY);
+    publishLate(first + 3, "big", 1);
+
+    assertThat(rollup(first, first + DAY - 1).lateEventsExact()).isFalse();
+    assertLate(first + DAY, first + 2 * DAY - 1, 0);
+  }
+
+  @Test
+  void aLostWindowMakesTheCountOfTheDayBeforeItALowerBound() {
+    rig.archive();
+    publish(3 * DAY);
+    rig.lostWindows.add(Range.singleton(rig.latest() + 1));
+    publish(1);
+
+    assertThat(rollup(rig.latest() - 3, rig.latest() - 1).lateEventsExact()).isFalse();
+    assertLate(first, first + DAY - 1, 0);
+  }
+
+  @Test
+  void aRangeWhoseLaterWindowsCannotBeReadIsNotShownToBeWhole() {
+    publish(4);
+    assertLate(first, first + 1, 0);
+    publish(1);
+    rig.logsAway.add(Context.RESULTS_LOG);
+
+    assertThat(rollup(first, first + 1).cutShort()).containsExactly(new Windows(first, first + 1));
+    assertThat(rollup(first, first + 1).lateEventsExact()).isFalse();
+
+    rig.logsAway.clear();
+    assertLate(first, first + 1, 0);
+  }
+
+  @Test
+  void aMerchantIsJudgedByItsOwnEvents() {
+    publish(3);
+    publishLate(first, "small", 1);
+    publishLate(first + 1, "big", 50);
+
+    MerchantHistory small = history("small", first, first + 2, "1");
+    assertThat(small.cutShort()).containsExactly(new Windows(first, first));
+    assertThat(small.lateEvents()).isEqualTo(1);
+    assertThat(small.lateEventsExact()).isTrue();
+    assertThat(List.of(small.lower(), small.upper())).containsExactly(6L, 7L);
+    assertLate(first, first + 2, 51, new Windows(first + 1, first + 1));
+
+    MerchantReport report =
+        rig.ask(
+            all -> all.report(first, first + 1, Step.parse("1h"), 2, false), MerchantReport.class);
+    assertThat(report.points().get(0).status()).isEqualTo("cut_short");
+    assertThat(report.points().get(0).counts()).contains(new MerchantReport.Count("small", 4, 5));
+  }
+
+  @Test
+  void eventsFromBeforeTheClustersFirstWindowAreLateForThatTime() {
+    publishLate(first - 5, "small", 3);
+
+    assertThat(rollup(first - 9, first - 2).lateEvents()).isEqualTo(3);
+    assertThat(history("small", first - 9, first, "1").lateEvents()).isEqualTo(3);
+    assertThat(history("big", first - 9, first, "1").lateEvents()).isZero();
+  }
+
+  @Test
+  void lateEventsOfTooManyMerchantsToNameAreInEachOnesUpperBound() {
+    publish(2);
+    publishWith(IntStream.range(0, 600).mapToObj(i -> new LateEvents.Key(first, "m" + i)).toList());
+
+    MerchantHistory unnamed = history("m599", first, first + 1, "1");
+    assertThat(unnamed.lateEventsExact()).isFalse();
+    assertThat(unnamed.upper()).isBetween(1L, 600L);
+    assertThat(unnamed.cutShort()).containsExactly(new Windows(first, first));
+  }
+
+  private void assertLate(long from, long to, long events, Windows... cutShort) {
+    Rollup rollup = rollup(from, to);
+    assertThat(rollup.missing()).isEmpty();
+    assertThat(rollup.lateEvents()).isEqualTo(events);
+    assertThat(rollup.lateEventsExact()).isTrue();
+    assertThat(rollup.cutShort()).containsExactly(cutShort);
+  }
+
+  private Rollup rollup(long from, long to) {
+    return rig.ask(all -> all.rollup(from, to, LatencyQuestion.USUAL), Rollup.class);
+  }
+
+  private MerchantHistory history(String merchant, long from, long to, String step) {
+    return rig.ask(all -> all.history(merchant, from, to, Step.parse(step)), MerchantHistory.class);
+  }
+
+  private void publish(int windows) {
+    IntStream.range(0, windows).forEach(window -> publishWith(List.of()));
+  }
+
+  private void publishLate(long ownWindow, String merchant, int events) {
+    publishWith(Collections.nCopies(events, new LateEvents.Key(ownWindow, merchant)));
+  }
+
+  /** Beside 200 events that are on time, of which two are the small merchant's. */
+  private void publishWith(List<LateEvents.Key> late) {
+    rig.publish(
+        shard ->
+            IntStream.range(0, 200).forEach(i -> shard.add(i < 2 ? "small" : "big", "eu", 900)),
+        late);
+  }
+}
