@@ -180,7 +180,7 @@ class OldDiskTest {
   void theLostEndOfAnEarlierEpochIsNoticed() throws Exception {
     Rig rig = rig(1);
     saveWithout(rig, 0);
-    try (TestNode node = rig.startVoter(0)) {
+    try (TestNode node = rig.restartSingleVoter()) {
       node.join();
     }
     cutLogs(rig.dataDir(0));
@@ -219,11 +219,11 @@ class OldDiskTest {
     Rig rig = rig(1);
     saveWithout(rig, 0);
     for (int run = 0; run < 4; run++) {
-      try (TestNode node = rig.startVoter(0)) {
+      try (TestNode node = rig.restartSingleVoter()) {
         node.join();
       }
     }
-    try (TestNode node = rig.startVoter(0)) {
+    try (TestNode node = rig.restartSingleVoter()) {
       await("it purges", () -> node.serves() && snapshots(rig).size() == 3);
     }
     for (Path newer : snapshots(rig).subList(1, 3)) {
@@ -231,7 +231,7 @@ class OldDiskTest {
     }
 
     assertThat(files(rig.dataDir(0), "log.")).hasSizeLessThan(5);
-    assertAllSaved(start(rig, 0));
+    assertAllSaved(List.of(rig.restartSingleVoter()));
   }
 
   @Test
