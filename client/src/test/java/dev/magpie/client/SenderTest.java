@@ -106,7 +106,7 @@ class SenderTest {
     /** When the cluster first heard that the events before this time were all sent. */
     long doneAtMs(long timeMs) {
       return host.stored.values().stream()
-          .filter(stored -> stored.batch().label().watermarkMs() >= timeMs)
+          .filter(stored -> stored.batch().retryInfo().watermarkMs() >= timeMs)
           .findFirst()
           .orElseThrow()
           .atMs();
@@ -405,7 +405,7 @@ class SenderTest {
     for (SimulatedHost.Stored stored : world.host.stored.values()) {
       Batch batch = stored.batch();
       if (batch.id().sequence() < gap) {
-        assertThat(batch.label().watermarkMs()).isLessThanOrEqualTo(firstDroppedMs);
+        assertThat(batch.retryInfo().watermarkMs()).isLessThanOrEqualTo(firstDroppedMs);
       } else if (stored.atMs() < healedMs + Gaps.OPEN_MS) {
         assertThat(batch.settledBelow()).isLessThanOrEqualTo(gap);
       }
@@ -444,7 +444,7 @@ class SenderTest {
     long markMs = Long.MIN_VALUE;
     for (SimulatedHost.Stored stored : world.host.stored.values()) {
       assertThat(stored.batch().earliestMs()).isGreaterThanOrEqualTo(markMs);
-      markMs = stored.batch().label().watermarkMs();
+      markMs = stored.batch().retryInfo().watermarkMs();
     }
   }
 
@@ -565,7 +565,7 @@ class SenderTest {
               .max()
               .orElseThrow();
       assertThat(world.host.stored.values())
-          .filteredOn(stored -> stored.batch().label().watermarkMs() >= 10_000)
+          .filteredOn(stored -> stored.batch().retryInfo().watermarkMs() >= 10_000)
           .isNotEmpty()
           .allMatch(stored -> stored.atMs() >= lastEventMs);
     }
@@ -814,8 +814,8 @@ class SenderTest {
         .isNotEmpty()
         .allSatisfy(
             stored -> {
-              assertThat(stored.batch().label().stamped()).isTrue();
-              assertThat(stored.batch().label().madeMs() - world.host.clusterAheadMs)
+              assertThat(stored.batch().retryInfo().stamped()).isTrue();
+              assertThat(stored.batch().retryInfo().madeMs() - world.host.clusterAheadMs)
                   .isBetween(stored.atMs() - 1_000, stored.atMs());
             });
   }
@@ -834,7 +834,8 @@ class SenderTest {
         .values()
         .forEach(
             node ->
-                node.refuse = batch -> batch.label().madeMs() < forgottenBelowMs ? tooOld : null);
+                node.refuse =
+                    batch -> batch.retryInfo().madeMs() < forgottenBelowMs ? tooOld : null);
     world.load(5_000);
     world.host.run(1_000);
 

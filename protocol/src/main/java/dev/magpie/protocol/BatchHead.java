@@ -6,7 +6,7 @@ public interface BatchHead {
   record Stored(
       BatchId id,
       long settledBelow,
-      RetryInfo label,
+      RetryInfo retryInfo,
       SpanIds spans,
       int size,
       long earliestMs,
@@ -18,7 +18,7 @@ public interface BatchHead {
   /** The sender will never again ask about a lower sequence of this session. */
   long settledBelow();
 
-  RetryInfo label();
+  RetryInfo retryInfo();
 
   SpanIds spans();
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
- * Deals a batch's events out to pieces, which keep its name and label, and the events' order. The
- * events are known to be valid, so they are not checked again. Not thread-safe.
+ * Deals a batch's events out to pieces, which keep its name and retry info, and the events' order.
+ * The events are known to be valid, so they are not checked again. Not thread-safe.
  */
 public final class BatchSplitter {
   private static final int NONE = -1;

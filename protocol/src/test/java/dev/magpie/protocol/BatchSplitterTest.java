@@ -29,7 +29,7 @@ class BatchSplitterTest {
         assertThat(splitter.hasEvents(piece)).isEqualTo(!own.isEmpty());
         assertThat(splitter.piece(piece))
             .usingRecursiveComparison()
-            .isEqualTo(Batch.parsePiece(bytesOf(id, own), whole.label(), whole.limits()));
+            .isEqualTo(Batch.parsePiece(bytesOf(id, own), whole.retryInfo(), whole.limits()));
       }
     }
   }

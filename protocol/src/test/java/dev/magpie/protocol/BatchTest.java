@@ -45,7 +45,7 @@ class BatchTest {
     assertThat(HexFormat.of().formatHex(flagged.bytes()))
         .isEqualTo(HexFormat.of().formatHex(plain.bytes()) + "020100");
     assertThat(flagged.events()).isEqualTo(EVENTS);
-    assertThat(flagged.label().digest()).isNotEqualTo(plain.label().digest());
+    assertThat(flagged.retryInfo().digest()).isNotEqualTo(plain.retryInfo().digest());
     BatchSplitter splitter = new BatchSplitter(flagged, 2, Batch.Cursor::index);
     assertThat(splitter.piece(0).flagsOf(0)).isEqualTo(EventFlags.SAMPLED);
     assertThat(Batch.parse(splitter.piece(0).bytes()).flagsOf(0)).isEqualTo(EventFlags.SAMPLED);
@@ -114,7 +114,7 @@ class BatchTest {
         .isEqualTo(Batch.parse(builder.toBytes(ID, 7, 77, 88)).events());
   }
 
-  /** The label has the digest, by which a retry in the other form is known. */
+  /** The retry info has the digest, by which a retry in the other form is known. */
   @Test
   void columnsHaveTheSameHeadEventsAndLabelAsRows() {
     Random random = new Random(6);
@@ -126,9 +126,9 @@ class BatchTest {
       assertThat(columns.bytes()).startsWith(Batch.COLUMNS_VERSION);
       assertThat(Batch.headOf(columns.bytes())).isEqualTo(Batch.headOf(rows.bytes()));
       assertThat(columns.events()).isEqualTo(rows.events());
-      assertThat(columns.label()).isEqualTo(rows.label());
-      assertThat(columns.digestedWith(String::hashCode).label())
-          .isEqualTo(rows.digestedWith(String::hashCode).label());
+      assertThat(columns.retryInfo()).isEqualTo(rows.retryInfo());
+      assertThat(columns.digestedWith(String::hashCode).retryInfo())
+          .isEqualTo(rows.digestedWith(String::hashCode).retryInfo());
       assertThat(new BatchSplitter(columns, 1, event -> 0).piece(0).events())
           .isEqualTo(rows.events());
     }
@@ -142,7 +142,8 @@ class BatchTest {
     }
     Batch rows = Batch.parse(builder.toBytes(ID, 7, 77, 88));
 
-    assertThat(Batch.parse(builder.toColumns(ID, 7, 77, 88)).label()).isEqualTo(rows.label());
+    assertThat(Batch.parse(builder.toColumns(ID, 7, 77, 88)).retryInfo())
+        .isEqualTo(rows.retryInfo());
   }
 
   @Test
@@ -182,7 +183,7 @@ class BatchTest {
           Batch changed = Batch.parse(raw.clone());
           raw[at] = own;
           if (!changed.events().equals(valid.events())) {
-            assertThat(changed.label().digest()).isNotEqualTo(valid.label().digest());
+            assertThat(changed.retryInfo().digest()).isNotEqualTo(valid.retryInfo().digest());
           }
         }
       }
@@ -222,13 +223,13 @@ class BatchTest {
     other.unsigned(4).text("us").text("unused").text("eu").text("eu").unsigned(2);
     other.text("m").unsigned(3).signed(1000).raw(new byte[] {(byte) 0x85, 0}, 0, 2);
     other.text("n").unsigned(0).signed(-1).unsigned(6);
-    RetryInfo label = Batch.parse(other.toBytes()).label();
+    RetryInfo retryInfo = Batch.parse(other.toBytes()).retryInfo();
 
-    assertThat(label)
+    assertThat(retryInfo)
         .isEqualTo(
             new RetryInfo(
                 digestOf(events), false, 77, 0, true, false, false, "", Batch.NO_WATERMARK));
-    assertThat(label.digest()).as("logs hold it, so it must not change").isEqualTo(939998968);
+    assertThat(retryInfo.digest()).as("logs hold it, so it must not change").isEqualTo(939998968);
   }
 
   @Test
@@ -286,7 +287,7 @@ class BatchTest {
   }
 
   private static int digestOf(List<Event> events) {
-    return Batch.of(ID, events).label().digest();
+    return Batch.of(ID, events).retryInfo().digest();
   }
 
   @Test

@@ -32,7 +32,7 @@ class PackedNamesTest {
 
       assertThat(first.events()).isEqualTo(events);
       assertThat(again.bytes()).isEqualTo(first.bytes());
-      assertThat(Batch.parse(first.bytes()).label()).isEqualTo(first.label());
+      assertThat(Batch.parse(first.bytes()).retryInfo()).isEqualTo(first.retryInfo());
       assertThat(Batch.headOf(sent)).isEqualTo(Batch.headOf(first.bytes()));
       assertThat(sent.length).isLessThanOrEqualTo(first.bytes().length);
       packed += sent[0] == Batch.PACKED_VERSION ? 1 : 0;

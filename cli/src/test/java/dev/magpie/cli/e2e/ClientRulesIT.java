@@ -188,7 +188,7 @@ class ClientRulesIT {
       client.flush();
       aheadMs.set(HOUR_MS);
       long laterMs = System.currentTimeMillis() + HOUR_MS / 2;
-      eventually(() -> assertThat(node.received).anyMatch(b -> b.label().madeMs() > laterMs));
+      eventually(() -> assertThat(node.received).anyMatch(b -> b.retryInfo().madeMs() > laterMs));
       client.record("acct", "eu", 2, false);
       client.flush();
     }
@@ -334,13 +334,15 @@ class ClientRulesIT {
       eventually(
           () ->
               assertThat(node.received)
-                  .anyMatch(b -> b.size() == 0 && b.label().watermarkMs() > idleFromMs));
+                  .anyMatch(b -> b.size() == 0 && b.retryInfo().watermarkMs() > idleFromMs));
       client.record("acct", "eu", 2, false);
       client.exit();
 
       assertThat(node.saved()).extracting(Event::latencyUs).containsExactlyInAnyOrder(1L, 2L);
       eventually(
-          () -> assertThat(node.received).anyMatch(b -> b.label().watermarkMs() == Long.MAX_VALUE));
+          () ->
+              assertThat(node.received)
+                  .anyMatch(b -> b.retryInfo().watermarkMs() == Long.MAX_VALUE));
     }
   }
 
@@ -358,8 +360,8 @@ class ClientRulesIT {
     }
     long nowMs = System.currentTimeMillis();
     for (Batch batch : node.received) {
-      assertThat(batch.label().stamped()).isTrue();
-      assertThat(batch.label().madeMs()).isCloseTo(nowMs, within(HOUR_MS / 6));
+      assertThat(batch.retryInfo().stamped()).isTrue();
+      assertThat(batch.retryInfo().madeMs()).isCloseTo(nowMs, within(HOUR_MS / 6));
     }
     for (Event event : node.saved()) {
       assertThat(Math.abs(event.timeMs() - nowMs))

@@ -63,7 +63,7 @@ class ClientWatermarksIT {
       node.serve(node::save);
       long startMs = System.currentTimeMillis();
       // Until a watermark has passed the start, which shows that it does not merely stand still.
-      while (node.received.stream().noneMatch(batch -> batch.label().watermarkMs() > startMs)) {
+      while (node.received.stream().noneMatch(batch -> batch.retryInfo().watermarkMs() > startMs)) {
         assertThat(System.currentTimeMillis() - startMs).isLessThan(Eventually.LIMIT_MS);
         client.record(eventAt(System.currentTimeMillis() - LATE_MS));
         if (withPunctualOnes) {
@@ -74,10 +74,10 @@ class ClientWatermarksIT {
     }
     // The stamp is read after the watermark, so no delay on this machine can fail this.
     assertThat(node.received)
-        .filteredOn(batch -> batch.label().hasWatermark())
+        .filteredOn(batch -> batch.retryInfo().hasWatermark())
         .allSatisfy(
             batch ->
-                assertThat(batch.label().madeMs() - batch.label().watermarkMs())
+                assertThat(batch.retryInfo().madeMs() - batch.retryInfo().watermarkMs())
                     .isGreaterThan(LATE_MS - 500));
   }
 
@@ -90,7 +90,7 @@ class ClientWatermarksIT {
       client.record(eventAt(caughtUpMs));
       node.serve(node::save);
       assertThat(client.flush()).isEqualTo(onlySaved(2));
-      assertThat(node.received).anyMatch(batch -> batch.label().watermarkMs() == caughtUpMs);
+      assertThat(node.received).anyMatch(batch -> batch.retryInfo().watermarkMs() == caughtUpMs);
     }
   }
 
@@ -105,7 +105,8 @@ class ClientWatermarksIT {
       client.record(eventAt(startMs - 3_600_000));
       node.serve(node::save);
       client.flush();
-      assertThat(node.received).anyMatch(batch -> batch.label().watermarkMs() > startMs - 60_000);
+      assertThat(node.received)
+          .anyMatch(batch -> batch.retryInfo().watermarkMs() > startMs - 60_000);
     }
   }
 
@@ -138,7 +139,7 @@ class ClientWatermarksIT {
     }
     long mostMs = firstDroppedMs + StubNode.WINDOW_MS;
     assertThat(batches.headMap(gap).values())
-        .allMatch(batch -> batch.label().watermarkMs() < mostMs)
+        .allMatch(batch -> batch.retryInfo().watermarkMs() < mostMs)
         .flatMap(Batch::events)
         .extracting(Event::latencyUs)
         .containsExactlyInAnyOrderElementsOf(taken);
@@ -160,7 +161,7 @@ class ClientWatermarksIT {
   private void assertIsLeftOpen(long gap) {
     assertThat(bySequence().tailMap(gap, false).values())
         .allMatch(batch -> batch.settledBelow() <= gap)
-        .anyMatch(batch -> batch.label().watermarkMs() == Long.MAX_VALUE);
+        .anyMatch(batch -> batch.retryInfo().watermarkMs() == Long.MAX_VALUE);
   }
 
   @ParameterizedTest
@@ -170,7 +171,7 @@ class ClientWatermarksIT {
     AtomicBoolean saved = new AtomicBoolean();
     node.serve(
         batch -> {
-          if (batch.label().watermarkMs() == Long.MAX_VALUE) {
+          if (batch.retryInfo().watermarkMs() == Long.MAX_VALUE) {
             if (tries.incrementAndGet() == 1) {
               return refuse(batch, Refusal.OVERLOADED, null);
             }

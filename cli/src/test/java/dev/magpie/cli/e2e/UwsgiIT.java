@@ -62,7 +62,7 @@ class UwsgiIT {
     }
     assertThat(node.saved()).hasSize(8);
     // A worker that cannot end each window must not be awaited as if it could.
-    assertThat(node.received.stream().anyMatch(batch -> batch.label().hasWatermark()))
+    assertThat(node.received.stream().anyMatch(batch -> batch.retryInfo().hasWatermark()))
         .isEqualTo(options.contains("--enable-threads"));
   }
 

@@ -143,7 +143,7 @@ final class BatchForwarder {
   }
 
   /**
-   * A busy owner keeps pieces until its next beat anyway, so they leave together just ahead of it.
+   * A busy owner keeps pieces until its next flush anyway, so they leave together just ahead of it.
    * That is not worth the delay for a lone piece, while a window closes or while the owner fails,
    * except in a large cluster, where each owner hears from many nodes.
    */

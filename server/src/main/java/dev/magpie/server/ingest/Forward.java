@@ -22,8 +22,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Asks a group's owner to save some pieces. Their labels, their limits and the ids of any spans are
- * end to end, in order.
+ * Asks a group's owner to save some pieces. Their retry info, their limits and the ids of any spans
+ * are end to end, in order.
  */
 @Peers.Named("ingest.forward")
 record Forward(int group, List<byte[]> pieces, byte[] labels)
@@ -34,7 +34,7 @@ record Forward(int group, List<byte[]> pieces, byte[] labels)
   static Forward of(int group, List<Batch> pieces) {
     ByteSink labels = new ByteSink(32 * pieces.size());
     for (Batch piece : pieces) {
-      piece.label().writeTo(labels, 0);
+      piece.retryInfo().writeTo(labels, 0);
       piece.limits().writeTo(labels);
       if (Fingerprint.namesSpans(piece.id())) {
         labels.sized(piece.spans().bytes());
@@ -48,8 +48,8 @@ record Forward(int group, List<byte[]> pieces, byte[] labels)
     List<CompletableFuture<OpenWindows>> saves = new ArrayList<>(pieces.size());
     ByteSource in = new ByteSource(labels);
     for (byte[] piece : pieces) {
-      RetryInfo label = RetryInfo.readFrom(in, 0);
-      Batch batch = Batch.parsePiece(piece, label, TokenLimits.readFrom(in));
+      RetryInfo retryInfo = RetryInfo.readFrom(in, 0);
+      Batch batch = Batch.parsePiece(piece, retryInfo, TokenLimits.readFrom(in));
       if (Fingerprint.namesSpans(batch.id())) {
         batch = batch.withSpans(new SpanIds(in.sized()));
       }
@@ -63,7 +63,7 @@ record Forward(int group, List<byte[]> pieces, byte[] labels)
     for (int i = 0; i < saves.size(); i++) {
       CompletableFuture<OpenWindows> save = saves.get(i);
       if (save.isCompletedExceptionally()) {
-        Throwable failure = Loop.cause(save.handle((dating, thrown) -> thrown).join());
+        Throwable failure = Loop.cause(save.handle((assignment, thrown) -> thrown).join());
         Refusal refusal = failure instanceof Refusal known ? known : Retry.asRefusal(failure);
         outcomes.refused().put(i, Refused.of(refusal));
       } else if (!save.join().equals(OpenWindows.ALL)) {

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** Those events of a batch that belong to one group, under the batch's name and label. */
+/** Those events of a batch that belong to one group, under the batch's name and retry info. */
 record Piece(int group, Batch batch) {
   /**
    * The same batch always gives the same pieces, on any node. Every group of the source's row gets
@@ -50,17 +50,17 @@ record Piece(int group, Batch batch) {
    * RetryInfo#leavesNumber}.
    */
   Piece withdrawal(boolean leavesNumber) {
-    return withoutEvents(batch.label().asWithdrawal(leavesNumber));
+    return withoutEvents(batch.retryInfo().asWithdrawal(leavesNumber));
   }
 
   /** Gets the answer of the piece that its group has saved, and can never save an event. */
   Piece reminder() {
-    return withoutEvents(batch.label());
+    return withoutEvents(batch.retryInfo());
   }
 
-  private Piece withoutEvents(RetryInfo label) {
+  private Piece withoutEvents(RetryInfo retryInfo) {
     byte[] bytes = new BatchBuilder().toBytes(batch.id(), 0);
-    return new Piece(group, Batch.parsePiece(bytes, label, batch.limits()));
+    return new Piece(group, Batch.parsePiece(bytes, retryInfo, batch.limits()));
   }
 
   boolean hasEvents() {

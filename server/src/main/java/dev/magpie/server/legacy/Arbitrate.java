@@ -20,7 +20,8 @@ public record Arbitrate(int group, byte[] events, byte[] spans, RetryInfo label,
   /** The spans to save, and the answer to give once they are saved, unless that is a receipt. */
   public record Outcome(byte[] events, byte[] spans, @Nullable Refused rejection) {
     public Batch insteadOf(Batch asked) {
-      return Batch.parsePiece(events, asked.label(), asked.limits()).withSpans(new SpanIds(spans));
+      return Batch.parsePiece(events, asked.retryInfo(), asked.limits())
+          .withSpans(new SpanIds(spans));
     }
   }
 
@@ -34,7 +35,7 @@ public record Arbitrate(int group, byte[] events, byte[] spans, RetryInfo label,
   public static Arbitrate of(Batch batch, Layout layout) {
     int group = layout.groupOf(layout.shardOf(batch.id().source(), "of " + batch.id().source()));
     return new Arbitrate(
-        group, batch.bytes(), batch.spans().bytes(), batch.label(), batch.limits());
+        group, batch.bytes(), batch.spans().bytes(), batch.retryInfo(), batch.limits());
   }
 
   public Batch batch() {

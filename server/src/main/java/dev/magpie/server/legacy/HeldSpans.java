@@ -72,7 +72,7 @@ public final class HeldSpans {
     return new BatchHead.Stored(
         logged.id(),
         logged.settledBelow(),
-        logged.label(),
+        logged.retryInfo(),
         spans,
         size,
         spans.earliestMs(),

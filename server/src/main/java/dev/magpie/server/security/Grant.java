@@ -66,13 +66,13 @@ public final class Grant {
    */
   public Batch admit(Batch batch) {
     charge(batch.size());
-    return label(batch);
+    return withToken(batch);
   }
 
   /** The same for the batches of one request, which the rate lets in together or not at all. */
   public List<Batch> admitAll(List<Batch> batches) {
     charge(batches.stream().mapToInt(Batch::size).sum());
-    return batches.stream().map(this::label).toList();
+    return batches.stream().map(this::withToken).toList();
   }
 
   /** Many requests can pass {@link #checkRate} before the first is parsed, so this decides. */
@@ -93,7 +93,7 @@ public final class Grant {
     }
   }
 
-  private Batch label(Batch batch) {
+  private Batch withToken(Batch batch) {
     checkSource(batch.id().source());
     return token.equals(RetryInfo.NO_TOKEN) ? batch : batch.sentWith(token, limits);
   }

@@ -129,7 +129,7 @@ class HttpTest extends ServedApi {
   void aStampedSessionCanGiveItsStampInJson() throws Exception {
     String body = batchJson(0, 1).replace("\"s\",", "\"stamped:s\",\"stamp_ms\":77,");
     assertThat(call("POST", "/v1/events", body).statusCode()).isEqualTo(200);
-    assertThat(backend.received.remove().label().madeMs()).isEqualTo(77);
+    assertThat(backend.received.remove().retryInfo().madeMs()).isEqualTo(77);
   }
 
   @Test

@@ -40,7 +40,7 @@ class ExpiryScenariosTest {
     return Stream.of(
         new Edit(
             SESSION + "Sessions.java",
-            "tombstones.add(key.source, key.session, session, dating);",
+            "tombstones.add(key.source, key.session, session, assignment);",
             ""),
         new Edit(
             SESSION + "Tombstones.java",

@@ -92,7 +92,7 @@ class PlantedBugsTest {
             List.of(TRUE_RECEIPT),
             new Edit(
                 SERVER + "group/retry/Sessions.java",
-                "session.digestAt(place) != label.digest()",
+                "session.digestAt(place) != retryInfo.digest()",
                 "false")),
         new Bug(
             "taking a number only in the groups that get events",

@@ -19,10 +19,10 @@ final class Port {
     Batch.Head head =
         new Batch.Head(
             batch.id(),
-            batch.label().watermarkMs(),
+            batch.retryInfo().watermarkMs(),
             batch.size(),
             batch.size() == 0 ? Claim.UNKNOWN_TIME : batch.earliestMs());
-    Claim claim = Claim.of(batch.label().token(), head, batch.wireBytes());
+    Claim claim = Claim.of(batch.retryInfo().token(), head, batch.wireBytes());
     Credit credit = core.credits().ask(claim, 0, patienceMs);
     return credit
         .granted()

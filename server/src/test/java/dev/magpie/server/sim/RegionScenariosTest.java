@@ -127,16 +127,17 @@ class RegionScenariosTest {
             List.of(first, new Event(second.timeMs(), second.merchant(), region, latency));
     Map<Integer, Integer> latencyByDigest = new HashMap<>();
     for (int latency = 0; latency < 100_000; latency++) {
-      latencyByDigest.put(Batch.of(id, eventsOf.apply("eu", latency)).label().digest(), latency);
+      latencyByDigest.put(
+          Batch.of(id, eventsOf.apply("eu", latency)).retryInfo().digest(), latency);
     }
     Batch madeUp =
         IntStream.range(0, 10_000_000)
             .mapToObj(latency -> Batch.of(id, eventsOf.apply(Regions.RETIRING, latency)))
-            .filter(batch -> latencyByDigest.containsKey(batch.label().digest()))
+            .filter(batch -> latencyByDigest.containsKey(batch.retryInfo().digest()))
             .findFirst()
             .orElseThrow();
     savedInOneGroup(
-        eventsOf.apply("eu", requireNonNull(latencyByDigest.get(madeUp.label().digest()))));
+        eventsOf.apply("eu", requireNonNull(latencyByDigest.get(madeUp.retryInfo().digest()))));
 
     assertThat(answerTo(madeUp)).isEqualTo(Refusal.TOO_OLD);
     assertSecondGroupLacks(madeUp);
@@ -345,7 +346,7 @@ class RegionScenariosTest {
     world.scheduler.runFor(100);
 
     GroupRequests.SavedQuery query =
-        new GroupRequests.SavedQuery(group, id, batch.label(), new byte[0]);
+        new GroupRequests.SavedQuery(group, id, batch.retryInfo(), new byte[0]);
     List<CompletableFuture<GroupRequests.Saved>> answers = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
       for (int i = 0; i < 500; i++) {

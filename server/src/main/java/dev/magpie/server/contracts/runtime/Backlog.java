@@ -37,7 +37,7 @@ public final class Backlog {
 
   /** Null if the batch's sender has no room for it. */
   public @Nullable Place tryAdd(Batch batch, long batchBytes, long limit) {
-    String token = batch.label().token();
+    String token = batch.retryInfo().token();
     String source = batch.id().source();
     long weight = weightOf(batchBytes, batch.size());
     if (isCommon(weight, limit)) {

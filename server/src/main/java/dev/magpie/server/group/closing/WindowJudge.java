@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 public final class WindowJudge {
   /**
    * The watermarks come just after a window's end. While it awaits them, a group saves and looks at
-   * them in such short steps, and not only on the beat.
+   * them in such short steps, and not only at each flush.
    */
   public static final long STEP_MS = 10;
 

@@ -110,7 +110,7 @@ public final class WindowSealer {
     if (ration.take() || state.lostBelow() > state.oldestOpen()) {
       sealBelow(oldestAllowed());
     }
-    // Apart, so that the entry after a loss does not reach the first window that is whole again.
+    // Apart, so that the entry after a loss does not reach the first window that is complete again.
     if (state.lostBelow() > state.oldestOpen()) {
       sealBelow(state.lostBelow());
     }

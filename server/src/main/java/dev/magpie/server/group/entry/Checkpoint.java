@@ -10,7 +10,7 @@ import java.util.List;
 public final class Checkpoint {
   /** The order is part of the format. */
   public enum Item {
-    DATING,
+    ASSIGNMENT,
     ACCOUNT,
     SESSION,
     FINGERPRINTS,

@@ -40,8 +40,8 @@ public final class Columns {
   private static final int MERCHANTS = 6;
   private static final int NUMBERS = 7;
 
-  /** The most that a label takes beside its token's name. */
-  private static final int LABEL_BYTES = 36;
+  /** The most that the retry info takes beside its token's name. */
+  private static final int RETRY_INFO_BYTES = 36;
 
   /** About the most that an event's merchant takes beyond what it took in its batch. */
   private static final int MERCHANT_BYTES = 3;
@@ -75,8 +75,8 @@ public final class Columns {
     int most = batch.bytes().length + batch.numbers().length() + MERCHANT_BYTES * batch.size();
     return Math.max(most, MIN_EVENT_BYTES * batch.size())
         + batch.spans().bytes().length
-        + LABEL_BYTES
-        + batch.label().token().length();
+        + RETRY_INFO_BYTES
+        + batch.retryInfo().token().length();
   }
 
   /** An entry that is a run by itself. */
@@ -259,6 +259,6 @@ public final class Columns {
   static Batch finish(BatchBuilder builder, BatchHead head) {
     byte[] bytes = builder.toBytes(head.id(), head.settledBelow());
     builder.clear();
-    return Batch.parsePiece(bytes, head.label(), TokenLimits.NONE);
+    return Batch.parsePiece(bytes, head.retryInfo(), TokenLimits.NONE);
   }
 }

@@ -20,7 +20,7 @@ import java.util.List;
  *     an entry that seals a window. Entries of earlier releases count as the previous format.
  * @param open the windows that take this entry's events
  * @param reached no event up to here lies in a later window; at least {@code open.oldest()}
- * @param checkpoint where the latest checkpoint begins that is whole by the end of this entry
+ * @param checkpoint where the latest checkpoint begins that is complete by the end of this entry
  * @param stamp decides when the events expire
  * @param timeMs the cluster's time when the entry was made
  * @param catchUpMs for how much longer the owner allowed senders to catch up with outages. The

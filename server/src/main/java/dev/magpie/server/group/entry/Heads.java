@@ -17,7 +17,7 @@ import java.util.List;
  *
  * <pre>
  * senders = (source session)*
- * numbers = (sequence sequence-settledBelow size [span] label [spanIds])*
+ * numbers = (sequence sequence-settledBelow size [span] retryInfo [spanIds])*
  * span    = latestStep latest-earliest   unless the batch has no events
  * spanIds = length byte*                 only for a batch of an OpenTelemetry export
  * </pre>
@@ -41,7 +41,7 @@ public final class Heads {
         numbers.signed(head.latestMs() - latestMs).unsigned(head.latestMs() - head.earliestMs());
         latestMs = head.latestMs();
       }
-      head.label().writeTo(numbers, latestMs);
+      head.retryInfo().writeTo(numbers, latestMs);
       if (Fingerprint.namesSpans(id)) {
         numbers.sized(head.spans().bytes());
       }
@@ -66,9 +66,9 @@ public final class Heads {
         fromMs = latestMs - numbers.unsigned();
         toMs = latestMs;
       }
-      RetryInfo label = RetryInfo.readFrom(numbers, latestMs);
+      RetryInfo retryInfo = RetryInfo.readFrom(numbers, latestMs);
       SpanIds spans = Fingerprint.namesSpans(id) ? new SpanIds(numbers.sized()) : SpanIds.NONE;
-      heads.add(new BatchHead.Stored(id, settledBelow, label, spans, size, fromMs, toMs));
+      heads.add(new BatchHead.Stored(id, settledBelow, retryInfo, spans, size, fromMs, toMs));
     }
     return heads;
   }

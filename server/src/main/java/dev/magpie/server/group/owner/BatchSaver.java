@@ -16,7 +16,7 @@ import dev.magpie.server.failover.takeover.OwnerTerm;
 import dev.magpie.server.group.closing.WindowSealer;
 import dev.magpie.server.group.entry.Columns;
 import dev.magpie.server.group.entry.GroupEntry;
-import dev.magpie.server.group.owner.Inbox.Letter;
+import dev.magpie.server.group.owner.Inbox.PendingBatch;
 import dev.magpie.server.group.spans.SpanJudge.NewSpans;
 import dev.magpie.server.group.state.Admission;
 import dev.magpie.server.group.state.GroupState;
@@ -53,10 +53,10 @@ final class BatchSaver {
   private final SaveTimer timer;
   private final Supplier<SlowLimits> slowLimits;
   private final Runnable nextStep;
-  private final Deque<List<Letter>> unanswered = new ArrayDeque<>();
+  private final Deque<List<PendingBatch>> unanswered = new ArrayDeque<>();
   private final Deque<CompletableFuture<Arbitrate.Outcome>> arbitrations = new ArrayDeque<>();
-  // The letters that were taken from the inbox, and are left for a further step.
-  private final Deque<Letter> taken = new ArrayDeque<>();
+  // The batches that were taken from the inbox, and are left for a further step.
+  private final Deque<PendingBatch> taken = new ArrayDeque<>();
   private boolean stepScheduled;
   // When it last appended batches. A retry or a refusal leaves no entry.
   private long lastEventsMs;
@@ -92,7 +92,7 @@ final class BatchSaver {
 
   /** For the end of the term. */
   void refuseAll(Refusal refusal) {
-    unanswered.forEach(letters -> Inbox.refuse(letters, refusal));
+    unanswered.forEach(pendingBatches -> Inbox.refuse(pendingBatches, refusal));
     Inbox.refuse(List.copyOf(taken), refusal);
     spans.refuseAll(refusal);
     arbitrations.forEach(answer -> answer.completeExceptionally(refusal));
@@ -112,11 +112,11 @@ final class BatchSaver {
 
   void saveWaiting() {
     if (stepScheduled) {
-      // Or a tick and a beat would fill the break between two steps.
+      // Or a tick and a flush would fill the break between two steps.
       return;
     }
     if (sealer.awaitsTheTime()) {
-      // As after an append, so that the next try comes on the next beat.
+      // As after an append, so that the next try comes at the next flush.
       timer.noteAppend();
       timer.schedule();
       return;
@@ -124,16 +124,16 @@ final class BatchSaver {
     boolean hasRoom = sealer.hasRoomForEvents();
     sealer.sealBeyondMaxWait(hasRoom);
     boolean firstStep = taken.isEmpty();
-    List<Letter> letters = nextLetters();
-    if (letters.isEmpty()) {
+    List<PendingBatch> pendingBatches = nextBatches();
+    if (pendingBatches.isEmpty()) {
       return;
     }
     timer.noteAppend();
     sealer.stamp();
-    unanswered.addLast(letters);
+    unanswered.addLast(pendingBatches);
     boolean mayBeBehind = context.clock().mayBeBehind();
     OpenWindows open = state.openWindows();
-    List<Runnable> answers = new ArrayList<>(letters.size());
+    List<Runnable> answers = new ArrayList<>(pendingBatches.size());
     NextEntry entry = new NextEntry(open);
     List<BatchId> retried = new ArrayList<>();
     Batch lacksMemory = null;
@@ -142,19 +142,20 @@ final class BatchSaver {
       // To the senders, all steps together are one pause.
       sealer.trouble().lookForPause();
     }
-    for (Letter letter : letters) {
-      Batch batch = letter.batch();
+    for (PendingBatch pending : pendingBatches) {
+      Batch batch = pending.batch();
       try {
         Batch added;
         if (Fingerprint.namesSpans(batch.id())) {
-          added = saveSpans(letter, open, hasRoom, mayBeBehind, answers);
+          added = saveSpans(pending, open, hasRoom, mayBeBehind, answers);
         } else {
-          OpenWindows earlier = state.sessions().datingOf(batch.id(), batch.label());
+          OpenWindows earlier = state.sessions().assignmentOf(batch.id(), batch.retryInfo());
           if (earlier != null && state.noteRetry(batch)) {
             retried.add(batch.id());
           }
-          OpenWindows dating = earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
-          answers.add(() -> letter.answer().complete(dating));
+          OpenWindows assignment =
+              earlier != null ? earlier : admit(batch, open, hasRoom, mayBeBehind);
+          answers.add(() -> pending.answer().complete(assignment));
           added = earlier == null ? batch : null;
         }
         if (added != null) {
@@ -165,14 +166,14 @@ final class BatchSaver {
         }
       } catch (Refusal refusal) {
         lacksMemory = refusal.reason() == Reason.MEMORY_FULL ? batch : lacksMemory;
-        answers.add(() -> letter.answer().completeExceptionally(refusal));
+        answers.add(() -> pending.answer().completeExceptionally(refusal));
       }
     }
     entry.finish();
     if (!retried.isEmpty() && hasRoom) {
       state.logRetries(retried, retries -> send(retries.toBytes(), false));
     }
-    checkState(answers.size() == letters.size(), "each batch gets one answer");
+    checkState(answers.size() == pendingBatches.size(), "each batch gets one answer");
     // Retries wait too: the entry that holds their first try may not be durable yet.
     term.afterAppends(
         () -> {
@@ -184,17 +185,17 @@ final class BatchSaver {
     }
   }
 
-  private List<Letter> nextLetters() {
+  private List<PendingBatch> nextBatches() {
     if (taken.isEmpty()) {
       taken.addAll(spans.takeSearched());
       taken.addAll(inbox.takeAll());
     }
-    List<Letter> letters = new ArrayList<>(taken.size());
+    List<PendingBatch> pendingBatches = new ArrayList<>(taken.size());
     for (int count = 0; count < SPANS_PER_STEP && !taken.isEmpty(); ) {
-      Letter letter = taken.remove();
-      count += letter.batch().spans().size();
-      if (spans.isReady(letter)) {
-        letters.add(letter);
+      PendingBatch pending = taken.remove();
+      count += pending.batch().spans().size();
+      if (spans.isReady(pending)) {
+        pendingBatches.add(pending);
       }
     }
     if (!taken.isEmpty() && !stepScheduled) {
@@ -206,21 +207,21 @@ final class BatchSaver {
             nextStep.run();
           });
     }
-    return letters;
+    return pendingBatches;
   }
 
-  /** Adds the letter's answer, and returns the batch of its new spans if that must be appended. */
+  /** Adds the batch's answer, and returns the batch of its new spans if that must be appended. */
   private @Nullable Batch saveSpans(
-      Letter letter,
+      PendingBatch pending,
       OpenWindows open,
       boolean hasRoom,
       boolean mayBeBehind,
       List<Runnable> answers) {
-    NewSpans judged = spans.judge(letter, open);
+    NewSpans judged = spans.judge(pending, open);
     Batch batch = judged.batch();
     Refusal rejection = judged.rejection();
     if (rejection != null) {
-      checkTime(letter.batch(), open, mayBeBehind);
+      checkTime(pending.batch(), open, mayBeBehind);
     }
     if (batch != null) {
       admit(batch, open, hasRoom, mayBeBehind);
@@ -228,8 +229,8 @@ final class BatchSaver {
     }
     answers.add(
         rejection == null
-            ? () -> letter.answer().complete(OpenWindows.ALL)
-            : () -> letter.answer().completeExceptionally(rejection));
+            ? () -> pending.answer().complete(OpenWindows.ALL)
+            : () -> pending.answer().completeExceptionally(rejection));
     return batch;
   }
 

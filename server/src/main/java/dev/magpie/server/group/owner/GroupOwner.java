@@ -113,14 +113,15 @@ final class GroupOwner {
             loop, PROOF_PAUSE_MS, () -> context.directory().isCurrent(term.log(), term.epoch()));
     this.published = published;
     this.slowLimits = slowLimits;
-    this.timer = new SaveTimer(context, term, this::saveOnTheBeat);
+    this.timer = new SaveTimer(context, term, this::saveAtFlush);
     this.inbox = new Inbox(timer::schedule);
     this.announced = new AnnouncedBatches(inbox::waitingBatches, layout);
     loop.execute(this::start);
   }
 
   /**
-   * Completes with the batch's dating once it is durable, be it from this call or an earlier one.
+   * Completes with the batch's window assignment once it is durable, be it from this call or an
+   * earlier one.
    */
   CompletableFuture<OpenWindows> save(Batch batch, long roomBytes) {
     CompletableFuture<OpenWindows> saved = inbox.post(batch, roomBytes);
@@ -318,7 +319,7 @@ final class GroupOwner {
     inbox.turnAway(moved());
   }
 
-  private void saveOnTheBeat() {
+  private void saveAtFlush() {
     if (serving.isDone()) {
       boolean busy = inbox.waiting() > 1;
       serving.join().saver.saveWaiting();

@@ -19,13 +19,16 @@ public final class GroupRequests {
   /** All events of the windows below {@code below} are durable at indexes below {@code end}. */
   public record Sealed(long below, long end) {}
 
-  /** Asks an owner whether its group has taken a batch, or else all of its spans. */
+  /**
+   * Asks an owner whether its group has taken a batch, or else all of its spans. The field {@code
+   * label} keeps the name under which nodes send it.
+   */
   @SuppressWarnings("ArrayRecordComponent")
   @Peers.Named("shard.saved-query")
   public record SavedQuery(int group, BatchId id, RetryInfo label, byte[] spans)
       implements Peers.Request<Saved> {
     public static SavedQuery of(int group, Batch batch) {
-      return new SavedQuery(group, batch.id(), batch.label(), batch.spans().bytes());
+      return new SavedQuery(group, batch.id(), batch.retryInfo(), batch.spans().bytes());
     }
   }
 

@@ -333,7 +333,7 @@ public final class Groups {
     }
     addUnanswered(group, bytes);
     // The room is given back before the caller hears, or a batch would keep its own withdrawal out.
-    return saved.whenComplete((dating, failure) -> addUnanswered(group, -bytes));
+    return saved.whenComplete((assignment, failure) -> addUnanswered(group, -bytes));
   }
 
   /** Says that this node holds or has refused a batch, so that its window may wait for it. */

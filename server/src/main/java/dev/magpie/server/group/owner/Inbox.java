@@ -20,15 +20,15 @@ public final class Inbox {
   /** Roughly what a waiting batch takes beside its bytes. */
   private static final int OVERHEAD_BYTES = 300;
 
-  record Letter(Batch batch, CompletableFuture<OpenWindows> answer, Backlog.Place place) {}
+  record PendingBatch(Batch batch, CompletableFuture<OpenWindows> answer, Backlog.Place place) {}
 
-  private final Runnable onFirstLetter;
+  private final Runnable onFirstBatch;
   private final Backlog backlog = new Backlog();
-  private List<Letter> letters = new ArrayList<>();
+  private List<PendingBatch> batches = new ArrayList<>();
   private @Nullable Refusal closed;
 
-  public Inbox(Runnable onFirstLetter) {
-    this.onFirstLetter = onFirstLetter;
+  public Inbox(Runnable onFirstBatch) {
+    this.onFirstBatch = onFirstBatch;
   }
 
   /** {@code roomBytes} is the most that the node has for this inbox. */
@@ -41,43 +41,43 @@ public final class Inbox {
     if (place == null) {
       return CompletableFuture.failedFuture(Refusal.overloaded("a shard has too much to save"));
     }
-    Letter letter = new Letter(batch, new CompletableFuture<>(), place);
-    letters.add(letter);
-    if (letters.size() == 1) {
-      onFirstLetter.run();
+    PendingBatch pending = new PendingBatch(batch, new CompletableFuture<>(), place);
+    batches.add(pending);
+    if (batches.size() == 1) {
+      onFirstBatch.run();
     }
-    return letter.answer();
+    return pending.answer();
   }
 
   synchronized int waiting() {
-    return letters.size();
+    return batches.size();
   }
 
   public List<Batch> waitingBatches() {
-    return peekAll().stream().map(Letter::batch).toList();
+    return peekAll().stream().map(PendingBatch::batch).toList();
   }
 
-  private synchronized List<Letter> peekAll() {
-    return List.copyOf(letters);
+  private synchronized List<PendingBatch> peekAll() {
+    return List.copyOf(batches);
   }
 
-  /** The letters go on counting against the bound until they are {@link #answered}. */
-  synchronized List<Letter> takeAll() {
-    List<Letter> taken = letters;
-    letters = new ArrayList<>();
+  /** The batches go on counting against the bound until they are {@link #answered}. */
+  synchronized List<PendingBatch> takeAll() {
+    List<PendingBatch> taken = batches;
+    batches = new ArrayList<>();
     return taken;
   }
 
-  synchronized void answered(List<Letter> taken) {
-    taken.forEach(letter -> backlog.remove(letter.place()));
+  synchronized void answered(List<PendingBatch> taken) {
+    taken.forEach(pending -> backlog.remove(pending.place()));
   }
 
-  static void refuse(List<Letter> letters, Refusal refusal) {
-    letters.forEach(letter -> letter.answer().completeExceptionally(refusal));
+  static void refuse(List<PendingBatch> batches, Refusal refusal) {
+    batches.forEach(pending -> pending.answer().completeExceptionally(refusal));
   }
 
   /**
-   * Refuses all letters, but leaves the waiting ones in place. So an owner that wakes up and can
+   * Refuses all batches, but leaves the waiting ones in place. So an owner that wakes up and can
    * still write seals no window without them.
    */
   void turnAway(Refusal refusal) {
@@ -87,8 +87,8 @@ public final class Inbox {
     refuse(peekAll(), refusal);
   }
 
-  /** Refuses all letters from now on, and returns those that were still waiting. */
-  synchronized List<Letter> close(Refusal refusal) {
+  /** Refuses all batches from now on, and returns those that were still waiting. */
+  synchronized List<PendingBatch> close(Refusal refusal) {
     closed = refusal;
     return takeAll();
   }

@@ -5,9 +5,11 @@ import dev.magpie.server.contracts.cluster.FlushSchedule;
 import dev.magpie.server.failover.takeover.OwnerTerm;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Runs a group's next save on the first beat after its last append. Thread-safe. */
+/** Runs a group's next save at the first flush after its last append. Thread-safe. */
 final class SaveTimer {
-  /** An append this shortly before a beat counts as on it, since clocks are read to the ms. */
+  /**
+   * An append this shortly before a flush counts as part of it, since clocks are read to the ms.
+   */
   private static final long EARLY_MS = 2;
 
   private final Context context;

@@ -5,7 +5,7 @@ import dev.magpie.protocol.Fingerprint;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.protocol.Refusal;
 import dev.magpie.server.contracts.runtime.Refused;
-import dev.magpie.server.group.owner.Inbox.Letter;
+import dev.magpie.server.group.owner.Inbox.PendingBatch;
 import dev.magpie.server.group.spans.SpanJudge.NewSpans;
 import dev.magpie.server.group.spans.SpanSearch;
 import dev.magpie.server.group.spans.Winners.Arbitration;
@@ -29,9 +29,9 @@ final class SpanStage {
   private final SpanLookups lookups;
   private final SaveTimer timer;
   // Those of the batches that are not judged yet.
-  private final IdentityHashMap<Letter, SpanSearch> searches = new IdentityHashMap<>();
+  private final IdentityHashMap<PendingBatch, SpanSearch> searches = new IdentityHashMap<>();
   // The batches that were put aside for a search, and now wait for the next flush.
-  private final List<Letter> searched = new ArrayList<>();
+  private final List<PendingBatch> searched = new ArrayList<>();
 
   SpanStage(GroupState state, Inbox inbox, SpanLookups lookups, SaveTimer timer) {
     this.state = state;
@@ -41,27 +41,27 @@ final class SpanStage {
   }
 
   /** If not, the batch is put aside until {@link #takeSearched} gives it back. */
-  boolean isReady(Letter letter) {
-    Batch batch = letter.batch();
+  boolean isReady(PendingBatch pending) {
+    Batch batch = pending.batch();
     if (!Fingerprint.namesSpans(batch.id())) {
       return true;
     }
     SpanSearch search =
         searches.computeIfAbsent(
-            letter, first -> new SpanSearch(batch.id().source(), batch.spans()));
+            pending, first -> new SpanSearch(batch.id().source(), batch.spans()));
     if (lookups.tryComplete(search)) {
       return true;
     }
     lookups.await(
         search,
         () -> {
-          searched.add(letter);
+          searched.add(pending);
           timer.schedule();
         },
         refusal -> {
-          searches.remove(letter);
-          inbox.answered(List.of(letter));
-          letter.answer().completeExceptionally(refusal);
+          searches.remove(pending);
+          inbox.answered(List.of(pending));
+          pending.answer().completeExceptionally(refusal);
         });
     return false;
   }
@@ -70,8 +70,8 @@ final class SpanStage {
     return !searched.isEmpty();
   }
 
-  List<Letter> takeSearched() {
-    List<Letter> taken = List.copyOf(searched);
+  List<PendingBatch> takeSearched() {
+    List<PendingBatch> taken = List.copyOf(searched);
     searched.clear();
     return taken;
   }
@@ -81,10 +81,10 @@ final class SpanStage {
   }
 
   /** Takes a batch of spans that was ready earlier in this step of the loop. */
-  NewSpans judge(Letter letter, OpenWindows open) {
-    SpanSearch search = Objects.requireNonNull(searches.remove(letter));
+  NewSpans judge(PendingBatch pending, OpenWindows open) {
+    SpanSearch search = Objects.requireNonNull(searches.remove(pending));
     lookups.catchUp(search);
-    return state.spans().judge(letter.batch(), search, open, state.format());
+    return state.spans().judge(pending.batch(), search, open, state.format());
   }
 
   /** To be called for each batch of spans that goes into the log's next entry. */

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 final class HistoryBudget {
   private final Collection<? extends Session> sessions;
   private final Accounts accounts;
-  private final Datings datings;
+  private final WindowAssignments assignments;
   private final LongSupplier freeBytes;
   // The sum over all accounts.
   private long bytes;
@@ -22,11 +22,11 @@ final class HistoryBudget {
   HistoryBudget(
       Collection<? extends Session> sessions,
       Accounts accounts,
-      Datings datings,
+      WindowAssignments assignments,
       LongSupplier freeBytes) {
     this.sessions = sessions;
     this.accounts = accounts;
-    this.datings = datings;
+    this.assignments = assignments;
     this.freeBytes = freeBytes;
   }
 
@@ -64,7 +64,7 @@ final class HistoryBudget {
       }
       largest.depth /= 2;
       sessions.forEach(session -> keepLatest(session, session.source.account.depth));
-      datings.compact(sessions);
+      assignments.compact(sessions);
     }
   }
 

@@ -33,7 +33,9 @@ final class LastingSessions {
       sessions.stream().filter(each -> each.newestMs() > farMs).forEach(this::add);
     }
     Account account =
-        session == null ? accounts.accountOrEmpty(batch.label().token()) : session.source.account;
+        session == null
+            ? accounts.accountOrEmpty(batch.retryInfo().token())
+            : session.source.account;
     Account.Source source = account.sources.get(batch.id().source());
     return new ScarceRoom(budgetBytes / 64 / Accounts.SESSION_BYTES, count)
             .admits(batch, 1, account.lastingSessions, source == null ? 0 : source.lastingSessions)

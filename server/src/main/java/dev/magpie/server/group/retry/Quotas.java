@@ -57,7 +57,7 @@ public final class Quotas {
 
   /** Null if there is room. Throws a {@link Refusal} if fewer sessions would not help. */
   @Nullable Lack lackForSession(Batch batch) {
-    String token = batch.label().token();
+    String token = batch.retryInfo().token();
     TokenLimits limits = batch.limits();
     Account account = accounts.accountOrEmpty(token);
     Account.Source source = account.sources.get(batch.id().source());

@@ -20,7 +20,7 @@ public record ScarceRoom(long size, long taken) {
   }
 
   private long leftForToken(Batch batch, long held, long free) {
-    if (batch.label().token().equals(RetryInfo.NO_TOKEN)) {
+    if (batch.retryInfo().token().equals(RetryInfo.NO_TOKEN)) {
       return free;
     }
     long kept = size / 4;

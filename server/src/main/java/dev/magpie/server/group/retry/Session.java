@@ -7,8 +7,9 @@ import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Which of one session's recent batches a group has saved, with their digests and datings. A
- * high-water mark would not do: batch 6 may be saved while batch 5 is still being retried.
+ * Which of one session's recent batches a group has saved, with their digests and window
+ * assignments. A high-water mark would not do: batch 6 may be saved while batch 5 is still being
+ * retried.
  *
  * <p>Invariant: the history holds every batch that the group ever saved under this name whose
  * sequence is at least {@code floor}, and whose time is at least {@code knownFromMs}. So it is
@@ -27,12 +28,13 @@ public abstract class Session {
   /** One batch in the history, and in a checkpoint. */
   static final int BATCH_BYTES = Long.BYTES + 9;
 
-  // A batch is a long: its digest, the number of its dating, and the low bits of its sequence.
+  // A batch is a long: its digest, the number of its window assignment, and the low bits of its
+  // sequence.
   private static final int SEQUENCE_BITS = Integer.numberOfTrailingZeros(REMEMBERED);
-  static final int MAX_DATINGS = 1 << (Integer.SIZE - SEQUENCE_BITS);
+  static final int MAX_ASSIGNMENTS = 1 << (Integer.SIZE - SEQUENCE_BITS);
 
-  /** In place of a dating's number, marks a bar. */
-  static final int BAR = MAX_DATINGS - 1;
+  /** In place of a window assignment's number, marks a bar. */
+  static final int BAR = MAX_ASSIGNMENTS - 1;
 
   private static final long[] NOTHING = {};
 
@@ -99,7 +101,7 @@ public abstract class Session {
   }
 
   private boolean isBatchAt(int place, long sequence) {
-    return place < size && sequenceAt(place) == sequence && datingAt(place) != BAR;
+    return place < size && sequenceAt(place) == sequence && assignmentAt(place) != BAR;
   }
 
   boolean bars(long sequence, int digest) {
@@ -119,7 +121,8 @@ public abstract class Session {
   public long firstMissingFrom(long sequence, boolean resends) {
     long missing = Math.max(sequence, floor);
     for (int place = placeOf(missing);
-        isBatchAt(place, missing) && !(resends && datingAt(place) == Datings.WITHDRAWN);
+        isBatchAt(place, missing)
+            && !(resends && assignmentAt(place) == WindowAssignments.WITHDRAWN);
         place++) {
       missing++;
     }
@@ -129,7 +132,7 @@ public abstract class Session {
   /** The highest number below this one that a batch has taken, or that lies below the floor. */
   public long lastTakenBelow(long sequence) {
     int place = placeOf(sequence) - 1;
-    while (place >= 0 && datingAt(place) == BAR) {
+    while (place >= 0 && assignmentAt(place) == BAR) {
       place--;
     }
     return place < 0 ? floor - 1 : sequenceAt(place);
@@ -139,14 +142,14 @@ public abstract class Session {
     return (int) (history[place] >> Integer.SIZE);
   }
 
-  int datingAt(int place) {
+  int assignmentAt(int place) {
     return (int) history[place] >>> SEQUENCE_BITS;
   }
 
   /** Notes a batch that is not saved yet. */
-  void add(BatchHead batch, int dating) {
+  void add(BatchHead batch, int assignment) {
     long sequence = batch.id().sequence();
-    leaving = sequence < highest ? leaving : batch.label().watermarkMs() == Long.MAX_VALUE;
+    leaving = sequence < highest ? leaving : batch.retryInfo().watermarkMs() == Long.MAX_VALUE;
     highest = Math.max(highest, sequence);
     idleSeals = 0;
     raiseFloor(Math.max(batch.settledBelow(), highest - REMEMBERED + 1));
@@ -155,7 +158,7 @@ public abstract class Session {
     }
     // In a replay, the floor can be above a batch if this node has less memory than the writer had.
     if (sequence >= floor) {
-      insert(sequence, batch.label().digest(), dating);
+      insert(sequence, batch.retryInfo().digest(), assignment);
     }
   }
 
@@ -193,10 +196,10 @@ public abstract class Session {
     return (long) BATCH_BYTES * Math.max(0, history.length - BASE_DEPTH);
   }
 
-  void renumberDatings(IntUnaryOperator renumbering) {
+  void renumberAssignments(IntUnaryOperator renumbering) {
     for (int i = 0; i < size; i++) {
-      if (datingAt(i) != BAR) {
-        history[i] = pack(sequenceAt(i), digestAt(i), renumbering.applyAsInt(datingAt(i)));
+      if (assignmentAt(i) != BAR) {
+        history[i] = pack(sequenceAt(i), digestAt(i), renumbering.applyAsInt(assignmentAt(i)));
       }
     }
   }
@@ -207,21 +210,21 @@ public abstract class Session {
     out.unsigned(newestMs).unsigned(idleSeals).unsigned(size);
     long previous = floor;
     for (int i = 0; i < size; i++) {
-      out.unsigned(sequenceAt(i) - previous).fixed(digestAt(i)).unsigned(datingAt(i));
+      out.unsigned(sequenceAt(i) - previous).fixed(digestAt(i)).unsigned(assignmentAt(i));
       previous = sequenceAt(i);
     }
   }
 
-  private void insert(long sequence, int digest, int dating) {
+  private void insert(long sequence, int digest, int assignment) {
     if (size == history.length) {
       history = Arrays.copyOf(history, capacityFor(size + 1));
     }
     int place = placeOf(sequence);
     // A batch replaces the bars of its sequence, since it keeps all other events out.
-    int next = dating == BAR || place == size ? place : placeOf(sequence + 1);
+    int next = assignment == BAR || place == size ? place : placeOf(sequence + 1);
     System.arraycopy(history, next, history, place + 1, size - next);
     size += place + 1 - next;
-    history[place] = pack(sequence, digest, dating);
+    history[place] = pack(sequence, digest, assignment);
   }
 
   private void raiseFloor(long sequence) {
@@ -252,8 +255,10 @@ public abstract class Session {
     return floor + ((history[place] - floor) & (REMEMBERED - 1));
   }
 
-  private static long pack(long sequence, int digest, int dating) {
-    return (long) digest << Integer.SIZE | (long) dating << SEQUENCE_BITS | sequence % REMEMBERED;
+  private static long pack(long sequence, int digest, int assignment) {
+    return (long) digest << Integer.SIZE
+        | (long) assignment << SEQUENCE_BITS
+        | sequence % REMEMBERED;
   }
 
   private static int capacityFor(int batches) {

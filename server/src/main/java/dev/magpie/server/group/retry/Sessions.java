@@ -42,9 +42,9 @@ public final class Sessions<S extends Session> {
   /** However long events are kept, idle sessions must at some time make room for new ones. */
   private static final long MAX_SHRUNK_MS = 24 * 3_600_000;
 
-  /** With more, the datings could outnumber what a session's history can name. */
+  /** With more, the window assignments could outnumber what a session's history can name. */
   private static final long MAX_BUDGET_BYTES =
-      (long) Datings.BYTES_EACH * (Session.MAX_DATINGS - 8);
+      (long) WindowAssignments.BYTES_EACH * (Session.MAX_ASSIGNMENTS - 8);
 
   /** Comparable, so that names chosen to collide cost a tree's depth and no more. */
   public record Key(String source, String session) implements Comparable<Key> {
@@ -66,7 +66,7 @@ public final class Sessions<S extends Session> {
   private final Map<Key, S> sessions;
   private final Accounts accounts;
   private final SessionTracker<S> tracker;
-  private final Datings datings = new Datings();
+  private final WindowAssignments assignments = new WindowAssignments();
   private final LastingSessions lasting;
   private final HistoryBudget histories;
   private final Departed departed;
@@ -93,7 +93,7 @@ public final class Sessions<S extends Session> {
     this.accounts = accounts;
     this.tracker = tracker;
     lasting = new LastingSessions(sessions.values(), accounts);
-    histories = new HistoryBudget(sessions.values(), accounts, datings, freeBytes);
+    histories = new HistoryBudget(sessions.values(), accounts, assignments, freeBytes);
     tombstones = new Tombstones(budgetBytes);
     shrinkAfterSeals = IDLE_MS / layout.windowMs() + 2;
     departed = new Departed(sessions, shrinkAfterSeals);
@@ -120,26 +120,28 @@ public final class Sessions<S extends Session> {
    *
    * @throws Refusal if it is too old to tell, or if its number was used for other events
    */
-  public @Nullable OpenWindows datingOf(BatchId id, RetryInfo label) {
+  public @Nullable OpenWindows assignmentOf(BatchId id, RetryInfo retryInfo) {
     Session session = sessions.get(new Key(id));
     if (session == null) {
       // A tombstone keeps no digest, so it can only vouch for a try that may differ.
-      OpenWindows last = label.mayDiffer() ? tombstones.datingOf(id) : null;
+      OpenWindows last = retryInfo.mayDiffer() ? tombstones.assignmentOf(id) : null;
       if (last != null) {
         return last;
       }
       checkNotForgotten(
-          id, label, tombstones.floorOf(id.source(), id.session()), forgottenBelowMs(id));
+          id, retryInfo, tombstones.floorOf(id.source(), id.session()), forgottenBelowMs(id));
       return null;
     }
     int place = session.find(id.sequence());
     if (place == Session.ABSENT) {
-      checkNotForgotten(id, label, session.floor(), session.knownFromMs());
+      checkNotForgotten(id, retryInfo, session.floor(), session.knownFromMs());
       // A whole withdrawal must still take the number.
-      boolean repeats = !label.withdrawal() || label.leavesNumber();
-      return repeats && session.bars(id.sequence(), label.digest()) ? OpenWindows.WITHDRAWN : null;
+      boolean repeats = !retryInfo.withdrawal() || retryInfo.leavesNumber();
+      return repeats && session.bars(id.sequence(), retryInfo.digest())
+          ? OpenWindows.WITHDRAWN
+          : null;
     }
-    if (session.digestAt(place) != label.digest() && !label.mayDiffer()) {
+    if (session.digestAt(place) != retryInfo.digest() && !retryInfo.mayDiffer()) {
       throw new Refusal(
           Refusal.TOO_OLD,
           "sequence",
@@ -147,7 +149,7 @@ public final class Sessions<S extends Session> {
               .formatted(id.sequence()),
           Reason.SEQUENCE_REUSED);
     }
-    return datings.get(session.datingAt(place));
+    return assignments.get(session.assignmentAt(place));
   }
 
   /** One more than the highest sequence that the session is known to have used, or 0. */
@@ -170,7 +172,7 @@ public final class Sessions<S extends Session> {
       return false;
     }
     int place = session.find(batch.id().sequence());
-    if (place != Session.ABSENT && session.digestAt(place) == batch.label().digest()) {
+    if (place != Session.ABSENT && session.digestAt(place) == batch.retryInfo().digest()) {
       session.endSilence();
     }
     return session.idleSeals() == 0;
@@ -193,10 +195,10 @@ public final class Sessions<S extends Session> {
     return lostBelowMs;
   }
 
-  /** As {@link #datingOf}, but a withdrawn batch is not saved. */
-  public boolean hasSaved(BatchId id, RetryInfo label) {
-    OpenWindows dating = datingOf(id, label);
-    return dating != null && !dating.equals(OpenWindows.WITHDRAWN);
+  /** As {@link #assignmentOf}, but a withdrawn batch is not saved. */
+  public boolean hasSaved(BatchId id, RetryInfo retryInfo) {
+    OpenWindows assignment = assignmentOf(id, retryInfo);
+    return assignment != null && !assignment.equals(OpenWindows.WITHDRAWN);
   }
 
   /** Whether the batch has come, or can come no more. Unlike a retry's check, it never refuses. */
@@ -206,15 +208,15 @@ public final class Sessions<S extends Session> {
         && (id.sequence() < session.floor() || session.find(id.sequence()) != Session.ABSENT);
   }
 
-  private void checkNotForgotten(BatchId id, RetryInfo label, long floor, long knownFromMs) {
+  private void checkNotForgotten(BatchId id, RetryInfo retryInfo, long floor, long knownFromMs) {
     if (id.sequence() < floor) {
       throw tooOld(id, "sequence");
     }
-    if (label.isTimeless() && !label.withdrawal()) {
+    if (retryInfo.isTimeless() && !retryInfo.withdrawal()) {
       // It has no event that could count twice.
       return;
     }
-    if (id.isStamped() && !label.stamped()) {
+    if (id.isStamped() && !retryInfo.stamped()) {
       throw new Refusal(
           Refusal.TOO_OLD,
           Batch.STAMP,
@@ -222,8 +224,9 @@ public final class Sessions<S extends Session> {
               .formatted(id.sequence()),
           Reason.TOO_OLD);
     }
-    if (Math.max(0, label.madeMs() - label.spreadMs()) < Math.max(knownFromMs, lostBelowMs)) {
-      throw tooOld(id, fieldWithTime(id, label));
+    if (Math.max(0, retryInfo.madeMs() - retryInfo.spreadMs())
+        < Math.max(knownFromMs, lostBelowMs)) {
+      throw tooOld(id, fieldWithTime(id, retryInfo));
     }
   }
 
@@ -232,8 +235,8 @@ public final class Sessions<S extends Session> {
     return new Refusal(Refusal.TOO_OLD, field, detail, Reason.TOO_OLD);
   }
 
-  private static String fieldWithTime(BatchId id, RetryInfo label) {
-    return id.isTimed() ? "sequence" : label.stamped() ? Batch.STAMP : "events";
+  private static String fieldWithTime(BatchId id, RetryInfo retryInfo) {
+    return id.isTimed() ? "sequence" : retryInfo.stamped() ? Batch.STAMP : "events";
   }
 
   /**
@@ -242,22 +245,22 @@ public final class Sessions<S extends Session> {
    */
   public void checkRoom(Batch batch, OpenWindows open, long spanBytes) {
     BatchId id = batch.id();
-    RetryInfo label = batch.label();
+    RetryInfo retryInfo = batch.retryInfo();
     Session session = sessions.get(new Key(id));
     // A withdrawal saves nothing, and is how the sender of an untimely batch learns that it is safe
     // to send the events again.
-    if (label.madeMs() > farAheadMs(open)) {
+    if (retryInfo.madeMs() > farAheadMs(open)) {
       boolean mayLast = lasting.admits(session, batch, farAheadMs(open), budgetBytes);
-      if (label.withdrawal() && !mayLast) {
+      if (retryInfo.withdrawal() && !mayLast) {
         throw Refusal.overloaded("too many sessions are dated far ahead")
             .because(Reason.SESSIONS_FULL);
       }
-      if (!label.withdrawal() && (label.stamped() || !mayLast)) {
-        throw tooFarAhead(id, label);
+      if (!retryInfo.withdrawal() && (retryInfo.stamped() || !mayLast)) {
+        throw tooFarAhead(id, retryInfo);
       }
     }
     if (session == null) {
-      if (id.isTimed() && !label.withdrawal() && id.sequence() < horizonMs(open.oldest())) {
+      if (id.isTimed() && !retryInfo.withdrawal() && id.sequence() < horizonMs(open.oldest())) {
         throw tooOld(id, "sequence");
       }
       makeRoomForSession(batch, open, spanBytes);
@@ -289,8 +292,8 @@ public final class Sessions<S extends Session> {
     tracker.count(session, -1);
   }
 
-  private static Refusal tooFarAhead(BatchId id, RetryInfo label) {
-    String field = fieldWithTime(id, label);
+  private static Refusal tooFarAhead(BatchId id, RetryInfo retryInfo) {
+    String field = fieldWithTime(id, retryInfo);
     String detail = "the time in " + field + " is too far ahead for a retry to be recognised";
     return new Refusal(Refusal.TOO_OLD, field, detail);
   }
@@ -307,29 +310,29 @@ public final class Sessions<S extends Session> {
     return layout.startOf(oldestOpen) - IDLE_MS;
   }
 
-  /** Notes a new batch of a session, and returns what {@link #datingOf} will say of it. */
+  /** Notes a new batch of a session, and returns what {@link #assignmentOf} will say of it. */
   public OpenWindows add(BatchHead batch, OpenWindows open) {
     if (batch.spans().records() > 0) {
       throw new IllegalArgumentException("spans are noted with their entry");
     }
-    OpenWindows dating = datingFor(batch, open);
+    OpenWindows assignment = assignmentFor(batch, open);
     S session = sessionOf(batch);
     long bytesBefore = session.historyBytes();
-    boolean bar = batch.label().leavesNumber();
-    session.add(batch, bar ? Session.BAR : datings.numberOf(dating));
+    boolean bar = batch.retryInfo().leavesNumber();
+    session.add(batch, bar ? Session.BAR : assignments.numberOf(assignment));
     histories.charge(session, bytesBefore);
-    long madeMs = batch.label().madeMs();
+    long madeMs = batch.retryInfo().madeMs();
     lasting.noteTime(session, madeMs, farAheadMs(open));
     session.noteTime(madeMs);
     if (!bar) {
       tracker.add(session, batch, open, budgetBytes);
     }
     histories.shortenToFit();
-    return dating;
+    return assignment;
   }
 
-  private OpenWindows datingFor(BatchHead batch, OpenWindows open) {
-    if (batch.label().withdrawal()) {
+  private OpenWindows assignmentFor(BatchHead batch, OpenWindows open) {
+    if (batch.retryInfo().withdrawal()) {
       return OpenWindows.WITHDRAWN;
     }
     return batch.size() > 0 && open.redatesAny(batch, layout) ? open : OpenWindows.ALL;
@@ -341,7 +344,7 @@ public final class Sessions<S extends Session> {
     if (session == null) {
       session =
           tracker.create(
-              accounts.sourceOf(batch.label().token(), id.source()),
+              accounts.sourceOf(batch.retryInfo().token(), id.source()),
               tombstones.floorOf(id.source(), id.session()),
               forgottenBelowMs(id));
       remember(id.session(), session);
@@ -374,7 +377,7 @@ public final class Sessions<S extends Session> {
         all.remove();
       }
     }
-    datings.compact(sessions.values());
+    assignments.compact(sessions.values());
     accounts.dropEmpty();
     accounts.checkChargedFor(sessions.size());
     histories.allowLonger();
@@ -382,13 +385,16 @@ public final class Sessions<S extends Session> {
 
   private void bury(Key key, Session session) {
     int last = session.find(session.highest());
-    OpenWindows dating = last == Session.ABSENT ? null : datings.get(session.datingAt(last));
-    tombstones.add(key.source, key.session, session, dating);
+    OpenWindows assignment =
+        last == Session.ABSENT ? null : assignments.get(session.assignmentAt(last));
+    tombstones.add(key.source, key.session, session, assignment);
   }
 
-  /** The datings that sessions refer to, and what is left of the sessions that are gone. */
+  /**
+   * The window assignments that sessions refer to, and what is left of the sessions that are gone.
+   */
   public void writeCommonItemsTo(Checkpoint checkpoint) {
-    datings.writeTo(checkpoint);
+    assignments.writeTo(checkpoint);
     tombstones.writeTo(checkpoint);
     retired.writeTo(checkpoint);
   }
@@ -407,7 +413,7 @@ public final class Sessions<S extends Session> {
 
   public void load(Checkpoint.Item item, ByteSource in) {
     switch (item) {
-      case DATING -> datings.load(in);
+      case ASSIGNMENT -> assignments.load(in);
       case FORGOTTEN_SESSIONS -> tombstones.loadForgotten(in);
       case RETIRED_NAMES -> retired.load(in);
       case TOMBSTONE -> tombstones.load(in);
@@ -428,7 +434,7 @@ public final class Sessions<S extends Session> {
   public long heapBytes() {
     return accounts.sessionBytes()
         + histories.bytes()
-        + datings.bytes()
+        + assignments.bytes()
         + tombstones.bytes()
         + retired.bytes();
   }

@@ -24,11 +24,12 @@ final class Tombstones {
   private static final int BYTES_EACH = 72 + 24 + 40 + 42;
 
   /** The object, and its place in a checkpoint. */
-  private static final int DATING_BYTES = 32 + 20;
+  private static final int ASSIGNMENT_BYTES = 32 + 20;
 
-  private record Tombstone(long source, long highest, long newestMs, @Nullable OpenWindows dating) {
+  private record Tombstone(
+      long source, long highest, long newestMs, @Nullable OpenWindows assignment) {
     int bytes() {
-      return BYTES_EACH + (dating == null ? 0 : DATING_BYTES);
+      return BYTES_EACH + (assignment == null ? 0 : ASSIGNMENT_BYTES);
     }
   }
 
@@ -54,13 +55,15 @@ final class Tombstones {
     return tombstone == null ? 0 : tombstone.highest + 1;
   }
 
-  /** Null unless this was the last batch of an expired session, and its dating was kept. */
-  @Nullable OpenWindows datingOf(BatchId id) {
+  /**
+   * Null unless this was the last batch of an expired session, and its window assignment was kept.
+   */
+  @Nullable OpenWindows assignmentOf(BatchId id) {
     Tombstone tombstone = latest.isEmpty() ? null : latest.get(hashOf(id.source(), id.session()));
-    return tombstone != null && tombstone.highest == id.sequence() ? tombstone.dating : null;
+    return tombstone != null && tombstone.highest == id.sequence() ? tombstone.assignment : null;
   }
 
-  void add(String source, String name, Session session, @Nullable OpenWindows lastDating) {
+  void add(String source, String name, Session session, @Nullable OpenWindows lastAssignment) {
     long hash = hashOf(source, name);
     Tombstone earlier = latest.remove(hash);
     latestBytes -= earlier == null ? 0 : earlier.bytes();
@@ -68,7 +71,7 @@ final class Tombstones {
     long newestMs = Math.max(session.newestMs(), earlier == null ? 0 : earlier.newestMs);
     put(
         hash,
-        new Tombstone(ForgottenTimes.hashOf(source), session.highest(), newestMs, lastDating));
+        new Tombstone(ForgottenTimes.hashOf(source), session.highest(), newestMs, lastAssignment));
   }
 
   /** For sessions that leave no tombstone, and whose newest batch was made at this time. */
@@ -87,9 +90,9 @@ final class Tombstones {
           ByteSink out = checkpoint.begin(Checkpoint.Item.TOMBSTONE);
           out.signed(hash).signed(tombstone.source);
           out.signed(tombstone.highest).unsigned(tombstone.newestMs);
-          out.unsigned(tombstone.dating == null ? 0 : 1);
-          if (tombstone.dating != null) {
-            out.signed(tombstone.dating.oldest()).signed(tombstone.dating.newest());
+          out.unsigned(tombstone.assignment == null ? 0 : 1);
+          if (tombstone.assignment != null) {
+            out.signed(tombstone.assignment.oldest()).signed(tombstone.assignment.newest());
           }
         });
   }

@@ -160,12 +160,12 @@ final class SenderProgress {
     // The sequences of a timed session are times, so it has no way to show that one is missing.
     if (batch.id().isTimed()) {
       gaps = List.of();
-    } else if (sequence > next || !gaps.isEmpty() || batch.label().withdrawal()) {
+    } else if (sequence > next || !gaps.isEmpty() || batch.retryInfo().withdrawal()) {
       gaps = stillMissing(gapsAfter(batch, layout), batch, session);
     }
     next = Math.max(next, sequence + 1);
-    if (batch.label().hasWatermark()) {
-      noteWatermark(Math.max(0, batch.label().watermarkMs()), sequence, layout);
+    if (batch.retryInfo().hasWatermark()) {
+      noteWatermark(Math.max(0, batch.retryInfo().watermarkMs()), sequence, layout);
     }
   }
 
@@ -196,11 +196,11 @@ final class SenderProgress {
   private List<Gap> gapsAfter(BatchHead batch, Layout layout) {
     long sequence = batch.id().sequence();
     // An earlier batch has no later events than this one, or than the time at which it was made.
-    long madeMs = batch.label().isTimeless() ? Long.MAX_VALUE : batch.label().madeMs();
+    long madeMs = batch.retryInfo().isTimeless() ? Long.MAX_VALUE : batch.retryInfo().madeMs();
     long latestMs = batch.size() > 0 ? batch.latestMs() : madeMs;
     long until =
-        Math.min(heardWindow, layout.windowOf(Math.max(latestMs, batch.label().watermarkMs())));
-    long since = layout.windowOf(Math.max(0, batch.label().watermarkMs()));
+        Math.min(heardWindow, layout.windowOf(Math.max(latestMs, batch.retryInfo().watermarkMs())));
+    long since = layout.windowOf(Math.max(0, batch.retryInfo().watermarkMs()));
     List<Gap> known = new ArrayList<>(gaps);
     if (sequence >= next) {
       long from = layout.windowOf(markMs);
@@ -217,7 +217,7 @@ final class SenderProgress {
             gap.withNumbers(gap.first(), sequence - 1)
                 .withWindows(gap.fromWindow(), Math.min(gap.lastWindow(), until)));
       }
-      if (gap.first() <= sequence && batch.label().withdrawal()) {
+      if (gap.first() <= sequence && batch.retryInfo().withdrawal()) {
         long from = gap.fromWindow();
         after.add(new Gap(sequence, sequence, from, Math.max(from, heardWindow), true, false));
       }
@@ -234,7 +234,7 @@ final class SenderProgress {
     // A client sends a withdrawn batch's events again, but its watermarks allow for that only once
     // it has heard of the withdrawal, which it shows by calling the batch settled.
     boolean resends =
-        batch.id().isStamped() && (batch.label().withdrawal() || batch.settledBelow() > 0);
+        batch.id().isStamped() && (batch.retryInfo().withdrawal() || batch.settledBelow() > 0);
     List<Gap> missing = new ArrayList<>();
     for (Gap gap : gaps) {
       boolean settled = gap.isOpen() && gap.first() < session.floor();

@@ -58,7 +58,7 @@ public final class Senders {
   /** Tells the roster of a batch that was added, in an entry of this time. */
   public void noteSaved(BatchHead logged, OpenWindows open, long timeMs) {
     BatchHead batch = HeldSpans.asSent(logged);
-    if (!batch.label().leavesNumber()) {
+    if (!batch.retryInfo().leavesNumber()) {
       roster.noteSaved(batch, sendsWatermarks(batch.id()), open.oldest(), timeMs);
     }
   }

@@ -89,7 +89,7 @@ public final class SpanJudge {
   public NewSpans judge(Batch batch, SpanSearch search, OpenWindows open, int format) {
     SpanIds spans = batch.spans();
     int[] unknown = unknownAmong(search);
-    Account account = accounts.accountOrEmpty(batch.label().token());
+    Account account = accounts.accountOrEmpty(batch.retryInfo().token());
     long presentMs = layout.endOf(open.newest());
     long latestMs = memory.latestWithRoom(batch, unknown, account, presentMs);
     BiPredicate<Long, byte[]> mayBeForgotten = memory.forgottenOf(search, lostBelowMs);
@@ -132,7 +132,7 @@ public final class SpanJudge {
       kept.add(events.get(span));
       kept.flagLast(flagsOf(batch, span, search));
     }
-    return Batch.parsePiece(kept.toBytes(batch.id(), 0), batch.label(), batch.limits());
+    return Batch.parsePiece(kept.toBytes(batch.id(), 0), batch.retryInfo(), batch.limits());
   }
 
   private static int flagsOf(Batch batch, int span, SpanSearch search) {

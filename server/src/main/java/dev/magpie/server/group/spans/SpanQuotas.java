@@ -44,7 +44,7 @@ public final class SpanQuotas {
    * So when little is free, that multiple shrinks with it, and is 0 where the reserve begins.
    */
   public void checkRoom(Batch batch, long presentMs) {
-    String token = batch.label().token();
+    String token = batch.retryInfo().token();
     Refusal overShare =
         quotas.overShare(token, quotas.freeFor(spanBytes), "spans", Reason.EXPORTS_FULL);
     if (overShare != null) {

@@ -103,7 +103,7 @@ public final class Winners {
   }
 
   private static Batch pieceOf(Batch batch, BatchBuilder events, SpanIds ids) {
-    return Batch.parsePiece(events.toBytes(batch.id(), 0), batch.label(), batch.limits())
+    return Batch.parsePiece(events.toBytes(batch.id(), 0), batch.retryInfo(), batch.limits())
         .withSpans(ids);
   }
 

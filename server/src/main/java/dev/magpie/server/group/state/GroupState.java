@@ -66,7 +66,7 @@ public final class GroupState {
   private static final long RETRIES_LOGGED_WITHIN_MS = 5 * 60_000;
 
   /**
-   * So long before a window's end, on the last beat but one, its waiting counts go to the tables.
+   * So long before a window's end, at the last flush but one, its waiting counts go to the tables.
    * Then the close has only those of its last moments left, and not up to a whole run.
    */
   private static final long CLOSE_LEAD_MS = 3 * FlushSchedule.PERIOD_MS / 2;
@@ -131,7 +131,9 @@ public final class GroupState {
     // Whether the dictionary has had every entry since its run began.
     private boolean inRun;
 
-    /** The entries from this index on must hold a whole checkpoint, and the windows to record. */
+    /**
+     * The entries from this index on must hold a complete checkpoint, and the windows to record.
+     */
     public Replayer(long from) {
       this.next = from;
     }
@@ -542,7 +544,7 @@ public final class GroupState {
     return parts.stream().mapToLong(part -> part.length).sum();
   }
 
-  /** Where the last whole checkpoint begins. */
+  /** Where the last complete checkpoint begins. */
   public long checkpoint() {
     return checkpoint;
   }

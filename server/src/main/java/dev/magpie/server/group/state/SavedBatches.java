@@ -93,12 +93,15 @@ public final class SavedBatches {
     return new SpanQuotas(sessions.quotas(spans.bytes()), accounts, spans.bytes());
   }
 
-  /** Notes a new batch of any kind, which lies in this entry of the log. Spans need no dating. */
+  /**
+   * Notes a new batch of any kind, which lies in this entry of the log. Spans need no window
+   * assignment.
+   */
   public OpenWindows add(BatchHead batch, OpenWindows open, long entry) {
     if (!Fingerprint.namesSpans(batch.id())) {
       return sessions.add(batch, open);
     }
-    Account account = accounts.accountOf(batch.label().token());
+    Account account = accounts.accountOf(batch.retryInfo().token());
     spans.add(batch.id(), batch.spans(), entry, account, layout.endOf(open.newest()));
     // 0.5 also logged links between spans, even of a process that serves no requests.
     if (!batch.spans().beginsWith(SpanIds.Use.DETAIL) && !HeldSpans.isRelease(batch.spans())) {
@@ -144,7 +147,7 @@ public final class SavedBatches {
     for (ByteSource in = new ByteSource(part); in.hasMore(); ) {
       Checkpoint.Item item = Checkpoint.nextIn(in);
       switch (item) {
-        case DATING, FORGOTTEN_SESSIONS, RETIRED_NAMES, TOMBSTONE, ACCOUNT, SESSION ->
+        case ASSIGNMENT, FORGOTTEN_SESSIONS, RETIRED_NAMES, TOMBSTONE, ACCOUNT, SESSION ->
             sessions.load(item, in);
         case UNTRACKED, SENDER, FORMAT_10_SENDER, STRANDED -> senders.load(item, in);
         case LOSS -> sessions.noteLoss(in.unsigned());

@@ -50,7 +50,7 @@ public final class WindowShares {
 
   /** {@code sealedBytes} is about to be free, and counts towards what is kept for other tokens. */
   public boolean allows(Batch batch, long bytes, long free, long openBytes, long sealedBytes) {
-    String token = batch.label().token();
+    String token = batch.retryInfo().token();
     // The estimates leave out what a window needs in any case, which is borne in proportion.
     double scale = (double) openBytes / Math.max(1, open.total());
     // A token that is new makes the equal parts smaller.
@@ -67,15 +67,19 @@ public final class WindowShares {
 
   /** Notes a batch that is about to be recorded. */
   public void add(
-      Batch batch, OpenWindows dating, WindowRecorder recorder, int newRegions, long allowance) {
+      Batch batch,
+      OpenWindows assignment,
+      WindowRecorder recorder,
+      int newRegions,
+      long allowance) {
     long bytes = (long) WindowCharge.REGION_BYTES * newRegions;
     long batchStep = 1 + allowance / BYTES_PER_SAMPLED_EVENT / batch.size();
     if (dice.nextLong(batchStep) == 0) {
       int runs = Math.max(RUNS, batch.size() / MOST_EVENTS_OF_A_LOOK);
-      bytes += batchStep * recorder.likelyBytes(batch, dating, dice.nextInt(runs), runs);
+      bytes += batchStep * recorder.likelyBytes(batch, assignment, dice.nextInt(runs), runs);
     }
     if (bytes > 0) {
-      String token = batch.label().token();
+      String token = batch.retryInfo().token();
       FairShare window = byWindow.computeIfAbsent(recorder.window(), first -> newShare());
       entries -= window.sourceCount();
       window.add(token, batch.id().source(), bytes);
@@ -85,7 +89,7 @@ public final class WindowShares {
   }
 
   public void noteRefusal(Batch batch) {
-    refused.add(batch.label().token());
+    refused.add(batch.retryInfo().token());
   }
 
   public void sealBelow(long window, long allowance) {

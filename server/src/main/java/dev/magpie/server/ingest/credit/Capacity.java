@@ -12,8 +12,9 @@ import dev.magpie.server.contracts.runtime.HeapShares;
  */
 public record Capacity(long nodeBytes, long groupBytes, long bufferedBytes) {
   /**
-   * About 500,000 ordinary events. A batch holds its credit for a beat and a sync, however idle the
-   * thread is, so less would cap the rate. More would only lengthen the queues in which all wait.
+   * About 500,000 ordinary events. A batch holds its credit for a flush interval and a sync,
+   * however idle the thread is, so less would cap the rate. More would only lengthen the queues in
+   * which all wait.
    */
   private static final long BYTES_PER_THREAD = 12 << 20;
 

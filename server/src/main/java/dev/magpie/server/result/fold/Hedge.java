@@ -80,7 +80,7 @@ final class Hedge {
     Placement placement = Placement.of(context);
     for (int group : due) {
       nextAskMs.put(group, nowMs + TIMEOUT_MS);
-      placement.heirOf(Context.groupLog(group)).ifPresent(heir -> ask(group, heir));
+      placement.nextOwnerOf(Context.groupLog(group)).ifPresent(newOwner -> ask(group, newOwner));
     }
   }
 

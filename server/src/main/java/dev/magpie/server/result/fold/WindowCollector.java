@@ -55,7 +55,9 @@ public final class WindowCollector {
   /** This long after the wait, a request is repeated. Its reply still counts. */
   private static final long REPLY_MS = 500;
 
-  /** For so long after a takeover, parts are late because the heirs replay, and standbys too. */
+  /**
+   * For so long after a takeover, parts are late because the new owners replay, and standbys too.
+   */
   public static final long TAKEOVER_MS = 1500;
 
   private static final long TIMEOUT_MS = 10_000;

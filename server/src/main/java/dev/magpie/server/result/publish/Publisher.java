@@ -59,8 +59,9 @@ public final class Publisher {
   private static final long LATE_MS = 500;
 
   /**
-   * A new publisher that finds results this late follows a node that hung. The heirs of that node's
-   * groups get as long to make their parts again, since standbys would only compete with them.
+   * A new publisher that finds results this late follows a node that hung. The new owners of that
+   * node's groups get as long to make their parts again, since standbys would only compete with
+   * them.
    */
   private static final long REBUILD_MS = 3000;
 

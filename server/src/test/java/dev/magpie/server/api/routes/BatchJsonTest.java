@@ -84,7 +84,7 @@ class BatchJsonTest {
         """
         {"source": "a", "session": "s", "sequence": 0, "watermark_ms": 7000, "events": []}
         """;
-    assertThat(BatchJson.parse(json.getBytes(UTF_8)).label().watermarkMs()).isEqualTo(7000);
+    assertThat(BatchJson.parse(json.getBytes(UTF_8)).retryInfo().watermarkMs()).isEqualTo(7000);
   }
 
   // Latin-1 turns each character of a case into one byte, so cases can hold bad UTF-8.

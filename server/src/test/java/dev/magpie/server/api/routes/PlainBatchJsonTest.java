@@ -79,7 +79,7 @@ class PlainBatchJsonTest {
     if (plain != null) {
       Batch general = BatchJson.parseAny(body);
       assertThat(plain.bytes()).isEqualTo(general.bytes());
-      assertThat(plain.label()).isEqualTo(general.label());
+      assertThat(plain.retryInfo()).isEqualTo(general.retryInfo());
     }
     return plain != null;
   }

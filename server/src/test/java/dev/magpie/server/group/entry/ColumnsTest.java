@@ -227,7 +227,7 @@ class ColumnsTest {
     return new BatchHead.Stored(
         batch.id(),
         batch.settledBelow(),
-        batch.label(),
+        batch.retryInfo(),
         batch.spans(),
         batch.size(),
         batch.earliestMs(),

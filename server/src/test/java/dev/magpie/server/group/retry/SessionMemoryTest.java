@@ -113,7 +113,7 @@ class SessionMemoryTest {
     return offer(Batch.of(new BatchId(name, name, sequence), List.of(late())), token);
   }
 
-  /** A late event's dating must be remembered too. */
+  /** A late event's window assignment must be remembered too. */
   private Event late() {
     return new Event((window - 5) * WINDOW_MS, "m", "r", 1);
   }

@@ -73,9 +73,9 @@ class SessionsTest {
   void aLaterBatchSaysNothingOfAnEarlierOne() {
     memory.sessions().add(batch("s", 6, 0, 10), OPEN);
 
-    assertThat(datingOf(id("s", 5))).isNull();
-    assertThat(datingOf(id("s", 6))).isEqualTo(OpenWindows.ALL);
-    assertThat(datingOf(id("other", 6))).isNull();
+    assertThat(assignmentOf(id("s", 5))).isNull();
+    assertThat(assignmentOf(id("s", 6))).isEqualTo(OpenWindows.ALL);
+    assertThat(assignmentOf(id("other", 6))).isNull();
   }
 
   @ParameterizedTest
@@ -91,12 +91,12 @@ class SessionsTest {
       long sequence = Math.max(0, highest + jump);
       Batch retry = sent.getOrDefault(sequence, batch("s", sequence, 0, 10));
       if (sequence < Math.max(settled, highest - 1023)) {
-        assertRefused(() -> datingOf(retry), Refusal.TOO_OLD);
+        assertRefused(() -> assignmentOf(retry), Refusal.TOO_OLD);
         continue;
       }
-      assertThat(datingOf(retry)).as("sequence %d", sequence).isEqualTo(saved.get(sequence));
+      assertThat(assignmentOf(retry)).as("sequence %d", sequence).isEqualTo(saved.get(sequence));
       if (saved.containsKey(sequence)) {
-        assertRefused(() -> datingOf(batch("s", sequence, 0, 4)), Reason.SEQUENCE_REUSED);
+        assertRefused(() -> assignmentOf(batch("s", sequence, 0, 4)), Reason.SEQUENCE_REUSED);
       } else {
         OpenWindows open = new OpenWindows(10 + step / 50, 11 + step / 50);
         boolean late = random.nextInt(3) > 0;
@@ -120,35 +120,35 @@ class SessionsTest {
     offer(redated);
     for (Batch batch : refused) {
       byte[] none = new BatchBuilder().toBytes(batch.id(), 0);
-      offer(Batch.parsePiece(none, batch.label().asWithdrawal(true), TokenLimits.NONE));
+      offer(Batch.parsePiece(none, batch.retryInfo().asWithdrawal(true), TokenLimits.NONE));
     }
     age(2);
-    refused.forEach(batch -> assertThat(datingOf(batch)).isEqualTo(OpenWindows.WITHDRAWN));
+    refused.forEach(batch -> assertThat(assignmentOf(batch)).isEqualTo(OpenWindows.WITHDRAWN));
 
     Batch mended = batch("s", 5, 0, oldestOpen);
     offer(mended);
     reload();
 
-    assertThat(datingOf(mended)).isEqualTo(OpenWindows.ALL);
-    assertThat(datingOf(redated)).isEqualTo(OPEN);
-    refused.forEach(batch -> assertRefused(() -> datingOf(batch), Reason.SEQUENCE_REUSED));
+    assertThat(assignmentOf(mended)).isEqualTo(OpenWindows.ALL);
+    assertThat(assignmentOf(redated)).isEqualTo(OPEN);
+    refused.forEach(batch -> assertRefused(() -> assignmentOf(batch), Reason.SEQUENCE_REUSED));
   }
 
   @Test
   void anIdleSessionShrinksAndLeavesATombstoneAfterTheRetention() {
     memory.sessions().add(batch("s", 6, 0, 10), OPEN);
     age(15);
-    assertThat(datingOf(id("s", 6))).isNotNull();
+    assertThat(assignmentOf(id("s", 6))).isNotNull();
     age(60);
-    assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
-    assertRefused(() -> datingOf(id("s", 5)), Refusal.TOO_OLD);
-    assertThat(datingOf(id("s", 7))).isNull();
+    assertRefused(() -> assignmentOf(id("s", 6)), Refusal.TOO_OLD);
+    assertRefused(() -> assignmentOf(id("s", 5)), Refusal.TOO_OLD);
+    assertThat(assignmentOf(id("s", 7))).isNull();
     age(4);
     assertThat(memory.usage().all()).isZero();
-    assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
+    assertRefused(() -> assignmentOf(id("s", 6)), Refusal.TOO_OLD);
 
     offer(batch("s", 7, 0, 10));
-    assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
+    assertRefused(() -> assignmentOf(id("s", 6)), Refusal.TOO_OLD);
   }
 
   @Test
@@ -181,13 +181,16 @@ class SessionsTest {
       age(worker % 20 == 19 ? 1 : 0);
     }
 
-    assertThat(datingOf(staying)).isNotNull();
-    assertThat(datingOf(saved.get(170))).isNotNull();
-    assertThat(datingOf(ofWorker(id("stamped:overtaken", 0), beganMs, beganMs))).isNull();
-    assertThat(datingOf(ofWorker(new BatchId("other", "stamped:0", 0), beganMs, beganMs))).isNull();
-    assertThat(datingOf(batch("plain", 0, 0, 1))).isNull();
+    assertThat(assignmentOf(staying)).isNotNull();
+    assertThat(assignmentOf(saved.get(170))).isNotNull();
+    assertThat(assignmentOf(ofWorker(id("stamped:overtaken", 0), beganMs, beganMs))).isNull();
+    assertThat(assignmentOf(ofWorker(new BatchId("other", "stamped:0", 0), beganMs, beganMs)))
+        .isNull();
+    assertThat(assignmentOf(batch("plain", 0, 0, 1))).isNull();
     for (int round = 0; round < 2; round++) {
-      saved.subList(0, 100).forEach(batch -> assertRefused(() -> datingOf(batch), Reason.TOO_OLD));
+      saved
+          .subList(0, 100)
+          .forEach(batch -> assertRefused(() -> assignmentOf(batch), Reason.TOO_OLD));
       age(100);
     }
     assertThat(memory.usage().all()).isZero();
@@ -234,7 +237,7 @@ class SessionsTest {
     }
 
     offer(batch("restarted", 0, 0, oldestOpen));
-    assertRefused(() -> datingOf(firstBatchOf("api-0", "s")), Reason.TOO_OLD);
+    assertRefused(() -> assignmentOf(firstBatchOf("api-0", "s")), Reason.TOO_OLD);
   }
 
   /** The stamp may be right or not, and the events' times say nothing. */
@@ -303,7 +306,7 @@ class SessionsTest {
     Batch without = Batch.parse(events.toBytes(id(session, 0), 0));
     Batch retry = stampFirst ? without : with;
     offer(stampFirst ? with : without);
-    assertThat(datingOf(retry)).as("while the batch is remembered").isNotNull();
+    assertThat(assignmentOf(retry)).as("while the batch is remembered").isNotNull();
 
     pushOutTombstones();
     pushOutTombstones();
@@ -323,7 +326,7 @@ class SessionsTest {
 
     assertRefused(() -> offer(retry), Reason.TOO_OLD);
     BatchHead logged = Columns.parse(Columns.of(List.of(retry)).items()).heads().get(0);
-    assertThat(logged.label()).isEqualTo(retry.label());
+    assertThat(logged.retryInfo()).isEqualTo(retry.retryInfo());
     offer(Batch.of(id("s", 1), List.of(later)).allowedToDiffer());
   }
 
@@ -339,7 +342,7 @@ class SessionsTest {
     offer(Batch.of(id("new", 2), List.of()).withWatermark(Long.MAX_VALUE));
 
     byte[] none = new BatchBuilder().toBytes(first.id(), 0);
-    Batch emptyPiece = Batch.parsePiece(none, first.label(), TokenLimits.NONE);
+    Batch emptyPiece = Batch.parsePiece(none, first.retryInfo(), TokenLimits.NONE);
     assertRefused(() -> offer(emptyPiece), Reason.TOO_OLD);
     assertRefused(() -> offer(withdrawalOf(Batch.parse(none))), Reason.TOO_OLD);
   }
@@ -441,7 +444,7 @@ class SessionsTest {
       offer(export(random, "api-1", oldestOpen + skewMinutes));
       offer(export(random, "api-2", oldestOpen));
       try {
-        assertThat(datingOf(first)).as("after %d minutes", minute).isNotNull();
+        assertThat(assignmentOf(first)).as("after %d minutes", minute).isNotNull();
       } catch (Refusal refusal) {
         assertThat(refusal.reason()).isEqualTo(Reason.TOO_OLD);
         assertThat(minute).isGreaterThanOrEqualTo(6);
@@ -488,7 +491,7 @@ class SessionsTest {
       try {
         offer(lie);
       } catch (Refusal refusal) {
-        assertThat(lie.label().madeMs())
+        assertThat(lie.retryInfo().madeMs())
             .as("only what is a day ahead")
             .isGreaterThan(1440 * WINDOW_MS);
         assertThat(i).as("and only once many are").isGreaterThan(1000);
@@ -522,7 +525,7 @@ class SessionsTest {
     age(20);
     for (int minute = 0; minute < 400; minute++) {
       if (memory.usage().all() > 0) {
-        assertThat(datingOf(first)).isEqualTo(OpenWindows.ALL);
+        assertThat(assignmentOf(first)).isEqualTo(OpenWindows.ALL);
       } else {
         assertRefused(() -> offer(first), Refusal.TOO_OLD);
       }
@@ -544,7 +547,7 @@ class SessionsTest {
     Batch withdrawn = withdrawalOf(batch("timed:withdrawn", 10 * WINDOW_MS, 0, 10));
     List.of(earlier, saved, redated, withdrawn).forEach(this::offer);
     Function<Batch, @Nullable OpenWindows> retry =
-        batch -> memory.sessions().datingOf(batch.id(), batch.allowedToDiffer().label());
+        batch -> memory.sessions().assignmentOf(batch.id(), batch.allowedToDiffer().retryInfo());
 
     for (int minute = 0; minute < 200; minute++) {
       age(1);
@@ -565,7 +568,8 @@ class SessionsTest {
 
     offer(withdrawalOf(untimely));
     age(200);
-    assertThat(memory.sessions().datingOf(untimely.id(), untimely.allowedToDiffer().label()))
+    assertThat(
+            memory.sessions().assignmentOf(untimely.id(), untimely.allowedToDiffer().retryInfo()))
         .isEqualTo(OpenWindows.WITHDRAWN);
   }
 
@@ -606,9 +610,10 @@ class SessionsTest {
         .forEach(head -> memory.sessions().add(head, OPEN));
     age(1);
 
-    assertThat(entry.stream().map(batch -> datingOf(batch)))
+    assertThat(entry.stream().map(batch -> assignmentOf(batch)))
         .containsExactly(OPEN, OpenWindows.WITHDRAWN, OpenWindows.ALL);
-    assertThat(entry.stream().map(batch -> memory.sessions().hasSaved(batch.id(), batch.label())))
+    assertThat(
+            entry.stream().map(batch -> memory.sessions().hasSaved(batch.id(), batch.retryInfo())))
         .containsExactly(true, false, true);
   }
 
@@ -636,9 +641,9 @@ class SessionsTest {
     age(20);
     memory.sessions().add(batch("s", 9, 0, 10), OPEN);
 
-    assertRefused(() -> datingOf(id("s", 6)), Refusal.TOO_OLD);
-    assertThat(datingOf(id("s", 8))).isNull();
-    assertThat(datingOf(id("s", 9))).isNotNull();
+    assertRefused(() -> assignmentOf(id("s", 6)), Refusal.TOO_OLD);
+    assertThat(assignmentOf(id("s", 8))).isNull();
+    assertThat(assignmentOf(id("s", 9))).isNotNull();
   }
 
   @Test
@@ -652,7 +657,7 @@ class SessionsTest {
     for (int sequence = 1; sequence < 1024; sequence++) {
       offer(batch(new BatchId("source-7", "s", sequence), 0, sequence % 2 == 0 ? 10 : 3));
     }
-    assertThat(datingOf(firstBatchOf("source-7", "s"))).isNotNull();
+    assertThat(assignmentOf(firstBatchOf("source-7", "s"))).isNotNull();
     offer(export(new Random(1)));
   }
 
@@ -696,7 +701,7 @@ class SessionsTest {
   @Test
   void aRetryMayHaveAnotherWatermark() {
     offer(marked(0, 10));
-    assertThat(datingOf(marked(0, 11))).isEqualTo(OpenWindows.ALL);
+    assertThat(assignmentOf(marked(0, 11))).isEqualTo(OpenWindows.ALL);
   }
 
   @Test
@@ -794,7 +799,8 @@ class SessionsTest {
   void aRetryIsKnownUnderAnotherToken() {
     offer(firstBatchOf("api", "s").sentWith("old", TokenLimits.DEFAULT));
 
-    assertThat(datingOf(firstBatchOf("api", "s").sentWith("new", TokenLimits.DEFAULT))).isNotNull();
+    assertThat(assignmentOf(firstBatchOf("api", "s").sentWith("new", TokenLimits.DEFAULT)))
+        .isNotNull();
   }
 
   @Test
@@ -818,8 +824,8 @@ class SessionsTest {
     assertThat(memory.heapBytes()).isLessThanOrEqualTo(budgetBytes);
     reload();
 
-    assertRefused(() -> datingOf(firstBatchOf("g0", "s")), Reason.TOO_OLD);
-    assertThat(datingOf(id("s", 0))).isNotNull();
+    assertRefused(() -> assignmentOf(firstBatchOf("g0", "s")), Reason.TOO_OLD);
+    assertThat(assignmentOf(id("s", 0))).isNotNull();
     for (int i = 0; i < 300; i++) {
       offer(firstBatchOf("api-" + i, "new").sentWith("fleet", TokenLimits.DEFAULT));
       offer(export(random).sentWith("fleet", TokenLimits.DEFAULT));
@@ -850,7 +856,7 @@ class SessionsTest {
     int answered = 0;
     for (Map.Entry<Batch, OpenWindows> batch : saved.entrySet()) {
       try {
-        assertThat(datingOf(batch.getKey())).isEqualTo(batch.getValue());
+        assertThat(assignmentOf(batch.getKey())).isEqualTo(batch.getValue());
         answered++;
       } catch (Refusal refusal) {
         assertThat(refusal.reason()).isEqualTo(Reason.TOO_OLD);
@@ -872,13 +878,13 @@ class SessionsTest {
     log.add(memory, late, OPEN);
     age(4);
 
-    assertThat(early).allMatch(batch -> datingOf(batch) != null);
+    assertThat(early).allMatch(batch -> assignmentOf(batch) != null);
     assertThat(Stream.generate(() -> export(random)).limit(3000))
-        .allMatch(batch -> datingOf(batch) == null);
+        .allMatch(batch -> assignmentOf(batch) == null);
     age(1);
-    early.forEach(batch -> assertRefused(() -> datingOf(batch), Reason.TOO_OLD));
-    assertThat(datingOf(late)).isNotNull();
-    assertThat(datingOf(id("s", 6))).isNotNull();
+    early.forEach(batch -> assertRefused(() -> assignmentOf(batch), Reason.TOO_OLD));
+    assertThat(assignmentOf(late)).isNotNull();
+    assertThat(assignmentOf(id("s", 6))).isNotNull();
   }
 
   @Test
@@ -895,7 +901,7 @@ class SessionsTest {
     reload();
 
     assertRefused(() -> memory.checkRoom(export(random), OPEN), Refusal.OVERLOADED);
-    assertThat(datingOf(first)).isNotNull();
+    assertThat(assignmentOf(first)).isNotNull();
     memory.checkRoom(batch("new", 0, 0, 10), OPEN);
     age(8);
     memory.checkRoom(export(random), OPEN);
@@ -964,8 +970,8 @@ class SessionsTest {
     }
 
     assertThat(memory.heapBytes()).isLessThan(afterSixMinutes + budgetBytes / 8);
-    assertThat(datingOf(spans("api-0", 40, 50))).isNotNull();
-    assertRefused(() -> datingOf(spans("api-0", 20, 30)), Reason.TOO_OLD);
+    assertThat(assignmentOf(spans("api-0", 40, 50))).isNotNull();
+    assertRefused(() -> assignmentOf(spans("api-0", 20, 30)), Reason.TOO_OLD);
   }
 
   @Test
@@ -991,7 +997,7 @@ class SessionsTest {
     }
 
     for (int i = 0; i < 300; i++) {
-      assertThat(datingOf(spans("api-1", i, 10))).isNotNull();
+      assertThat(assignmentOf(spans("api-1", i, 10))).isNotNull();
     }
     age(8);
     assertThat(memory.usage().fullness()).isZero();
@@ -1028,7 +1034,7 @@ class SessionsTest {
       offer(thousandSpans("otlp-" + i, 0, 10).sentWith(token, TokenLimits.NONE));
     }
     assertRefused(() -> offer(flood.apply(taken)), Reason.SOURCE_LIMIT);
-    assertThat(datingOf(flood.apply(0))).isNotNull();
+    assertThat(assignmentOf(flood.apply(0))).isNotNull();
     age(8);
     offer(thousandSpans("otlp-255", 0, oldestOpen).sentWith(token, TokenLimits.NONE));
   }
@@ -1044,7 +1050,7 @@ class SessionsTest {
       age(1);
     }
 
-    assertThat(sent).allMatch(batch -> datingOf(batch) != null);
+    assertThat(sent).allMatch(batch -> assignmentOf(batch) != null);
   }
 
   /** The bytes that a thread allocates measure its work, and a busy machine adds none. */
@@ -1058,7 +1064,7 @@ class SessionsTest {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     for (int minute = 0; minute < 5 + 8; minute++) {
-      assertThat(datingOf(first)).isNotNull();
+      assertThat(assignmentOf(first)).isNotNull();
       long before = threads.getCurrentThreadAllocatedBytes();
       pass(1);
       assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(budgetBytes);
@@ -1243,7 +1249,7 @@ class SessionsTest {
 
   private void offer(Batch batch) {
     OpenWindows open = new OpenWindows(oldestOpen, oldestOpen + 1);
-    assertThat(datingOf(batch)).isNull();
+    assertThat(assignmentOf(batch)).isNull();
     memory.checkRoom(batch, open);
     log.add(memory, batch, open);
   }
@@ -1276,7 +1282,7 @@ class SessionsTest {
     }
   }
 
-  private @Nullable OpenWindows datingOf(Batch batch) {
+  private @Nullable OpenWindows assignmentOf(Batch batch) {
     if (Fingerprint.namesSpans(batch.id())) {
       NewSpans spans = newSpansOf(batch);
       if (spans.rejection() != null) {
@@ -1284,17 +1290,17 @@ class SessionsTest {
       }
       return spans.batch() == null ? OpenWindows.ALL : null;
     }
-    return memory.sessions().datingOf(batch.id(), batch.label());
+    return memory.sessions().assignmentOf(batch.id(), batch.retryInfo());
   }
 
   /** Of the batch that has one event in the first open window. */
-  private @Nullable OpenWindows datingOf(BatchId id) {
-    return datingOf(batch(id, 0, 10));
+  private @Nullable OpenWindows assignmentOf(BatchId id) {
+    return assignmentOf(batch(id, 0, 10));
   }
 
   private static Batch withdrawalOf(Batch batch) {
     byte[] none = new BatchBuilder().toBytes(batch.id(), 0);
-    return Batch.parsePiece(none, batch.label().asWithdrawal(), TokenLimits.NONE);
+    return Batch.parsePiece(none, batch.retryInfo().asWithdrawal(), TokenLimits.NONE);
   }
 
   private static Batch stamped(long sequence, long stampMs) {

@@ -147,7 +147,7 @@ class CheckpointTest {
       seal(true);
     }
 
-    assertThat(replay().sessions().hasSaved(retried.id(), retried.label())).isTrue();
+    assertThat(replay().sessions().hasSaved(retried.id(), retried.retryInfo())).isTrue();
   }
 
   @Test
@@ -160,7 +160,7 @@ class CheckpointTest {
     owner = replay();
     IntStream.range(0, 20).forEach(i -> seal(true));
 
-    assertThat(owner.sessions().hasSaved(retried.id(), retried.label())).isTrue();
+    assertThat(owner.sessions().hasSaved(retried.id(), retried.retryInfo())).isTrue();
   }
 
   /** After a stop of all nodes, a group may take events before any publisher works. */

@@ -78,7 +78,7 @@ class FollowerTest {
   void aTakeoverFromTheWriterThatWasFollowedReadsNothingAgain() {
     log.reads = 0;
 
-    assertThat(datingOf(takeOver(), "first")).isNotNull();
+    assertThat(assignmentOf(takeOver(), "first")).isNotNull();
     assertThat(log.reads).isZero();
   }
 
@@ -89,8 +89,8 @@ class FollowerTest {
     save("second");
 
     SavedBatches memory = takeOver();
-    assertThat(datingOf(memory, "first")).isNull();
-    assertThat(datingOf(memory, "second")).isNotNull();
+    assertThat(assignmentOf(memory, "first")).isNull();
+    assertThat(assignmentOf(memory, "second")).isNotNull();
   }
 
   @Test
@@ -101,15 +101,15 @@ class FollowerTest {
     log.lost = log.entries.size() - 2;
 
     GroupState state = stateAfterTakeOver();
-    assertThat(datingOf(state.saved(), "first")).isNotNull();
-    assertThat(datingOf(state.saved(), "later")).isNotNull();
-    assertThatThrownBy(() -> datingOf(state.saved(), "lost")).hasMessageContaining("too old");
+    assertThat(assignmentOf(state.saved(), "first")).isNotNull();
+    assertThat(assignmentOf(state.saved(), "later")).isNotNull();
+    assertThatThrownBy(() -> assignmentOf(state.saved(), "lost")).hasMessageContaining("too old");
     assertThat(state.lostBelow()).isEqualTo(1);
     assertThat(state.recordedFrom()).isEqualTo(1);
 
     SavedBatches reloaded = new SavedBatches(settings, 1 << 20);
     state.saved().checkpoint(Version.FORMAT).forEach(reloaded::load);
-    assertThatThrownBy(() -> datingOf(reloaded, "lost")).hasMessageContaining("too old");
+    assertThatThrownBy(() -> assignmentOf(reloaded, "lost")).hasMessageContaining("too old");
   }
 
   @Test
@@ -142,7 +142,7 @@ class FollowerTest {
     log.lost = log.entries.size() - 1;
 
     GroupState state = stateAfterTakeOver();
-    assertThat(datingOf(state.saved(), "first")).isNotNull();
+    assertThat(assignmentOf(state.saved(), "first")).isNotNull();
     assertThat(state.lostBelow()).isEqualTo(owner.openWindows().newest() + 1);
   }
 
@@ -151,7 +151,7 @@ class FollowerTest {
     log.writer++;
     log.lost = 0;
 
-    assertThat(datingOf(takeOver(), "first")).isNotNull();
+    assertThat(assignmentOf(takeOver(), "first")).isNotNull();
   }
 
   @Test
@@ -228,9 +228,9 @@ class FollowerTest {
         List.of(batch), owner.openWindows(), SlowLimits.NONE, entry -> log.append(entry.toBytes()));
   }
 
-  private static @Nullable OpenWindows datingOf(SavedBatches memory, String session) {
+  private static @Nullable OpenWindows assignmentOf(SavedBatches memory, String session) {
     Batch batch = batchOf(session);
-    return memory.sessions().datingOf(batch.id(), batch.label());
+    return memory.sessions().assignmentOf(batch.id(), batch.retryInfo());
   }
 
   private static Batch batchOf(String session) {

@@ -144,7 +144,7 @@ final class MemberChanges {
   }
 
   private boolean isHeir(ClosedSegment segment, List<String> staying) {
-    return store.health().heirOf(segment.ledger(), staying).filter(Site::local).isPresent();
+    return store.health().nextOwnerOf(segment.ledger(), staying).filter(Site::local).isPresent();
   }
 
   private Manifest enter(

@@ -12,7 +12,7 @@ import java.util.List;
  * Numbers the ways in which a group's remembered batches were dated. All batches that are redated
  * at about the same time share one, so a session keeps only its number. Not thread-safe.
  */
-final class Datings {
+final class WindowAssignments {
   /** The object, its place in the list, and its record in a checkpoint. */
   static final int BYTES_EACH = 32 + 8 + 20;
 
@@ -27,13 +27,13 @@ final class Datings {
     return numbered.get(number);
   }
 
-  int numberOf(OpenWindows dating) {
-    int fixed = FIXED.indexOf(dating);
+  int numberOf(OpenWindows assignment) {
+    int fixed = FIXED.indexOf(assignment);
     if (fixed >= 0) {
       return fixed;
     }
-    if (!numbered.get(numbered.size() - 1).equals(dating)) {
-      numbered.add(dating);
+    if (!numbered.get(numbered.size() - 1).equals(assignment)) {
+      numbered.add(assignment);
     }
     return numbered.size() - 1;
   }
@@ -42,7 +42,10 @@ final class Datings {
     return (long) BYTES_EACH * (numbered.size() - FIXED.size());
   }
 
-  /** Drops the datings that none of the sessions uses any more, and numbers the others anew. */
+  /**
+   * Drops the window assignments that none of the sessions uses any more, and numbers the others
+   * anew.
+   */
   void compact(Collection<? extends Session> sessions) {
     if (numbered.size() == FIXED.size()) {
       return;
@@ -50,7 +53,7 @@ final class Datings {
     List<OpenWindows> used = new ArrayList<>(FIXED);
     int[] newNumbers = new int[numbered.size()];
     for (Session session : sessions) {
-      session.renumberDatings(
+      session.renumberAssignments(
           old -> {
             if (old >= FIXED.size() && newNumbers[old] == 0) {
               newNumbers[old] = used.size();
@@ -63,9 +66,9 @@ final class Datings {
   }
 
   void writeTo(Checkpoint checkpoint) {
-    for (OpenWindows dating : numbered.subList(FIXED.size(), numbered.size())) {
-      ByteSink out = checkpoint.begin(Checkpoint.Item.DATING);
-      out.signed(dating.oldest()).signed(dating.newest());
+    for (OpenWindows assignment : numbered.subList(FIXED.size(), numbered.size())) {
+      ByteSink out = checkpoint.begin(Checkpoint.Item.ASSIGNMENT);
+      out.signed(assignment.oldest()).signed(assignment.newest());
     }
   }
 

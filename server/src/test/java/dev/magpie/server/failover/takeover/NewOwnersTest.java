@@ -24,15 +24,15 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("NullAway")
-class HeirsTest {
+class NewOwnersTest {
   private static final String LOG = "group-0";
 
   private final SteppedLoop loop = new SteppedLoop();
   private CompletableFuture<Reply> reply = reply("group-1", true);
 
   @Test
-  void theWaitEndsOnlyWhenTheHeirServesTheLog() {
-    CompletableFuture<Void> opened = awaitHeir(Availability.READY);
+  void theWaitEndsOnlyWhenTheNewOwnerServesTheLog() {
+    CompletableFuture<Void> opened = awaitNewOwner(Availability.READY);
     loop.runUntil(200);
     reply = reply(LOG, false);
     loop.runUntil(400);
@@ -44,31 +44,32 @@ class HeirsTest {
   }
 
   @Test
-  void anHeirThatNeverServesHoldsTheStopUpOnlyBriefly() {
-    CompletableFuture<Void> opened = awaitHeir(Availability.READY);
+  void aNewOwnerThatNeverServesHoldsTheStopUpOnlyBriefly() {
+    CompletableFuture<Void> opened = awaitNewOwner(Availability.READY);
     loop.runUntil(2000);
     assertThat(opened).isCompleted();
   }
 
   @Test
-  void anHeirThatStopsTooOrIsSilentIsNotAwaited() {
-    assertThat(awaitHeir(Availability.LEAVING)).isCompleted();
+  void aNewOwnerThatStopsTooOrIsSilentIsNotAwaited() {
+    assertThat(awaitNewOwner(Availability.LEAVING)).isCompleted();
     reply = CompletableFuture.failedFuture(Refusal.unavailable("no reply"));
-    assertThat(awaitHeir(Availability.READY)).isCompleted();
+    assertThat(awaitNewOwner(Availability.READY)).isCompleted();
   }
 
-  private CompletableFuture<Void> awaitHeir(Availability availability) {
-    Member heir = new Member("heir", "heir", null, Set.of(Role.SHARD), "", "", "", availability);
+  private CompletableFuture<Void> awaitNewOwner(Availability availability) {
+    Member newOwner =
+        new Member("heir", "heir", null, Set.of(Role.SHARD), "", "", "", availability);
     ClusterView view =
         new ClusterView(
-            new TreeMap<>(Map.of("heir", heir)),
+            new TreeMap<>(Map.of("heir", newOwner)),
             Set.of("heir"),
             new TreeMap<>(Map.of(LOG, new Ownership("heir", 2))),
             Guidance.NONE);
     Directory directory = stub(Directory.class, arguments -> view);
     Peers peers = stub(Peers.class, arguments -> reply);
     Context context = new Context("self", null, 0, directory, null, peers, null, null, null);
-    return Heirs.awaitOpening(context, loop, List.of(LOG));
+    return NewOwners.awaitOpening(context, loop, List.of(LOG));
   }
 
   private static CompletableFuture<Reply> reply(String log, boolean serving) {

@@ -14,11 +14,11 @@ import java.util.concurrent.CompletableFuture;
  * The nodes that have claimed a stopping node's logs. They need the metadata to open them, so a
  * voter that went first could make them wait for an election.
  */
-public final class Heirs {
+public final class NewOwners {
   private static final long PATIENCE_MS = 1500;
   private static final long PAUSE_MS = 30;
 
-  private Heirs() {}
+  private NewOwners() {}
 
   /** Completes when none of them is still opening one of these logs, or after a short time. */
   public static CompletableFuture<Void> awaitOpening(
@@ -40,13 +40,13 @@ public final class Heirs {
 
   private static CompletableFuture<Boolean> isOpening(Context context, String log) {
     ClusterView view = context.directory().view();
-    Member heir = view.ownerOf(log);
-    if (heir == null || heir.leaving()) {
+    Member newOwner = view.ownerOf(log);
+    if (newOwner == null || newOwner.leaving()) {
       return completedFuture(false);
     }
     return context
         .peers()
-        .ask(heir.peerAddress(), new Heartbeats.Heartbeat(), PATIENCE_MS / 2)
+        .ask(newOwner.peerAddress(), new Heartbeats.Heartbeat(), PATIENCE_MS / 2)
         .thenApply(
             reply ->
                 reply.logs().stream()
