@@ -356,7 +356,9 @@ public final class GroupState {
   public void append(
       List<Batch> batches, OpenWindows open, SlowLimits planned, Consumer<GroupEntry> log) {
     long nowMs = context.timeMs();
+    long events = 0;
     for (Batch batch : batches) {
+      events += batch.size();
       senders().noteSaved(batch, open, nowMs);
       reached = Math.max(reached, WindowRecorder.lastWindowOf(batch, open, context.layout()));
     }
@@ -365,6 +367,7 @@ public final class GroupState {
     }
     boolean readiesClose = readiedWindow < oldestOpen && isAboutToEnd(oldestOpen);
     Columns columns = Columns.of(batches, names, readiesClose ? 0 : runSize);
+    checkState(columns.heads().size() == batches.size(), "an entry must hold each batch once");
     runReached = columns.endsRun() ? NO_RUN : reached;
     SlowLimits inForce = loggedLimits.unless(planned).orFixed(context.settings().slowMs());
     List<NewLimits.Limit> limits = new ArrayList<>();
@@ -379,7 +382,13 @@ public final class GroupState {
             .stating(NewLimits.of(limits));
     bytesSinceCheckpoint += entry.itemBytes();
     log.accept(entry);
-    summarise(columns, entry);
+    long recorded = summarise(columns, entry);
+    // An open window that is published or lost has no recorder.
+    checkState(
+        recorded == events || (recorded < events && recordedFrom > open.oldest()),
+        "%s events count in windows, but the entry has %s",
+        recorded,
+        events);
     if (readiesClose) {
       readiedWindow = oldestOpen;
       measure();
@@ -496,6 +505,7 @@ public final class GroupState {
 
   private GroupEntry newEntry(
       GroupEntry.Kind kind, OpenWindows open, SourcesBehind behind, List<byte[]> items) {
+    checkState(reached >= open.oldest(), "an entry must reach its oldest open window");
     long nowMs = context.timeMs();
     return new GroupEntry(
         format,
@@ -549,8 +559,8 @@ public final class GroupState {
     return checkpoint;
   }
 
-  /** Adds the batches of an entry to their windows. */
-  private void summarise(Columns columns, GroupEntry entry) {
+  /** Adds the batches of an entry to their windows, and returns how many events those took. */
+  private long summarise(Columns columns, GroupEntry entry) {
     for (long window = Math.max(recordedFrom, entry.open().oldest());
         window <= entry.reached();
         window++) {
@@ -561,7 +571,11 @@ public final class GroupState {
     if (entry.format() > Version.PREVIOUS_FORMAT) {
       recorders.values().forEach(WindowRecorder::recordLateEvents);
     }
-    recorders.values().forEach(recorder -> recorder.add(columns, entry.open(), entry.limits()));
+    long recorded = 0;
+    for (WindowRecorder recorder : recorders.values()) {
+      recorded += recorder.add(columns, entry.open(), entry.limits());
+    }
+    return recorded;
   }
 
   /** The recorders of the windows in which the batch may have events. */
@@ -611,6 +625,7 @@ public final class GroupState {
 
   /** Gives up the recorder of a window whose seal is durable. */
   WindowRecorder release(long window) {
+    checkState(window < oldestOpen, "window %s is released before its seal", window);
     WindowRecorder recorder =
         Objects.requireNonNullElseGet(recorders.remove(window), () -> newRecorder(window));
     recorder.leaveDictionary();

@@ -1,5 +1,7 @@
 package dev.magpie.server.group.window;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.magpie.protocol.Batch;
 import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.Layout;
@@ -11,6 +13,7 @@ import dev.magpie.server.group.entry.Dictionary;
 import dev.magpie.server.group.entry.NewLimits;
 import dev.magpie.server.group.entry.Scratch;
 import dev.magpie.server.group.window.WindowCharge.Growth;
+import dev.magpie.summary.Contribution;
 import dev.magpie.summary.Doubts;
 import dev.magpie.summary.Failures;
 import dev.magpie.summary.FoldSettings;
@@ -41,6 +44,8 @@ public final class WindowRecorder {
   private long coming;
   private boolean measured = true;
   private boolean recordsLateEvents;
+  private boolean sealed;
+  private long recorded;
   private long redated;
   private long sampled;
   private final Doubts.Recorder doubts = new Doubts.Recorder();
@@ -132,15 +137,17 @@ public final class WindowRecorder {
     recordsLateEvents = true;
   }
 
-  /** Records those of an entry's events that count in this window. */
-  public void add(Columns columns, OpenWindows open, NewLimits limits) {
+  /** Records those of an entry's events that count in this window, and returns how many. */
+  public long add(Columns columns, OpenWindows open, NewLimits limits) {
     long events = 0;
     for (BatchHead head : columns.heads()) {
       events += mayCount(head, open) ? head.size() : 0;
     }
     if (events == 0) {
-      return;
+      return 0;
     }
+    checkState(!sealed, "window %s got events after its part was made", window);
+    long recordedBefore = recorded;
     if (coming >= events) {
       coming -= events;
     } else {
@@ -169,6 +176,7 @@ public final class WindowRecorder {
         failed.merge(columns.regions().get(region), (long) tally.failedIn(region), Long::sum);
       }
     }
+    return recorded - recordedBefore;
   }
 
   private void add(
@@ -183,6 +191,7 @@ public final class WindowRecorder {
     } else {
       counted = addByTime(batch, names, rowStart, open, tally);
     }
+    recorded += counted;
     if (counted > 0 && bad.endBatch(source, !layout.spansGroups(firstShard + rowStart), counted)) {
       sources.add(source);
     }
@@ -259,6 +268,7 @@ public final class WindowRecorder {
    * the part grows, so the two together stay within the charge. Only {@link #tables} may follow.
    */
   public WindowPart seal() {
+    sealed = true;
     return fold(fold::forget);
   }
 
@@ -270,8 +280,11 @@ public final class WindowRecorder {
   private WindowPart fold(Consumer<String> whenFolded) {
     counts.handOver();
     counts.release();
+    Contribution summaries = fold.seal(window, whenFolded);
+    checkState(
+        summaries.events() == recorded, "a part has %s of %s events", summaries.events(), recorded);
     return new WindowPart(
-        fold.seal(window, whenFolded),
+        summaries,
         sources.counts(redated, sampled, new Failures(failed), doubts.summarize()),
         suspects.summarize(),
         late.summarize(),
