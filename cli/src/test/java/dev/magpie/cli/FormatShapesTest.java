@@ -182,8 +182,8 @@ class FormatShapesTest {
     }
     assertThat(Files.write(Path.of("target", file), lines))
         .as(
-            "If this format has been released, the change may need a new one: see CONTRIBUTING.md."
-                + " Then record it with: %s",
+            "If this format has been released, the change may need a new one: see"
+                + " docs/design/extending.md. Then record it with: %s",
             RECORD)
         .hasSameTextualContentAs(kept);
   }
