@@ -50,8 +50,8 @@ class PlantedBugsTest {
             List.of(TRUE_RECEIPT),
             new Edit(
                 SERVER + "group/owner/BatchSaver.java",
-                "answers.add(() -> letter.answer().complete(dating));",
-                "letter.answer().complete(dating); answers.add(() -> {});")),
+                "answers.add(() -> pending.answer().complete(assignment));",
+                "pending.answer().complete(assignment); answers.add(() -> {});")),
         new Bug(
             "merging a shard twice",
             List.of(COUNTED_ONCE),
