@@ -37,7 +37,8 @@ public final class Format8Events {
   private Format8Events() {}
 
   /**
-   * @param columns unpacked
+   * Makes the batches of these heads from the unpacked columns.
+   *
    * @param finish empties a builder into the batch with a given head
    */
   public static List<Batch> read(

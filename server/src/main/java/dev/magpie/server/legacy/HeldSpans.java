@@ -138,9 +138,7 @@ public final class HeldSpans {
     return bytes;
   }
 
-  /**
-   * @param nextItem begins an item of the checkpoint
-   */
+  /** Writes each span to the item of a checkpoint that {@code nextItem} begins. */
   public void writeTo(Supplier<ByteSink> nextItem) {
     byFingerprint.forEach(
         (fingerprint, held) ->
