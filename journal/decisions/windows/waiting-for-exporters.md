@@ -19,12 +19,15 @@ All were judged by reasoning, except where a test is named.
 | Only a group with a live exporter waits | The publisher and the standbys would take that group for late in every window, and replay it. An exporter that has been idle for two windows is not live, so its group closes by the others' watermarks: `ExportDelayScenariosTest` fails that way with a span every 41 s. |
 | Every group waits while the cluster takes spans | Chosen. The result waits for its slowest group anyway. |
 
-No new message was needed. The cluster already decides the spans' attributes for five minutes ahead before it saves any span, and every node watches that schedule. While it reaches beyond the present, `Context.graceMs` is at least `otlp.grace`,
+No new message was needed. The cluster already decides the spans' attributes for five minutes ahead before it saves any span, and every node watches that schedule. Until a day after its end, `Context.graceMs` is at least `otlp.grace`,
 and `partial_after` grows by as much. Everything that depends on the grace follows, as if an operator had raised it.
+
+At first the wait ended with the schedule, 2.5 to 5 minutes after the last span. That needed no constant, and a single trial span did little harm. An outside test then left a service idle for 310 s,
+and its next window had 0 of 30 spans, unmarked. Waiting for ever once any span has come would close that, but one trial would then slow a cluster for life. A day covers a service that is idle at night.
 
 ## What it costs
 
 - Results of a cluster that takes spans come 6 s after their window's end. Whoever exports more often lowers `otlp.grace`.
-- One span has that effect for up to five minutes, and a span that is dated hours ahead for as many hours, up to a day.
-- The first span after several minutes without any can still be redated. Ranges then show it in `late_events`.
+- One span has that effect for a day, and a span that is dated ahead for up to two. `otlp.grace = "0s"` ends it.
+- A cluster's first spans, and the first after a day without any, can still be redated. Ranges then show them in `late_events`.
 - It begins with format 11, since a publisher of 0.5.0 would not allow for the wait.

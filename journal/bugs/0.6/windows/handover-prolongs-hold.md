@@ -32,3 +32,12 @@ The first form of that test moved only one log, and passed with the bug in place
 
 In 0.5.0 a node that had just restarted declined offered logs while results were late, since it would have waited for the senders afresh. That rule only corrected the guess.
 With the logged allowance, its scenario in `StutterScenariosTest` passes without it, which `FailoverRulesTest` reported. So the rule is deleted, and the scenario stays. Until an upgrade is finalized, the guess still applies, so such a result can be later than in 0.5.0. That was not measured.
+
+## What the full tests found
+
+**The first entry after a pause stated too little.** The allowance was copied into the state before the owner looked for a pause. When all nodes woke after 40 s, an owner saved one batch and then lost its log.
+The next owner saw a fresh entry that allowed nothing, and redated 30 s of backlog. `BacklogScenariosTest` and `WatermarkScenariosTest` showed it, but only after an unrelated change had shifted their random numbers.
+Now each entry asks for the allowance at its own time, and time that the owner has not yet judged counts as an outage.
+
+**An older fault showed the same way.** A takeover at 8.1 s after a window's end waited 3 s for silent senders, so the result took 11.13 s. The rule says that one try must do if the deadline is near,
+but for senders without watermarks it never went below 3 s. It now goes down to a client's longest pause of 2 s. A sender without watermarks that pauses for longer at just that moment is redated, and its window is marked.

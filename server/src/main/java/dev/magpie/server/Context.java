@@ -38,6 +38,9 @@ public record Context(
     TimeOfDay clock,
     Executor compute,
     HeapShares heap) {
+  /** For so long after the last span, windows still wait for exporters that may only be idle. */
+  private static final long EXPORTERS_AWAITED_MS = 24 * 3_600_000;
+
   public static final String RESULTS_LOG = "results";
 
   /** The publisher also writes these two, for rollups. They have no owner of their own. */
@@ -152,12 +155,14 @@ public record Context(
 
   /**
    * What exporters add to the grace and to {@code partial_after}. The schedule of the spans'
-   * attributes reaches beyond the present exactly if the cluster has taken spans in the last few
-   * minutes. A publisher of 0.5.0 would not allow for this wait.
+   * attributes ends a few minutes after the last span that the cluster has taken. A publisher of
+   * 0.5.0 would not allow for this wait.
    */
   private long exportWaitMs(ClusterView view) {
     long decidedBelowMs = view.guidance().spanAttributes().decidedBelowMs();
-    if (decidedBelowMs == 0 || decidedBelowMs <= timeMs() || format() < Version.FORMAT) {
+    if (decidedBelowMs == 0
+        || decidedBelowMs + EXPORTERS_AWAITED_MS <= timeMs()
+        || format() < Version.FORMAT) {
       return 0;
     }
     long spanGraceMs = SharedSettings.longest(view, SharedSettings::spanGraceMs, 0);

@@ -9,10 +9,13 @@ import dev.magpie.protocol.Event;
 import dev.magpie.protocol.Receipt;
 import dev.magpie.server.Spans;
 import dev.magpie.server.api.otlp.AttributeDecider;
+import dev.magpie.server.config.SpanAttributes;
+import dev.magpie.server.contracts.cluster.AttributeSchedule;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,7 +45,7 @@ class ExportDelayScenariosTest {
 
   @ParameterizedTest
   @ValueSource(longs = {700, 41_000})
-  void everySpanCountsInItsOwnWindowAndResultsArePromptAgainOnceSpansStop(long gapMs) {
+  void everySpanCountsInItsOwnWindow(long gapMs) {
     export(0, new Event(dice.timeOfDayMs(), "m", "eu", 1));
     int spans = 12;
     for (int id = 1; id < spans; id++) {
@@ -55,8 +58,34 @@ class ExportDelayScenariosTest {
 
     assertThat(receipts).hasSize(spans);
     assertThat(world.model.published()).allMatch(one -> one.result().redatedEvents() == 0);
-    dice.runFor(5 * 60_000);
+  }
+
+  @Test
+  void aSpanAfterHoursWithoutAnyCountsInItsOwnWindow() {
+    pretendTheLastSpanCame(23 * Scenario.HOUR_MS);
+    dice.runFor(Math.floorMod(-1000 - dice.timeOfDayMs(), 10_000));
+
+    Event event = new Event(dice.timeOfDayMs(), "m", "eu", 1);
+    dice.after(EXPORT_DELAY_MS, () -> export(0, event));
+    assertCompleteFor(world, 30_000, 6000 + PROMPT_MS);
+
+    assertThat(receipts).hasSize(1);
+    assertThat(world.model.published()).allMatch(one -> one.result().redatedEvents() == 0);
+  }
+
+  @Test
+  void resultsArePromptAgainADayAfterTheLastSpan() {
+    pretendTheLastSpanCame(24 * Scenario.HOUR_MS - 20_000);
+    dice.runFor(30_000);
+
     assertCompleteFor(world, 20_000, PROMPT_MS);
+  }
+
+  private void pretendTheLastSpanCame(long agoMs) {
+    AttributeSchedule schedule =
+        AttributeSchedule.NONE.extended(dice.timeOfDayMs() - agoMs, SpanAttributes.DEFAULT.keys());
+    world.metadata.amend(guidance -> guidance.withSpanAttributes(schedule));
+    dice.runFor(1000);
   }
 
   /** As the route does it. */

@@ -62,7 +62,7 @@ public final class ClosingRule {
   private static final long LONG_OUTAGE_MS = 2500;
 
   /** Senders catch up within this multiple of an outage, if a quarter of the capacity is spare. */
-  private static final long CATCH_UP = 5;
+  static final long CATCH_UP = 5;
 
   /** A backlog that waits for credit arrives without such a gap. */
   static final long BACKLOG_GAP_MS = 500;
@@ -309,10 +309,10 @@ public final class ClosingRule {
     long metMs = awaited.late() ? Math.max(troubleMs, faultMs) : troubleMs;
     long triesMs = Math.max(BACKLOG_GAP_MS, pauseOf(awaited));
     // Nothing shows that they need more than one try after short gaps, however many those are.
-    long untilMs = Math.min(endOfWait(window, metMs, triesMs, graceMs), dueMs(window) + RETRY_MS);
+    long untilMs = Math.min(endOfTries(window, metMs, triesMs), dueMs(window) + RETRY_MS);
     untilMs = Math.max(untilMs, awaited.late() ? behindMs + BACKLOG_GAP_MS : NEVER);
     for (Outage outage : outages) {
-      long triedMs = endOfWait(window, outage.endedMs, triesMs, graceMs);
+      long triedMs = endOfTries(window, outage.endedMs, triesMs);
       untilMs = Math.max(untilMs, Math.min(triedMs, outage.caughtUpMs(dueMs(window))));
     }
     // Where watermarks show that the punctual senders are through, no pause need be guessed.
@@ -326,6 +326,11 @@ public final class ClosingRule {
       return 2 * pauseMs / 3;
     }
     return awaited.quiet() && 2 * pauseMs > LONG_OUTAGE_MS ? RETRY_MS : pauseMs;
+  }
+
+  /** As long as senders pause, or the grace. To keep the deadline, one try of a client must do. */
+  private long endOfTries(long window, long fromMs, long triesMs) {
+    return endOfWait(window, fromMs, Math.min(triesMs, ONE_TRY_MS), Math.max(triesMs, graceMs));
   }
 
   /**

@@ -99,6 +99,7 @@ public final class TroubleWatch {
   void noteTakeover(boolean newLog, long nodeStartedMs) {
     long nowMs = context.timeMs();
     rule.noteTakeover(state.oldestOpen(), state.lastEntryMs(), state.caughtUpMs(), nowMs);
+    state.logCatchUpBy(this::caughtUpMs);
     long dueMs = Math.min(nowMs, rule.dueMs(state.oldestOpen()));
     long silentMs = Math.min(dueMs, state.lastEntryMs());
     boolean wasDown =
@@ -108,6 +109,17 @@ public final class TroubleWatch {
     if (!newLog) {
       interruptions.note(wasDown ? silentMs : dueMs, nowMs);
     }
+  }
+
+  /**
+   * For an entry of this time. It may be the first after a pause, and the last of its owner, so the
+   * time since the last look counts as an outage until a look has judged it.
+   */
+  private long caughtUpMs(long nowMs) {
+    long unjudgedMs = nowMs - lookedTimeMs;
+    return Math.max(
+        rule.caughtUpMs(),
+        unjudgedMs > PAUSE_MS ? lookedTimeMs + ClosingRule.CATCH_UP * unjudgedMs : nowMs);
   }
 
   /**

@@ -294,7 +294,6 @@ public final class WindowSealer {
   public void stamp() {
     state.advanceStamp(served.ms(), Math.min(published.getAsLong() + 1, parts.sealedBelow()));
     state.noteRationed(ration.spell());
-    state.noteCaughtUp(rule.caughtUpMs());
   }
 
   /** The pace is kept in served time, so a group is trimmed however often its owner changes. */

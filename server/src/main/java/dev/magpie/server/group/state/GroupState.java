@@ -41,6 +41,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 
 /**
  * What a group's log implies: the saved batches, the open windows and their summaries. It makes the
@@ -105,6 +106,7 @@ public final class GroupState {
   private boolean mayLackRoster;
   private long lastEntryMs;
   private long caughtUpMs;
+  private LongUnaryOperator ownersCaughtUpMs = nowMs -> nowMs;
   // The windows below this one may have had events in entries that are lost.
   private long lostBelow = Long.MIN_VALUE;
 
@@ -312,8 +314,9 @@ public final class GroupState {
     return format < Version.FORMAT ? OptionalLong.empty() : OptionalLong.of(caughtUpMs);
   }
 
-  public void noteCaughtUp(long atMs) {
-    caughtUpMs = atMs;
+  /** From now on each entry states that time as its owner gives it, for the entry's own time. */
+  public void logCatchUpBy(LongUnaryOperator caughtUpMs) {
+    ownersCaughtUpMs = caughtUpMs;
   }
 
   public long oldestOpen() {
@@ -515,7 +518,7 @@ public final class GroupState {
         checkpoint,
         stamp,
         nowMs,
-        Math.max(0, caughtUpMs - nowMs),
+        Math.max(0, ownersCaughtUpMs.applyAsLong(nowMs) - nowMs),
         behind,
         NewLimits.NONE,
         items);
