@@ -4,6 +4,8 @@ import dev.magpie.lab.torture.history.Fact;
 import dev.magpie.lab.torture.history.Promise;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** Holds each complete result's {@code cut_short} against the events that receipts took from it. */
 final class CutShortCheck {
@@ -29,6 +31,7 @@ final class CutShortCheck {
   private final Map<Long, Long> lacks = new HashMap<>();
   private final Map<Long, Long> untimely = new HashMap<>();
   private final Map<Long, Fact.Shown> results = new HashMap<>();
+  private final NavigableSet<Long> heldUpMs = new TreeSet<>();
 
   CutShortCheck(Findings findings) {
     this.findings = findings;
@@ -37,6 +40,10 @@ final class CutShortCheck {
   void add(Fact.Redated redated) {
     lacks.merge(redated.window(), redated.events(), Long::sum);
     untimely.merge(redated.window(), redated.untimely(), Long::sum);
+  }
+
+  void add(Fact.HeldUp heldUp) {
+    heldUpMs.add(heldUp.atMs());
   }
 
   void add(Fact.Read read) {
@@ -73,6 +80,8 @@ final class CutShortCheck {
                   fault ->
                       fault.atMs() <= window.shownMs()
                           && startMs <= fault.endMs() + RECOVERY_MS + BACK_OFF_MS);
+      Long senderMs = heldUpMs.ceiling(startMs - BACK_OFF_MS);
+      metAFault |= senderMs != null && senderMs <= window.shownMs();
       if (result.cutShort() ? isWhole && !metAFault : lack > SHORT * (result.events() + lack)) {
         findings.broken(
             Promise.MARKED,

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Fact.Began.class),
   @JsonSubTypes.Type(Fact.Acknowledged.class),
   @JsonSubTypes.Type(Fact.Redated.class),
+  @JsonSubTypes.Type(Fact.HeldUp.class),
   @JsonSubTypes.Type(Fact.Refused.class),
   @JsonSubTypes.Type(Fact.Unanswered.class),
   @JsonSubTypes.Type(Fact.Posted.class),
@@ -50,6 +51,12 @@ public sealed interface Fact {
    * @param untimely further ones, from the senders that misdate events on purpose
    */
   record Redated(long atMs, long window, long events, long untimely) implements Fact {}
+
+  /**
+   * A sender without watermarks was told to try again, or went on trying a second after it had
+   * begun its last batch that was saved. The cluster must then assume that it backs off.
+   */
+  record HeldUp(long atMs) implements Fact {}
 
   /** The cluster said that none of this batch is saved. */
   record Refused(long atMs, BatchId id) implements Fact {}

@@ -34,6 +34,8 @@ final class HttpSenders {
   private static final int SILENCE_MS = 1_500;
   // Well within the 1,024 sequences for which receipts repeat.
   private static final int REPEATED_WITHIN = 500;
+  // A repeat that comes within this time of a new batch is no sign of a lost answer.
+  private static final int FLOWING_MS = 1_000;
   private static final int NO_ANSWER = 0;
   private static final int OK = 200;
 
@@ -99,6 +101,8 @@ final class HttpSenders {
     final String source;
     final String name = UUID.randomUUID().toString();
     final AtomicLong sequences = new AtomicLong();
+    // When it began the last batch that got a receipt, or its very first.
+    final AtomicLong flowedMs = new AtomicLong();
 
     Session(String source) {
       this.source = source;
@@ -192,6 +196,21 @@ final class HttpSenders {
     }
 
     private int post(Batch batch, Body body, int silenceMs, boolean awaited) {
+      long beganMs = notebook.nowMs();
+      session.flowedMs.compareAndSet(0, beganMs);
+      long flowedMs = session.flowedMs.get();
+      int status = exchange(batch, body, silenceMs, awaited);
+      long nowMs = notebook.nowMs();
+      if (Refusal.isRetryable(status) || nowMs - flowedMs > FLOWING_MS) {
+        notebook.write(new Fact.HeldUp(nowMs));
+      }
+      if (status == OK && awaited) {
+        session.flowedMs.accumulateAndGet(beganMs, Math::max);
+      }
+      return status;
+    }
+
+    private int exchange(Batch batch, Body body, int silenceMs, boolean awaited) {
       NodeApi node = new NodeApi(urls.get(random.nextInt(urls.size())), silenceMs);
       int status = OK;
       long hash = 0;

@@ -2,6 +2,7 @@ package dev.magpie.lab.torture.check;
 
 import static dev.magpie.lab.torture.check.SmallRun.FIRST;
 import static dev.magpie.lab.torture.check.SmallRun.LAST;
+import static dev.magpie.lab.torture.check.SmallRun.LAYOUT;
 import static dev.magpie.lab.torture.check.SmallRun.batch;
 import static dev.magpie.lab.torture.check.SmallRun.idOf;
 import static dev.magpie.lab.torture.check.SmallRun.piecesOf;
@@ -317,6 +318,21 @@ final class CheckerTest {
   @Test
   void findsAWholeWindowThatIsCutShortWithoutAFault() {
     run.cutShort = true;
+    expect(Promise.MARKED, "lacks 0");
+  }
+
+  @Test
+  void aSenderWithoutWatermarksThatWasHeldUpExcusesAMinuteOfMarks() {
+    run.cutShort = true;
+    run.more.add(new Fact.HeldUp(LAYOUT.startOf(FIRST) - 1000));
+    assertThat(run.check().ok()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-61_000, 600_000})
+  void aSenderThatWasHeldUpLongBeforeOrAfterAWindowExcusesNoMark(long afterStartMs) {
+    run.cutShort = true;
+    run.more.add(new Fact.HeldUp(LAYOUT.startOf(FIRST) + afterStartMs));
     expect(Promise.MARKED, "lacks 0");
   }
 
