@@ -41,6 +41,9 @@ final class LateTally {
     private final long to;
     private final List<Run> marked;
     private final Map<String, Count> wantedMerchants = new HashMap<>();
+    // The redated events that count in the part, whatever their own window. None was on time.
+    private final Map<String, Long> wantedRedated = new HashMap<>();
+    private final long unnamedRedated;
     private WindowTally onTime;
     private WindowTally late = WindowTally.NONE;
     private List<Run> overOnePercent;
@@ -54,6 +57,15 @@ final class LateTally {
       onTime = own.onTime();
       overOnePercent = own.settledShort();
       events = new Count(own.settled(), 0);
+      unnamedRedated =
+          summary.redated() - own.named().values().stream().mapToLong(Long::longValue).sum();
+      own.named()
+          .forEach(
+              (key, count) -> {
+                if (isWanted.test(key.merchant())) {
+                  wantedRedated.merge(key.merchant(), count, Long::sum);
+                }
+              });
     }
 
     private void credit(WindowTally held, SortedMap<LateEvents.Key, Long> names, boolean after) {
@@ -96,16 +108,19 @@ final class LateTally {
     }
 
     /**
-     * A window is judged by the merchant's own events if it is a part by itself and all its late
-     * events are named. Otherwise, unless none can be the merchant's, it is judged by all events.
+     * The part is listed if over 1% of the merchant's own events certainly came late, and passes if
+     * that is ruled out for each of its windows. Otherwise its windows are judged by all events.
      *
-     * @param counted the part has at most so many of the merchant's events
+     * @param lower at least so many of the merchant's events count in the part, redated or not
+     * @param upper and at most so many
      */
-    Share shareOf(String merchant, long counted) {
+    Share shareOf(String merchant, long lower, long upper) {
       Count own = wantedMerchants.getOrDefault(merchant, Count.NONE);
-      boolean exact = named.all == events.all;
-      List<Run> byAll = exact && (own.all == 0 || from == to) ? List.of() : overOnePercent;
-      boolean isShort = LateEvents.cutShort(own.all, counted - (own.all - own.after));
+      long redated = wantedRedated.getOrDefault(merchant, 0L);
+      boolean isShort = LateEvents.cutShort(own.all, upper - redated);
+      boolean mayBeShort = LateEvents.cutShort(own.all, lower - redated - unnamedRedated);
+      boolean passes = named.all == events.all && (own.all == 0 || (from == to && !mayBeShort));
+      List<Run> byAll = passes ? List.of() : overOnePercent;
       return new Share(
           own.all,
           uncountedOf(merchant),

@@ -123,6 +123,59 @@ class LateRangesTest {
   }
 
   @Test
+  void aBacklogThatCountsInAWindowDoesNotHideThatItsOwnEventsCameLate() {
+    publish(1);
+    publishLate(first, "big", 6000);
+    publishLate(first + 1, "big", 50);
+
+    long window = first + 1;
+    Windows listed = new Windows(window, window);
+    assertThat(history("big", window, window, "1").cutShort()).containsExactly(listed);
+    assertLate(window, window, 50, listed);
+    Series series =
+        rig.ask(
+            all -> all.series(window, window, Step.parse("1"), LatencyQuestion.USUAL),
+            Series.class);
+    assertThat(series.cutShort()).containsExactly(listed);
+    MerchantReport report =
+        rig.ask(
+            all -> all.report(window, window, Step.parse("1h"), 2, false), MerchantReport.class);
+    assertThat(report.cutShort()).containsExactly(listed);
+  }
+
+  @Test
+  void aSmallMerchantsBacklogHidesNothingInAPointOfSeveralWindows() {
+    publish(8);
+    publishLate(first, "small", 6000);
+    publish(7);
+    publishLate(first + 8, "small", 1);
+
+    assertThat(history("small", first + 8, first + 15, "8").cutShort())
+        .containsExactly(new Windows(first + 8, first + 15));
+    assertLate(first + 8, first + 15, 1);
+  }
+
+  @Test
+  void anotherMerchantsBacklogDoesNotCountAgainstAMerchant() {
+    publish(1);
+    publishLate(first, "small", 6000);
+    publishLate(first + 1, "big", 2);
+    publishLate(first + 1, "small", 50);
+
+    assertThat(history("big", first + 1, first + 1, "1").cutShort()).isEmpty();
+  }
+
+  @Test
+  void aWindowIsJudgedByAllEventsIfAnUnnamedBacklogMayBeTheMerchants() {
+    publish(1);
+    publishLate(first - 2 * DAY, "big", 6000);
+    publishLate(first + 1, "big", 50);
+
+    assertThat(history("big", first + 1, first + 1, "1").cutShort())
+        .containsExactly(new Windows(first + 1, first + 1));
+  }
+
+  @Test
   void eventsFromBeforeTheClustersFirstWindowAreLateForThatTime() {
     publishLate(first - 5, "small", 3);
 
