@@ -3,14 +3,18 @@ package dev.magpie.server.sim;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Rollup.Missing;
 import dev.magpie.protocol.Rollup.Windows;
+import dev.magpie.protocol.WindowResult;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** Holds what an answer says of late events against the saved ones. It shares no code with that. */
 record LateJudge(Scheduler scheduler, Model model, Layout layout) {
+  private static final Set<String> GONE = Set.of(Missing.EXPIRED, Missing.LOST);
+
   /**
    * What an answer for a range says.
    *
@@ -22,6 +26,35 @@ record LateJudge(Scheduler scheduler, Model model, Layout layout) {
   /** For all events. {@code known} is the latest window that the node knew when it was asked. */
   void check(Claim claim, long known) {
     check(claim, known, saved -> true, true);
+  }
+
+  /** A rollup or a series may give a mere lower bound only for a reason that the manual names. */
+  void demandExact(Claim claim) {
+    long from = claim.range.from();
+    boolean laterOnesUnread =
+        LongStream.rangeClosed(from, claim.range.to())
+            .filter(window -> claim.missing.stream().noneMatch(run -> lacks(run, window)))
+            .allMatch(window -> claim.cutShort.stream().anyMatch(run -> run.contains(window)));
+    scheduler.check(
+        claim.exact
+            || laterOnesUnread
+            || model.lackedRoom
+            || from <= model.lastWindowOfFormat10
+            || claim.missing.stream().anyMatch(run -> GONE.contains(run.reason()))
+            || LongStream.rangeClosed(Math.max(from, model.firstWindow), model.latest())
+                .anyMatch(this::hidesLateEvents),
+        Promise.LATE_EVENTS,
+        () -> claim + " has no reason to be inexact");
+  }
+
+  private boolean hidesLateEvents(long window) {
+    long dayBeforeMs = layout.startOf(window) - 24 * Scenario.HOUR_MS;
+    return !resultOf(window).missingShards().isEmpty()
+        || model.savedIn(window).stream().anyMatch(saved -> saved.event().timeMs() < dayBeforeMs);
+  }
+
+  private WindowResult resultOf(long window) {
+    return model.published().get((int) (window - model.firstWindow)).result();
   }
 
   void checkCount(Claim claim, long known, Predicate<Model.Saved> filter) {
@@ -68,7 +101,6 @@ record LateJudge(Scheduler scheduler, Model model, Layout layout) {
 
   private boolean isShort(long window, long late) {
     long onTime = model.savedIn(window).stream().filter(saved -> !saved.redated()).count();
-    return 100 * late > late + onTime
-        || model.published().get((int) (window - model.firstWindow)).result().cutShort();
+    return 100 * late > late + onTime || resultOf(window).cutShort();
   }
 }

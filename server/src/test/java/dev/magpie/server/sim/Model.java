@@ -100,6 +100,9 @@ final class Model {
   /** If so, the windows just before the first count as lost. */
   boolean restoresAnOldBackup;
 
+  /** The last window with events in an entry of format 10, whose late ones go unrecorded. */
+  long lastWindowOfFormat10 = Long.MIN_VALUE;
+
   private long allowedLeadMs;
 
   private final Scheduler scheduler;
@@ -292,9 +295,20 @@ final class Model {
       publish(inline.length > 0 ? inline : joinChunks((int) in.unsigned(), in.unsigned()));
       serviceOf(log).wrote(latest() + 1);
       findSummary(place, index, summary);
+      if (place.equals("HERE") && latest() > lastWindowOfFormat10) {
+        checkRedatedEventsAreRecorded(RangeSummary.fromBytes(summary));
+      }
     } else {
       append(groupLogs.indexOf(log), version, in);
     }
+  }
+
+  private void checkRedatedEventsAreRecorded(RangeSummary summary) {
+    long recorded = summary.lateEvents().events();
+    scheduler.check(
+        recorded == summary.redated(),
+        Promise.LATE_EVENTS,
+        () -> summary.from() + " records " + recorded + " of " + summary.redated() + " events");
   }
 
   /** The model keeps its own account of the time served. */
@@ -395,6 +409,9 @@ final class Model {
       }
     }
     group.lastWindows.add(lastWindow);
+    if (version == 6) {
+      lastWindowOfFormat10 = Math.max(lastWindowOfFormat10, lastWindow);
+    }
   }
 
   private static void skipShortfalls(ByteSource in) {

@@ -571,12 +571,9 @@ public final class GroupState {
     }
     // Also those beyond what is reached. A batch that only spans a window was charged to it, and
     // that charge cannot be lowered until its recorder has seen the batch.
-    if (entry.format() > Version.PREVIOUS_FORMAT) {
-      recorders.values().forEach(WindowRecorder::recordLateEvents);
-    }
     long recorded = 0;
     for (WindowRecorder recorder : recorders.values()) {
-      recorded += recorder.add(columns, entry.open(), entry.limits());
+      recorded += recorder.add(entry, columns);
     }
     return recorded;
   }

@@ -337,10 +337,7 @@ public final class SealedParts {
           long oldest = Math.max(sealed.get(), entry.open().oldest());
           noteSeal(recorders.subMap(sealed.getAndSet(oldest), oldest), entry.behind());
           Columns columns = entry.columns().readInto(names);
-          recorders
-              .tailMap(oldest)
-              .values()
-              .forEach(recorder -> recorder.add(columns, entry.open(), entry.limits()));
+          recorders.tailMap(oldest).values().forEach(recorder -> recorder.add(entry, columns));
           reserve(recorders, names, lease);
         };
     return log.scanWindows(window, last, sealedEnd)

@@ -118,7 +118,8 @@ public final class SampleWindow {
               0,
               SourcesBehind.NONE,
               Columns.of(batches, written, Dictionary.FULL_SIZE).items());
-      recorder.add(GroupEntry.parse(entry.toBytes()).columns().readInto(read), OPEN, LIMITS);
+      recorder.add(
+          entry.stating(LIMITS), GroupEntry.parse(entry.toBytes()).columns().readInto(read));
       stopIfNeedless();
     }
     for (int fold = 1; fold < FOLDS; fold++) {

@@ -7,9 +7,11 @@ import dev.magpie.protocol.BatchHead;
 import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.Names;
 import dev.magpie.protocol.OpenWindows;
+import dev.magpie.protocol.Version;
 import dev.magpie.server.group.entry.BatchCursor;
 import dev.magpie.server.group.entry.Columns;
 import dev.magpie.server.group.entry.Dictionary;
+import dev.magpie.server.group.entry.GroupEntry;
 import dev.magpie.server.group.entry.NewLimits;
 import dev.magpie.server.group.entry.Scratch;
 import dev.magpie.server.group.window.WindowCharge.Growth;
@@ -43,7 +45,6 @@ public final class WindowRecorder {
   // The size of the batches that were charged for, and are not yet in an entry.
   private long coming;
   private boolean measured = true;
-  private boolean recordsLateEvents;
   private boolean sealed;
   private long recorded;
   private long redated;
@@ -132,13 +133,14 @@ public final class WindowRecorder {
         : List.of();
   }
 
-  /** From here on, the log's format lets the part tell the own windows of its redated events. */
-  public void recordLateEvents() {
-    recordsLateEvents = true;
-  }
-
-  /** Records those of an entry's events that count in this window, and returns how many. */
-  public long add(Columns columns, OpenWindows open, NewLimits limits) {
+  /**
+   * Records those of an entry's events that count in this window, and returns how many. The entry
+   * alone decides how, so that everyone who reads the log makes the same part.
+   *
+   * @param columns the entry's, with their names
+   */
+  public long add(GroupEntry entry, Columns columns) {
+    OpenWindows open = entry.open();
     long events = 0;
     for (BatchHead head : columns.heads()) {
       events += mayCount(head, open) ? head.size() : 0;
@@ -157,13 +159,13 @@ public final class WindowRecorder {
       charge.addSources(columns.heads().size());
     }
     measured = false;
-    BadEvents bad = new BadEvents(suspects, window, columns, limits);
+    BadEvents bad = new BadEvents(suspects, window, columns, entry.limits());
     Tally tally = new Tally(columns, fold, bad, doubts);
     counts.turnTo(columns.names(), events);
     for (BatchCursor batch = columns.cursorWithNames(); batch.next(); ) {
       BatchHead head = batch.head();
       if (mayCount(head, open)) {
-        add(batch, columns.names(), open, tally, bad);
+        add(batch, columns.names(), entry, tally, bad);
       }
     }
     bad.endEntry();
@@ -180,7 +182,7 @@ public final class WindowRecorder {
   }
 
   private void add(
-      BatchCursor batch, Dictionary names, OpenWindows open, Tally tally, BadEvents bad) {
+      BatchCursor batch, Dictionary names, GroupEntry entry, Tally tally, BadEvents bad) {
     BatchHead head = batch.head();
     String source = head.id().source();
     int rowStart = layout.rowStartOf(source) - firstShard;
@@ -189,7 +191,7 @@ public final class WindowRecorder {
       addStretch(batch, rowStart, 0, counted, tally);
       tally.addFlags(batch, event -> true);
     } else {
-      counted = addByTime(batch, names, rowStart, open, tally);
+      counted = addByTime(batch, names, rowStart, entry, tally);
     }
     recorded += counted;
     if (counted > 0 && bad.endBatch(source, !layout.spansGroups(firstShard + rowStart), counted)) {
@@ -199,7 +201,9 @@ public final class WindowRecorder {
 
   /** For a batch with times outside the window. Returns how many of its events count here. */
   private int addByTime(
-      BatchCursor batch, Dictionary names, int rowStart, OpenWindows open, Tally tally) {
+      BatchCursor batch, Dictionary names, int rowStart, GroupEntry entry, Tally tally) {
+    OpenWindows open = entry.open();
+    boolean recordsLateEvents = entry.format() > Version.PREVIOUS_FORMAT;
     int size = batch.head().size();
     long[] timesMs = Scratch.ofThisThread().longs(size);
     batch.readTimes(timesMs);

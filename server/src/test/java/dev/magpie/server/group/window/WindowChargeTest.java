@@ -112,7 +112,8 @@ class WindowChargeTest {
       expect(careful, batch, careful.growthOf(batch, OPEN));
       long charged = careful.charge().bytes();
       for (WindowRecorder recorder : List.of(neverMeasured, careful, replay)) {
-        recorder.add(Columns.of(List.of(batch)), OPEN, allSlow(batch));
+        Columns columns = Columns.of(List.of(batch));
+        recorder.add(WindowRecorderTest.entryOf(columns, OPEN).stating(allSlow(batch)), columns);
       }
       replay.measure();
       assertThat(replay.charge().bytes())

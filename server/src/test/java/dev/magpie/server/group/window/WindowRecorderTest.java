@@ -10,7 +10,9 @@ import dev.magpie.protocol.Layout;
 import dev.magpie.protocol.OpenWindows;
 import dev.magpie.server.group.entry.Columns;
 import dev.magpie.server.group.entry.Dictionary;
-import dev.magpie.server.group.entry.NewLimits;
+import dev.magpie.server.group.entry.GroupEntry;
+import dev.magpie.server.group.entry.SourcesBehind;
+import dev.magpie.server.retention.Stamp;
 import dev.magpie.summary.FoldSettings;
 import dev.magpie.summary.GroupFold;
 import dev.magpie.summary.ShardRecorder;
@@ -74,9 +76,9 @@ class WindowRecorderTest {
         written.restart();
       }
       Columns columns = Columns.of(batches, written, Dictionary.FULL_SIZE);
-      owner.add(columns, open, NewLimits.NONE);
+      owner.add(entryOf(columns, open), columns);
       replay.add(
-          Columns.parse(new ArrayList<>(columns.items())).readInto(read), open, NewLimits.NONE);
+          entryOf(columns, open), Columns.parse(new ArrayList<>(columns.items())).readInto(read));
     }
 
     counts.forEach(CountQueue::release);
@@ -104,9 +106,9 @@ class WindowRecorderTest {
               .toList();
       List<Batch> batches = List.of(Batch.of(new BatchId("s", "t", entry), events));
       Columns columns = Columns.of(batches, written, random.nextInt(Dictionary.FULL_SIZE));
-      owner.add(columns, open, NewLimits.NONE);
+      owner.add(entryOf(columns, open), columns);
       replay.add(
-          Columns.parse(new ArrayList<>(columns.items())).readInto(read), open, NewLimits.NONE);
+          entryOf(columns, open), Columns.parse(new ArrayList<>(columns.items())).readInto(read));
       if (columns.endsRun() || entry % 17 == 0) {
         written.restart();
       }
@@ -134,11 +136,23 @@ class WindowRecorderTest {
     for (int i = 0; i < 400; i++) {
       Columns columns = Columns.of(List.of(batch));
       entries.add(new WeakReference<>(columns));
-      recorder.add(columns, new OpenWindows(0, 1), NewLimits.NONE);
+      recorder.add(entryOf(columns, new OpenWindows(0, 1)), columns);
     }
     System.gc();
 
     assertThat(entries.stream().filter(entry -> entry.get() != null).count()).isLessThan(50);
     assertThat(recorder.seal().summaries().events()).isEqualTo(400);
+  }
+
+  static GroupEntry entryOf(Columns columns, OpenWindows open) {
+    return new GroupEntry(
+        GroupEntry.Kind.BATCHES,
+        open,
+        open.newest(),
+        0,
+        Stamp.NONE,
+        0,
+        SourcesBehind.NONE,
+        columns.items());
   }
 }
