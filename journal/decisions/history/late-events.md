@@ -61,7 +61,7 @@ Both are now read side by side, unless a cached answer may still hold or the hea
 - The names stop at 512 pairs of merchant and window. In a large outage a merchant's `late_events` is therefore a lower bound, and its upper bound is wide.
 - A block that 0.5.0 stored does not know its windows' sizes. Any late event for one of those windows lists it as cut short. That concerns only the day before the upgrade was finalized.
 - A partial result lacks its missing groups' late events. They are saved, and `dated=event` finds them. Ranges of the day before say that their count is a lower bound.
-- A node counts the windows that it knows. Asking the publisher first would make every range fail while the voters have no quorum.
+- A node counts the windows that it knows, and asks the publisher only if the next one is overdue. At first it never asked, which [gave stale answers](../../bugs/0.6/history/stale-node-passes-an-outage.md).
 - If the later summaries cannot be read, the range is still answered, with all its windows listed as cut short.
 
 ## How it is checked

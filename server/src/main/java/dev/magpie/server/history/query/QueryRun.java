@@ -151,7 +151,7 @@ final class QueryRun {
     long last = span.keptEnd() - 1;
     if (filter.datedByEvent()) {
       unsearched.forEach(group -> missing.add(group, span.keptFrom(), last));
-    } else if (unsearched.isEmpty()) {
+    } else if (unsearched.isEmpty() && !redated.unsearched()) {
       WindowTally late = dates.late().plus(redated.leftOut());
       cutShort.addAll(LateEvents.cutShort(late.within(span.keptFrom(), last), dates.onTime()));
     } else if (span.keptFrom() <= last) {

@@ -17,6 +17,11 @@ record Asked(
     this(kind, from, to, Step.ofWindows(1), latencies, "", 0);
   }
 
+  /** If not, the windows after its range are not read. */
+  boolean tellsOfLateEvents() {
+    return kind != Kind.BUCKETS && kind != Kind.SUMMARY;
+  }
+
   Question<?> about(WindowRuns span) {
     return switch (kind) {
       case ROLLUP -> new RangeQuestion(span, latencies);

@@ -31,11 +31,6 @@ public record LatencyBuckets(Map<String, List<Long>> byRegion) {
           .thenApply(done -> sum);
     }
 
-    @Override
-    public boolean tellsOfLateEvents() {
-      return false;
-    }
-
     /** A counter cannot tell what it lacks. */
     @Override
     public Lacks lacksIn(LatencyBuckets answer) {

@@ -12,11 +12,6 @@ import java.util.concurrent.CompletableFuture;
 interface Question<A> {
   WindowRuns span();
 
-  /** If not, its lookahead is not read. */
-  default boolean tellsOfLateEvents() {
-    return true;
-  }
-
   CompletableFuture<A> answer(
       Context context, ArchiveWalk walk, CompletableFuture<Lookahead> later);
 

@@ -18,10 +18,15 @@ import java.util.stream.Stream;
  * @param windows in order. Some may hold none
  * @param leftOut the late events in further windows, by their own window
  * @param exact false if further windows may hold any
+ * @param unsearched this node cannot tell which later windows are published
  */
-public record RedatedWindows(List<Run> windows, WindowTally leftOut, boolean exact) {
+public record RedatedWindows(
+    List<Run> windows, WindowTally leftOut, boolean exact, boolean unsearched) {
   public static final RedatedWindows UNKNOWN =
-      new RedatedWindows(List.of(), WindowTally.NONE, false);
+      new RedatedWindows(List.of(), WindowTally.NONE, false, false);
+
+  static final RedatedWindows UNSEARCHED =
+      new RedatedWindows(List.of(), WindowTally.NONE, false, true);
 
   /** For want of the summaries, the events themselves must tell. */
   static RedatedWindows anyOf(WindowRuns... spans) {
@@ -32,7 +37,8 @@ public record RedatedWindows(List<Run> windows, WindowTally leftOut, boolean exa
                 .map(span -> new Run(span.from(), span.to()))
                 .toList()),
         WindowTally.NONE,
-        true);
+        true,
+        false);
   }
 
   /** From the first of these windows or the range's, to the last. */
@@ -113,7 +119,7 @@ public record RedatedWindows(List<Run> windows, WindowTally leftOut, boolean exa
     }
 
     RedatedWindows found() {
-      return new RedatedWindows(RangeSummary.union(windows), leftOut, exact);
+      return new RedatedWindows(RangeSummary.union(windows), leftOut, exact, false);
     }
   }
 }

@@ -21,14 +21,17 @@ import dev.magpie.server.history.restore.RestoredPast;
 import dev.magpie.server.history.rollup.Asked.Kind;
 import dev.magpie.server.result.publish.LargeSummaries;
 import dev.magpie.server.result.publish.ResultFeed;
+import dev.magpie.summary.LateEvents;
 import dev.magpie.summary.RangeSummary.Run;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -45,6 +48,9 @@ public final class Rollups {
 
   /** A summary lists hardly more merchants. */
   private static final int MAX_REPORTED = 4000;
+
+  /** A node that lacks a result for so long after its window's end may be out of touch. */
+  private static final long OVERDUE_MS = 1000;
 
   public static final int MAX_DAYS = 400;
   public static final int MAX_WAITING = 32;
@@ -66,9 +72,10 @@ public final class Rollups {
    * A question at one moment.
    *
    * @param latest the last window that is searched for the range's late events
+   * @param isCurrent false if later ones than that may be published, unknown to this node
    * @param cutShort the range's windows that a restore has marked
    */
-  private record Posed(Question<?> question, long latest, List<Run> cutShort) {}
+  private record Posed(Question<?> question, long latest, boolean isCurrent, List<Run> cutShort) {}
 
   /** An answer stays good while new windows bring no late event of its range. */
   private record Known(Posed posed, Lookahead later, Answer answer) {
@@ -76,6 +83,8 @@ public final class Rollups {
       return later.heapBytes() + answer.heapBytes();
     }
   }
+
+  private record Waiting(Question<?> question, Runnable start) {}
 
   private final Context context;
   private final Loop loop;
@@ -88,7 +97,8 @@ public final class Rollups {
   // These belong to the loop.
   private final Cache<Question<?>, Known> answers;
   private final Map<Posed, CompletableFuture<Answer>> open = new HashMap<>();
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final Set<Question<?>> running = new HashSet<>();
 
   public Rollups(
       Context context,
@@ -164,7 +174,33 @@ public final class Rollups {
       }
       return completedFuture(RedatedWindows.UNKNOWN);
     }
+    if (findsAll) {
+      return confirmIfOverdue().thenCompose(latest -> searchRedated(from, to, true));
+    }
+    return isCurrentFor(to)
+        .thenCompose(
+            isCurrent ->
+                isCurrent
+                    ? searchRedated(from, to, false)
+                    : completedFuture(RedatedWindows.UNSEARCHED));
+  }
 
+  /** Asks the publisher for the latest window, unless the next one is not yet expected. */
+  private CompletableFuture<Long> confirmIfOverdue() {
+    long latest = feed.latest();
+    return context.timeMs() < context.layout().endOf(latest + 1) + OVERDUE_MS
+        ? completedFuture(latest)
+        : feed.confirmedLatest();
+  }
+
+  /** Whether this node knows the published windows that may hold late events of this one. */
+  private CompletableFuture<Boolean> isCurrentFor(long window) {
+    return window <= feed.latest() - LateEvents.horizonOf(context.layout().windowMs())
+        ? completedFuture(true)
+        : confirmIfOverdue().handle((latest, failure) -> failure == null);
+  }
+
+  private CompletableFuture<RedatedWindows> searchRedated(long from, long to, boolean findsAll) {
     long first = context.firstWindow();
     long latest = feed.latest();
     RedatedWindows.Search search =
@@ -223,19 +259,23 @@ public final class Rollups {
                   Instant.ofEpochMilli(context.layout().startOf(from))));
     }
     // "Not published" is never said from a view that may lag.
-    return (to <= feed.latest() ? completedFuture(to) : feed.confirmedLatest())
-        .thenCompose(latest -> past.lookFor(from))
-        .thenComposeAsync(earliest -> answer(asked), loop);
+    CompletableFuture<Boolean> current =
+        to > feed.latest()
+            ? feed.confirmedLatest().thenApply(latest -> true)
+            : asked.tellsOfLateEvents() ? isCurrentFor(to) : completedFuture(true);
+    return current.thenCompose(
+        isCurrent ->
+            past.lookFor(from).thenComposeAsync(earliest -> answer(asked, isCurrent), loop));
   }
 
   /** If windows expire while they are read, a second try names them as expired. */
-  private CompletableFuture<Answer> answer(Asked asked) {
+  private CompletableFuture<Answer> answer(Asked asked, boolean isCurrent) {
     long oldest = archive.oldestKept();
-    return share(asked.about(spanOf(asked.from(), asked.to())))
+    return share(asked, isCurrent)
         .exceptionallyCompose(
             failure ->
                 archive.oldestKept() > Math.max(asked.from(), oldest)
-                    ? share(asked.about(spanOf(asked.from(), asked.to())))
+                    ? share(asked, isCurrent)
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -249,15 +289,17 @@ public final class Rollups {
         : span;
   }
 
-  private CompletableFuture<Answer> share(Question<?> question) {
-    WindowRuns span = question.span();
+  private CompletableFuture<Answer> share(Asked asked, boolean isCurrent) {
+    WindowRuns span = spanOf(asked.from(), asked.to());
+    Question<?> question = asked.about(span);
     boolean hasExpired = span.expiredFrom() == span.from() && span.keptFrom() == span.end();
     boolean looksAhead =
-        question.tellsOfLateEvents() && !hasExpired && span.publishedEnd() == span.end();
+        asked.tellsOfLateEvents() && !hasExpired && span.publishedEnd() == span.end();
     Posed posed =
         new Posed(
             question,
             looksAhead ? feed.latest() : Long.MIN_VALUE,
+            isCurrent,
             past.cutShort(span.from(), span.to()));
     Known known = answers.getIfPresent(question);
     if (known != null && known.posed.equals(posed)) {
@@ -274,7 +316,7 @@ public final class Rollups {
     CompletableFuture<Answer> outcome = new CompletableFuture<>();
     long askedMs = loop.nowMs();
     open.put(posed, outcome);
-    waiting.add(() -> run(posed, askedMs, outcome));
+    waiting.add(new Waiting(question, () -> run(posed, askedMs, outcome)));
     startNext();
     return outcome;
   }
@@ -284,9 +326,20 @@ public final class Rollups {
     return context.heap().rangeFold() < ReportQuestion.LEAST_ROOM_BYTES ? 1 : MAX_RUNNING;
   }
 
+  /**
+   * A question that is asked again after a new window waits for the run that is under way. That
+   * answer nearly always still holds, so the range is folded once.
+   */
   private void startNext() {
-    if (!waiting.isEmpty() && open.size() - waiting.size() < maxRunning()) {
-      waiting.remove().run();
+    while (running.size() < maxRunning()) {
+      Waiting next =
+          waiting.stream().filter(one -> !running.contains(one.question)).findFirst().orElse(null);
+      if (next == null) {
+        return;
+      }
+      waiting.remove(next);
+      running.add(next.question);
+      next.start.run();
     }
   }
 
@@ -305,8 +358,13 @@ public final class Rollups {
         });
   }
 
-  /** Empty if the later windows cannot be read. That need not cost the reader the range's own. */
+  /**
+   * Empty if the later windows are unknown or unreadable. The reader still gets the range's own.
+   */
   private CompletableFuture<Optional<Lookahead>> lookAhead(Posed posed, ArchiveWalk walk) {
+    if (!posed.isCurrent) {
+      return completedFuture(Optional.empty());
+    }
     WindowRuns span = posed.question.span();
     WindowRuns later = spanOf(span.keptEnd(), Math.max(span.keptEnd() - 1, posed.latest));
     return Lookahead.read(span, later, posed.cutShort, Hours.of(context), walk)
@@ -356,6 +414,7 @@ public final class Rollups {
 
   private void finish(Posed posed) {
     open.remove(posed);
+    running.remove(posed.question);
     startNext();
   }
 }

@@ -27,11 +27,6 @@ record SummaryQuestion(WindowRuns span) implements Question<StoredSummary> {
   }
 
   @Override
-  public boolean tellsOfLateEvents() {
-    return false;
-  }
-
-  @Override
   public Lacks lacksIn(StoredSummary answer) {
     return new Lacks(answer.missing(), List.of());
   }
