@@ -23,6 +23,7 @@ import java.util.function.LongSupplier;
  */
 public final class Ration {
   private static final int PAUSES_IN_SPELL = 4;
+  private static final int LARGE_ENTRY_PAUSES = 3;
   private static final long CATCH_UP_PAUSE_MS = 100;
   private static final long LONGEST_PACED_MS = 30_000;
   private static final long NOT_SPENT = Long.MIN_VALUE;
@@ -107,6 +108,17 @@ public final class Ration {
     }
     nextMs = nowMs + pauseMs(nowMs);
     return true;
+  }
+
+  /**
+   * Notes that the entry just taken is a result with events. It takes three times the room of an
+   * empty one or more, so the pause after it is three times as long.
+   */
+  public void noteLargeEntry() {
+    if (spentSinceMs != NOT_SPENT) {
+      long nowMs = loop.nowMs();
+      nextMs = Math.max(nextMs, nowMs + LARGE_ENTRY_PAUSES * pauseMs(nowMs));
+    }
   }
 
   /** Whether results may still be overdue because of a spell. */

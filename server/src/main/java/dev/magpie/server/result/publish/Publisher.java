@@ -404,6 +404,9 @@ public final class Publisher {
         ResultEntry.of(window, head, json, prepared.summary(), chunks, baseline),
         () -> feed.learnFromLog(window, json, head.expired()));
     term.afterAppends(() -> expiry.published(window, prepared.events(), head.stamp()));
+    if (prepared.events() > 0) {
+      ration.noteLargeEntry();
+    }
     if (term.isSpent()) {
       term.afterAppends(this::trim);
     }

@@ -24,7 +24,7 @@ final class ResultExpiry {
   private final ResultFeed feed;
   private final ServedTime served;
   private final long pauseMs;
-  private Stamp durable;
+  private long checkedMs;
   private Expired expired;
   private boolean searching;
   // Since the last search that succeeded.
@@ -36,13 +36,20 @@ final class ResultExpiry {
     this.feed = feed;
     this.served = new ServedTime(term.loop(), clock, last.stamp());
     this.pauseMs = feed.expiryPauseMs();
-    this.durable = last.stamp();
+    this.checkedMs = last.stamp().servedMs();
     this.expired = last.expired();
   }
 
-  /** To be called many times a second. */
+  /**
+   * To be called many times a second. On spent disks results are rare, so it looks for what has
+   * expired between them, and the very next one frees the room. That entry also records the time
+   * served, so nothing is deleted sooner than the log shows to be right.
+   */
   void tick() {
-    served.ms();
+    long servedMs = served.ms();
+    if (term.isSpent()) {
+      searchIfDue(feed.latest(), new Stamp(servedMs, feed.latest() + 1));
+    }
   }
 
   /** For the next entry. */
@@ -53,14 +60,18 @@ final class ResultExpiry {
   /** Notes that the entry of this window is durable. */
   void published(long window, long events, Stamp stamp) {
     eventsSince += events;
-    boolean due = stamp.servedMs() / pauseMs > durable.servedMs() / pauseMs;
-    durable = stamp;
+    searchIfDue(window, stamp);
+  }
+
+  private void searchIfDue(long window, Stamp stamp) {
+    boolean due = stamp.servedMs() / pauseMs > checkedMs / pauseMs;
+    checkedMs = Math.max(checkedMs, stamp.servedMs());
     if (!due || searching) {
       return;
     }
     searching = true;
     long retentionMs = feed.retentionMs();
-    CompletableFuture<Long> results = search(retentionMs, expired.resultsBelow(), window);
+    CompletableFuture<Long> results = search(stamp, retentionMs, expired.resultsBelow(), window);
     long eventsSeen = eventsSince;
     long summariesMs =
         eventsSeen > 0 || !term.hasRoom()
@@ -70,7 +81,7 @@ final class ResultExpiry {
     CompletableFuture<Long> summaries =
         retentionMs <= SummaryWriter.RETENTION_MS
             ? results
-            : search(summariesMs, expired.summariesBelow(), window);
+            : search(stamp, summariesMs, expired.summariesBelow(), window);
     term.loop()
         .after(
             results.thenCombine(summaries, Expired::new),
@@ -82,8 +93,9 @@ final class ResultExpiry {
             laterOneMakesUp -> searching = false);
   }
 
-  private CompletableFuture<Long> search(long retentionMs, long fromWindow, long toWindow) {
-    return durable.expiredBelow(
+  private CompletableFuture<Long> search(
+      Stamp now, long retentionMs, long fromWindow, long toWindow) {
+    return now.expiredBelow(
         retentionMs,
         fromWindow,
         toWindow,
