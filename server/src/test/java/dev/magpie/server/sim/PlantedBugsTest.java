@@ -75,7 +75,9 @@ class PlantedBugsTest {
             new Edit(
                 SERVER + "group/window/WindowRecorder.java",
                 "if (mayCount(head, open)) {",
-                "if (firstShard > 0 && mayCount(head, open)) {")),
+                "if (firstShard > 0 && mayCount(head, open)) {"),
+            // Or the owner's own assertion would stop it before the simulation's check sees it.
+            new Edit(SERVER + "group/state/GroupState.java", "recorded == events ||", "true ||")),
         new Bug(
             "skipping a group whose part must be made again",
             List.of(COUNTED_ONCE),
