@@ -270,7 +270,7 @@ public final class RangeSummary {
   /** The parts of the runs that lie in {@code [from, to]}. */
   public static List<Run> within(List<Run> runs, long from, long to) {
     return runs.stream()
-        .filter(run -> run.from <= to && from <= run.to)
+        .filter(run -> Math.max(run.from, from) <= Math.min(run.to, to))
         .map(run -> new Run(Math.max(run.from, from), Math.min(run.to, to)))
         .toList();
   }

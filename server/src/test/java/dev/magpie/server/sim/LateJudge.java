@@ -40,6 +40,7 @@ record LateJudge(Scheduler scheduler, Model model, Layout layout) {
             || laterOnesUnread
             || model.lackedRoom
             || from <= model.lastWindowOfFormat10
+            || from <= model.lastMarkedByRestore
             || claim.missing.stream().anyMatch(run -> GONE.contains(run.reason()))
             || LongStream.rangeClosed(Math.max(from, model.firstWindow), model.latest())
                 .anyMatch(this::hidesLateEvents),

@@ -103,6 +103,9 @@ final class Model {
   /** The last window with events in an entry of format 10, whose late ones go unrecorded. */
   long lastWindowOfFormat10 = Long.MIN_VALUE;
 
+  /** A restore has marked the windows up to this one as cut short. */
+  long lastMarkedByRestore = Long.MIN_VALUE;
+
   private long allowedLeadMs;
 
   private final Scheduler scheduler;

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.magpie.protocol.EventFilter;
 import dev.magpie.protocol.QueryAnswer;
 import dev.magpie.protocol.Restore;
+import dev.magpie.protocol.Rollup;
 import dev.magpie.protocol.Rollup.Missing;
+import dev.magpie.protocol.Rollup.Windows;
 import dev.magpie.server.Context;
 import dev.magpie.server.contracts.runtime.Retry;
 import dev.magpie.server.history.restore.RestoredPast;
@@ -122,6 +124,41 @@ class RestoreScenariosTest {
         .join();
   }
 
+  @Test
+  void aWindowThatLacksWhatTheOldClusterCountedHasOnlyALowerBoundOfLateEvents() {
+    world.scheduler.runFor(10_000);
+    long marked = world.model.latest() - 2;
+    world.model.lastMarkedByRestore = marked;
+    beginRestore(List.of(new Windows(WINDOW, marked)));
+    insist(this::addPiece);
+    assertThat(insist(() -> core().past().lookFor(WINDOW))).isEqualTo(WINDOW);
+
+    for (long window : List.of(marked, marked + 1)) {
+      Rollup rollup =
+          insist(
+              () ->
+                  core()
+                      .rollups()
+                      .rollup(window, window, LatencyQuestion.USUAL)
+                      .thenApply(RangeReaders.as(Rollup.class)));
+      assertThat(List.of(rollup.lateEventsExact(), query(window).lateEventsExact()))
+          .containsOnly(window > marked);
+    }
+  }
+
+  @Test
+  void aQueryWithoutKeptWindowsListsNoneAsCutShort() {
+    beginRestore(List.of(new Windows(WINDOW, WINDOW + 1)));
+    insist(this::addPiece);
+
+    assertThat(query(WINDOW).cutShort()).isEmpty();
+  }
+
+  private QueryAnswer query(long window) {
+    return insist(
+        () -> core().queries().ask(window, window, EventFilter.ALL, LatencyQuestion.USUAL));
+  }
+
   private void restoreOneWindow() {
     beginRestore();
     insist(this::addPiece);
@@ -129,9 +166,14 @@ class RestoreScenariosTest {
   }
 
   private void beginRestore() {
+    beginRestore(List.of());
+  }
+
+  private void beginRestore(List<Windows> cutShort) {
     world.model.restoresAnOldBackup = true;
     Restore.Run run = new Restore.Run(Restore.Kind.RESULTS, WINDOW, 1, 1);
-    insist(() -> core().restores().begin(new Restore.Plan("b", 1000, null, List.of(run))));
+    insist(
+        () -> core().restores().begin(new Restore.Plan("b", 1000, null, List.of(run), cutShort)));
   }
 
   private CompletableFuture<Restore> addPiece() {

@@ -178,7 +178,8 @@ public final class Queries {
     TopKeys merchants = widened(root.topMerchants(WindowResult.TOP), covered.maybeLate());
     TopKeys sources = widened(root.topSources(WindowResult.TOP), covered.maybeLate());
     List<RangeSummary.Run> cutShort = new ArrayList<>(covered.cutShort());
-    cutShort.addAll(past.cutShort(span.keptFrom(), span.keptEnd() - 1));
+    List<RangeSummary.Run> markedByRestore = past.cutShort(span.keptFrom(), span.keptEnd() - 1);
+    cutShort.addAll(markedByRestore);
     LatencyQuestion.Answer timed = latencies.answer(root);
     return new QueryAnswer(
         span.from(),
@@ -192,7 +193,7 @@ public final class Queries {
         root.events(),
         root.redated(),
         covered.late(),
-        covered.lateIsExact(),
+        covered.lateIsExact() && markedByRestore.isEmpty(),
         root.sampled(),
         root.failures().total(),
         Results.merchantsOf(merchants, root.sampled(), root.doubts()::leastOfMerchant),

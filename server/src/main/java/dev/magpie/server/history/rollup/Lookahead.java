@@ -29,7 +29,11 @@ record Lookahead(
             : List.of());
   }
 
-  /** Reads a few dozen summaries at most, however far the later windows reach. */
+  /**
+   * Reads a few dozen summaries at most, however far the later windows reach.
+   *
+   * @param cutShort a restore's marks. Only the old cluster knew all late events of those windows
+   */
   static CompletableFuture<Lookahead> read(
       WindowRuns range, WindowRuns later, List<Run> cutShort, Hours hours, ArchiveWalk walk) {
     long from = range.from();
@@ -48,7 +52,8 @@ record Lookahead(
               return new Lookahead(
                   all.late().within(from, to),
                   LateEvents.within(all.named(), from, to),
-                  later.firstExpired() > lastExact
+                  cutShort.isEmpty()
+                      && later.firstExpired() > lastExact
                       && parts.stream().noneMatch(part -> part.mayHide(from, to, lastExact)),
                   cutShort);
             });
