@@ -143,3 +143,8 @@ Those fixes shifted the numbers, and three tests failed:
 | `Failure.aCleanRestartOfEveryNode...`, case 8 | As in the first sweep. A retry came 1,051 ms after the window's end, and the result after 1,601 ms, where 1,500 were allowed. | [Fixed for this case](../0.5/ingest/last-retry-prolongs-wait.md). For a few commits the test allowed such results, and it is strict again. `CleanRestartScenariosTest` tries more seeds, and is expected to fail |
 | `ResultsLogOutage.aShortOutage...` | 4 ms too late | [One cause is fixed](../0.5/results/unnoticed-second-counted-twice.md) |
 | `FailoverRulesTest`, case 20 | Two scenarios begin with the name that it looks for, and reflection gives them in any order | It takes only a repeated test |
+
+## In 0.6
+
+All 1,500 seeds of `CleanRestartScenariosTest` pass, where 3 of 600 failed in 0.5.0, so it is an ordinary test again. Which change did that was not traced.
+The candidates are the logged time to catch up, and the watermarks that are now kept for each gap in a session's numbers.

@@ -163,7 +163,9 @@ public final class Shortfalls {
     long heldMs =
         Math.max(
             interruptions.lastMs(), rollCall.findings().troubleMs() + Interruptions.ORDINARY_MS);
-    if (unansweredWindow >= oldestOpen || heldMs >= layout.endOf(oldestOpen)) {
+    long closingMs = Math.min(context.timeMs(), rule.dueMs(oldestOpen));
+    long mattersFromMs = Math.max(layout.endOf(oldestOpen), closingMs - Interruptions.UNNOTICED_MS);
+    if (unansweredWindow >= oldestOpen || heldMs >= mattersFromMs) {
       roster.doubtUntil(layout.startOf(below));
     }
     waitingSinceMs = NOT_WAITING;
