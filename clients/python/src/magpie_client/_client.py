@@ -6,7 +6,6 @@ import time
 import uuid
 from collections.abc import Callable, Iterable
 
-from . import _uwsgi
 from ._exit import at_exit
 from ._nodes import ClusterPin
 from ._outbox import Stats
@@ -198,7 +197,5 @@ def _forget_inherited_senders() -> None:
 at_exit(_flush_all)
 before_own_signal(_close_all)
 let_idle_workers_exit(_TIMEOUT + 1)
-if _uwsgi.STOPS_THREADS:
-    _uwsgi.after_each_request(lambda: [client._sender() for client in list(_open_clients.values())])
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_forget_inherited_senders)

@@ -70,10 +70,12 @@ class Sender:
         outbox = self.outbox
         if not outbox.add(event):
             return False
+        if _uwsgi.stops_threads:
+            _uwsgi.let_threads_run()
         if self._waiter is None or len(outbox.buffer) == outbox.batch_events:
             self._wake()
-        if _uwsgi.STOPS_THREADS:
-            _uwsgi.after_record(self)
+        if _uwsgi.stops_threads:
+            _uwsgi.await_written(self)
         return True
 
     def send_now(self) -> None:
@@ -278,12 +280,12 @@ class Sender:
         return batch
 
     def _watermark_ms(self, link: Link) -> int:
-        """The last one says that no window need wait again. A thread that stands still between requests cannot end windows, so it sends no other."""
+        """The last one says that no window need wait again. A thread that stands still between events cannot end windows, so it sends no other."""
         now, closed, buffer, offset_ms = now_ms(), self.outbox.closed, self.outbox.buffer, link.clock.offset_ms
         self._watermark.note(self.outbox.take_unseen(), offset_ms)
         if closed and not buffer:
             return _wire.LAST_WATERMARK
-        if _uwsgi.STOPS_THREADS:
+        if _uwsgi.stops_threads:
             return _wire.NO_WATERMARK
         return self._watermark.before(buffer[0][0], offset_ms) if buffer else self._watermark.after_all(now, offset_ms)
 
