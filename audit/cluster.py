@@ -132,6 +132,7 @@ class Cluster:
         self.send(nodes, sign)
         began = time.time()
         self.wait(least, most)
+        self.record["down"].append((began, time.time()))
         if len(self.nodes) - len(nodes) == 1:
             self.record["alone"].append((began, time.time()))
         self.note("back")

@@ -3,8 +3,10 @@
 import json
 import re
 
-from judges import JUDGES, answers, receipted, refused, verdicts
-from views import included
+import late  # noqa: F401 (it adds judges)
+import marks
+from judges import JUDGES, answers, export_grace_ms, naming, receipted, refused, verdicts
+from views import included, listed_short
 from withdrawals import verdict_on
 
 
@@ -154,6 +156,24 @@ def dead_letter(record):
     return next(iter(record["kafka"]["dead"] if record["kafka"] else ()))
 
 
+def after_refused_region(status, body):
+    def doctor(record):
+        batch = next(b for b in record["batches"] if b["kind"] == "new-region" and naming(b, 400, "region"))
+        return {"batches": [{**batch, "attempts": [*batch["attempts"], {"status": status, "body": body}]}]}
+    return doctor
+
+
+def hasty_result(record):
+    window = next(w for w in record["results"] if export_grace_ms(record, w))
+    read = with_read(record, "window", 200, record["results"][window])["reads"][-1]
+    return {"reads": [{**read, "asked": window, "ended": (window + 1) * record["window_ms"] / 1000 + 5}]}
+
+
+def unmarked_in_outage(record):
+    next(iter(marks.marked(record)))
+    return {"results": {w: body.replace(b'"cut_short":true', b'"cut_short":false') for w, body in record["results"].items()}}
+
+
 # Each gives the parts of the record to replace, or raises StopIteration if the run has nothing to doctor.
 DOCTORS = [
     ("saved", "one event is lost", lambda r: {"replay": without(r["replay"], good_row(r))}),
@@ -226,7 +246,20 @@ DOCTORS = [
     ("history", "a percentile above the truth", with_view("series", lambda x: above(
         x["points"][-1]["regions"][0]["percentiles"][0], "value_us", "lower_us", "upper_us"), lambda x: x["points"] and x["points"][-1]["regions"])),
     ("complete-only", "a partial answer", with_view("rollup", lambda x: x.update(status="partial"), strict=True)),
-    ("complete-only", "a complete range is refused", with_view("rollup", lambda x: None, strict=True, status=409)),
+    ("complete-only", "a complete range is refused", lambda r: {
+        **with_view("rollup", lambda x: None, lambda x: x["status"] == "complete" and not x["cut_short"], strict=True, status=409)(r),
+        "results": {w: re.sub(rb'"redated_events":\d+', b'"redated_events":0', body) for w, body in r["results"].items()}}),
+    ("late-refusals", "a range with few late events is refused", lambda r: {"faults": [], "replay": [], **with_view(
+        "rollup", lambda x: None, lambda x: x["status"] == "complete" and not x["cut_short"], strict=True, status=409)(r)}),
+    ("late-events", "too many", with_view("rollup", lambda x: above(x, "late_events"))),
+    ("late-events", "none, exactly", with_view("rollup", lambda x: x.update(late_events=0, late_events_exact=True), lambda x: x["late_events"])),
+    ("late-marks", "no window is listed", with_view("rollup", lambda x: x.update(cut_short=[]), lambda x: x["late_events_exact"] and listed_short(x))),
+    ("marked", "an outage marks nothing", unmarked_in_outage),
+    ("unmarked", "a calm window is marked", lambda r: {"calm": [(0, 2e10)], **with_result(
+        r, lambda x: x.update(cut_short=True), lambda x: x["status"] == "complete")}),
+    ("export-grace", "a result comes a second too soon", hasty_result),
+    ("region-final", "a later try is saved", after_refused_region(200, b"")),
+    ("region-final", "a later try is too old", after_refused_region(409, b'{"field": "sequence"}')),
     ("metrics", "a count is altered", with_scrape(rb"(magpie_merchant_events\{.*\} )", rb"\g<1>1")),
     ("metrics", "a bound is left out", with_scrape(rb"magpie_region_latency_upper", b"#")),
     ("metrics", "a fresh answer is withdrawn", with_scrape(rb"magpie_(?!window_end)", b"#")),

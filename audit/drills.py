@@ -17,9 +17,11 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import callers  # noqa: F401 (these five add drills)
+import callers  # noqa: F401 (these add drills and judges)
 import deluge  # noqa: F401
+import late  # noqa: F401
 import mishaps  # noqa: F401
+import quiet  # noqa: F401
 import surroundings  # noqa: F401
 import users  # noqa: F401
 from cluster import MAGPIE, Stuck
@@ -32,7 +34,8 @@ PROMISE_OF = {"saved": "P2", "complete": "P3", "partial": "P4", "counts": "P5", 
               "labelled": "P9", "once": "P16", "same-receipt": "P17", "any-order": "P18", "refusal": "P23", "withdrawal-true": "P27",
               "withdrawal-final": "P28", "errors": "P31", "never-back": "P42", "stable-replay": "P46", "rollup": "P47",
               "rollup-gaps": "P48", "rollup-same": "P49", "points": "P50", "history": "P50", "complete-only": "P51", "metrics": "P52",
-              "recovers": "P59", "kafka": "P81"}
+              "recovers": "P59", "kafka": "P81", "late-events": "P155", "late-marks": "P156", "late-refusals": "P51", "marked": "P93",
+              "unmarked": "P93", "region-final": "P157", "export-grace": "P158"}
 OWN_NAMESPACES = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", 'ip link set lo up && "$@"', "-"]
 
 
@@ -41,7 +44,7 @@ def play(name, seed, folder):
     gc.disable()
     signal.signal(signal.SIGINT, signal.default_int_handler)  # If a shell ignores it for us, the commands would do so too.
     fault = {"name": name, "steps": [], "stuck": None}
-    record = {key: [] for key in ("batches", "reads", "streams", "withdrawn", "findings", "unharmed", "alone")}
+    record = {key: [] for key in ("batches", "reads", "streams", "withdrawn", "findings", "unharmed", "alone", "down", "calm", "silenced")}
     record.update(faults=[fault], window_ms=WINDOW_MS, partial_after="8s", kafka=None, client=None)
     stage, offset = Stage(folder / "cluster", random.Random(f"{seed} {name}"), record), time.time() - time.monotonic()
     try:

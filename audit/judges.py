@@ -5,12 +5,17 @@ import json
 import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from itertools import accumulate
+from typing import Any, Optional
+
+Record = dict[str, Any]
+Case = Optional[str]
 
 JUDGES = {}
 REFUSED = (400, 401, 403, 413)
 QUANTILES = {0.5: 500, 0.99: 990, 0.999: 999}
-GRACE_MS = 500
+GRACE_MS, EXPORT_GRACE_MS = 500, 6000
 JUDGED_APART = ("java-", "otlp-", "kafka:", "withdrawer-")  # Sources that get no receipt for each batch.
 CLOCK_SLACK_MS = 250  # Nodes follow the voters' time, which is near ours but not the same.
 
@@ -49,8 +54,20 @@ def receipted(record, batch):
     return [(e, moved.get(i, e[0] // record["window_ms"])) for i, e in enumerate(batch["events"])]
 
 
+def naming(batch: Record, status: int, field: str) -> list[Record]:
+    """The answers with this status whose problem's field ends so."""
+    return [a for a in answers(batch, status) if a["body"].startswith(b"{") and json.loads(a["body"]).get("field", "").endswith(field)]
+
+
+def too_old_answers(batch: Record) -> list[Record]:
+    """A batch with a new region may get 409 for another reason: that a 400 for that region has withdrawn it."""
+    withdrawn = naming(batch, 409, "withdrawn") if batch["kind"] == "new-region" else []
+    return [a for a in answers(batch, 409) if a not in withdrawn]
+
+
 def refused(batch):
-    return not answers(batch, 200) and (batch["kind"] in ("bad", "torn", "untimely") or bool(answers(batch, *REFUSED)))
+    withdrawn = len(too_old_answers(batch)) < len(answers(batch, 409))
+    return not answers(batch, 200) and (batch["kind"] in ("bad", "torn", "untimely") or bool(answers(batch, *REFUSED)) or withdrawn)
 
 
 @derived("batches", "replay")
@@ -122,6 +139,18 @@ def known_at(record, when):
     return newest[bisect_right(seen, (when, 0))]
 
 
+@derived("exports")
+def spans_taken(record: Record) -> tuple[float, float]:
+    times = [answer["ended"] for export in record["exports"] if export["events"] for answer in answers(export, 200)]
+    return min(times, default=math.inf), max(times, default=0)
+
+
+def export_grace_ms(record: Record, window: int) -> int:
+    """The exporters' grace if the cluster surely was taking spans at the window's end, and else 0. Each node hears of the first within a second."""
+    first, last = spans_taken(record) if record.get("exports") else (math.inf, 0)
+    return EXPORT_GRACE_MS if first + 1 < (window + 1) * record["window_ms"] / 1000 < last else 0
+
+
 @judge
 def saved(record):
     """An acknowledged event is never lost, and lies in the window that its receipt gives."""
@@ -177,7 +206,7 @@ def too_old(record):
         if batch["attempts"] and not refused(batch):
             sessions[batch["id"][:2]].append((batch["id"][2], min(a["began"] for a in batch["attempts"])))
     for batch in record["batches"]:
-        for answer in answers(batch, 409) * (batch["kind"] != "untimely"):  # 15 minutes of silence outlast a run.
+        for answer in too_old_answers(batch) * (batch["kind"] != "untimely"):  # 15 minutes of silence outlast a run.
             ahead = any(n >= batch["id"][2] + 1024 and sent < answer["ended"] for n, sent in sessions[batch["id"][:2]])
             yield unless(ahead, "too old too soon", batch["id"], answer)
 
@@ -219,7 +248,8 @@ def redating(record):
             for event, window in receipted(record, batch):
                 own = event[0] // length
                 live = any((tuple(batch["id"][:2]), each) in heard for each in (own - 1, own))
-                opens, closes = (own - 1) * length, (own + 1) * length + (GRACE_MS if live or not record["client"] else 0)
+                grace_ms = export_grace_ms(record, own) or GRACE_MS
+                opens, closes = (own - 1) * length, (own + 1) * length + (grace_ms if live or not record["client"] else 0)
                 if window == own:
                     yield unless(opens <= latest, "far ahead, yet not redated", batch["id"], event, latest)
                 else:
@@ -269,6 +299,18 @@ def region_limit(record):
         for batch in record["batches"]:
             if batch["kind"] == "new-region" and refused(batch):
                 yield unless(len(regions["regions"]) == record["region_limit"], "refused below the limit", batch["id"])
+
+
+@judge
+def region_final(record: Record) -> Iterator[Case]:
+    """A 400 for a region speaks for every try. None is saved, and a later one gets that 400 again, or 409 with the field `withdrawn`."""
+    present = {row[:5] for row in record["replay"]}
+    for batch in [*record["withdrawn"], *(batch for batch in record["batches"] if batch["kind"] == "new-region")]:
+        if refusals := naming(batch, 400, "region"):
+            yield unless(not answers(batch, 200) and present.isdisjoint(batch["events"]), "saved, though refused for a region", batch["id"])
+            due = refusals + naming(batch, 409, "withdrawn")
+            for answer in answers(batch, 400, 409):
+                yield unless(answer in due, "a wrong answer after a 400 for a region", batch["id"], answer)
 
 
 @judge
@@ -363,7 +405,7 @@ def labelled(record):
 
 @judge
 def patient(record):
-    """Shards go missing by whole groups, and no result is partial before `--partial-after` has passed."""
+    """Shards go missing by whole groups, and no result is partial before `--partial-after` has passed, and what exporters add to the grace."""
     partials = {r["window"]: r for r, _ in published(record) if r["missing_shards"]}
     for window, result in partials.items():
         groups = Counter(shard // 16 for shard in result["missing_shards"])
@@ -372,7 +414,8 @@ def patient(record):
     wait_ms = math.inf if after == "never" else int(after[:-2]) if after.endswith("ms") else int(after[:-1]) * 1000
     for window, _, when, url in sightings(record):
         if window in partials:
-            yield unless(when * 1000 + CLOCK_SLACK_MS >= partials[window]["end_ms"] + wait_ms, "partial too soon", window, when, url)
+            added_ms = max(0, export_grace_ms(record, window) - GRACE_MS)
+            yield unless(when * 1000 + CLOCK_SLACK_MS >= partials[window]["end_ms"] + wait_ms + added_ms, "partial too soon", window, when, url)
 
 
 @judge

@@ -49,7 +49,7 @@ RUNS = {
 PLAIN, KAFKA = "c", "be"  # The runs without TLS and tokens, and those with bridges.
 DEFAULT_INTERVAL = "g"  # The runs whose Java client has its default batch interval. The others send five times as often.
 # These judges hold the cluster's time to this machine's clock.
-NEED_A_STEADY_CLOCK = ("own-window", "redating", "timed", "patient", "recovers")
+NEED_A_STEADY_CLOCK = ("own-window", "redating", "timed", "patient", "recovers", "marked", "export-grace", "late-events", "late-marks", "late-refusals")
 PAGES = ["/v1/status", "/-/healthy", "/-/ready", "/", "/metrics", "/openapi.json"]
 UNJUDGED = {"faults": [], "verdicts": {}, "doctors": {}, "figures": {}, "unfinished": "the audit itself failed"}
 CLIENT_SECONDS, CLIENT_RATE = 90, 2500
@@ -217,7 +217,7 @@ def one_run(name, seed, folder, own_network, only_faults):
     plan, rng = RUNS[name], random.Random(f"{seed} {name}")
     record = {**plan, "faults": [], "batches": [], "reads": [], "streams": [], "alone": [], "replays": [], "fold": [],
               "regions": {}, "surface": {}, "exports": [], "intrusions": [], "knocks": {}, "kafka": None, "withdrawn": [],
-              "unfinished": None, "region_limit": traffic.REGION_LIMIT}
+              "down": [], "calm": [], "silenced": [], "unfinished": None, "region_limit": traffic.REGION_LIMIT}
     if plan["client"]:
         record["client"] = {"events": traffic.client_file(folder / "client.csv", rng, CLIENT_SECONDS, CLIENT_RATE)}
     cluster = Cluster(folder / "cluster", rng, record, own_network)

@@ -69,12 +69,12 @@ def make_export(rng, draw):
     return export
 
 
-def post(rng, urls, export):
+def post(rng, urls, export, timeout=None):
     kind, encode = rng.choice([("application/json", as_json), ("application/x-protobuf", as_protobuf)])
     url, body, headers = rng.choice(urls), encode(export["resources"]), {"Content-Type": kind}
     if rng.random() < 0.3:
         body, headers["Content-Encoding"] = gzip.compress(body, 1), "gzip"
-    status, answer, got = call(url, "POST", "/v1/traces", body, headers, rng.choice([0.01, 0.3, 2, 8]))
+    status, answer, got = call(url, "POST", "/v1/traces", body, headers, timeout or rng.choice([0.01, 0.3, 2, 8]))
     export["attempts"].append({"url": url, "ended": time.time(), "status": status, "body": answer, "type": kind,
                                "retry_after": got.get("retry-after")})
     return status

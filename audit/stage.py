@@ -158,16 +158,17 @@ class Stage(Cluster):
         yield
         self.record["unharmed"].append((promise, what, began, time.time()))
 
-    def begin(self):
-        """Starts the recorded traffic."""
+    def begin(self, senders=True):
+        """Starts the recorded traffic, or only its readers."""
         self.load = load = traffic.Traffic(self, self.record, self.rng.random())
         self.record["first"] = json.loads(fetch(self, self.urls()[0], f"/v1/windows?from=0&to={2**40}").splitlines()[0])["window"]
         load.rest = 2
-        for index in range(12):
-            load.spawn(load.senders, load.sender, f"api-{index}", "s", 0)
-        load.spawn(load.senders, load.repeater)
-        load.spawn(load.senders, load.walker)
-        load.spawn(load.senders, lambda rng: withdrawer(rng, load, "withdrawer-0"))
+        if senders:
+            for index in range(12):
+                load.spawn(load.senders, load.sender, f"api-{index}", "s", 0)
+            load.spawn(load.senders, load.repeater)
+            load.spawn(load.senders, load.walker)
+            load.spawn(load.senders, lambda rng: withdrawer(rng, load, "withdrawer-0"))
         load.watch()
         time.sleep(4)
 

@@ -100,7 +100,7 @@ class Traffic:
         for (source, session), skew in zip(names, itertools.cycle([0, 0, -3000, 0, 3000, 0, -3_600_000, 86_400_000])):
             self.spawn(self.senders, self.sender, source, session, skew)
         for work in (self.repeater, self.vandal, self.region_maker, self.ties, self.leaper, self.walker, self.tearer, self.timed,
-                     self.registrar):
+                     self.registrar, self.insister):
             self.spawn(self.senders, work)
         if TOKENS:
             self.spawn(self.senders, self.intruder)
@@ -124,8 +124,8 @@ class Traffic:
         self.record["batches"].append(batch)
         return batch
 
-    def post(self, rng, batch, body=None, headers=None, timeout=None, spare=None):
-        url, headers = rng.choice(self.cluster.urls()), dict(headers or {})
+    def post(self, rng, batch, body=None, headers=None, timeout=None, spare=None, url=None):
+        url, headers = url or rng.choice(self.cluster.urls()), dict(headers or {})
         body = body or json.dumps(document(*batch["id"], batch["events"]), ensure_ascii=rng.random() < 0.5).encode()
         if rng.random() < 0.2:
             body, headers["Content-Encoding"] = gzip.compress(body, 1), "gzip"
@@ -266,6 +266,18 @@ class Traffic:
             if self.quiet.wait(rng.choice([0.03, 0.1, 1])):
                 break
         self.cluster.until(lambda: put([*full, FICKLE]) == 200, "the last list of regions")
+
+    def insister(self, rng):
+        """Repeats batches with the region that comes and goes, whatever the answer."""
+        for sequence in itertools.count():
+            if self.quiet.wait(0.2):
+                return
+            if self.fickle.is_set():
+                events = [(now_ms(), "insister", f"m{i}", region, sequence) for i, region in enumerate(["rare", FICKLE, "constant"])]
+                batch = self.batch("insister", "s", sequence, events, "new-region")
+                for _ in range(4):
+                    self.deliver(rng, batch)
+                    time.sleep(rng.uniform(0, 0.3))
 
     def vandal(self, rng):
         """Good events with one flaw among them. None may be saved."""

@@ -4,10 +4,11 @@ import json
 import re
 from collections import Counter, defaultdict
 
-from judges import (all_cases, derived, judge, known_at, percentile_cases, percentiles_of, published, total_cases,
-                    Truth, unless)
+from judges import (all_cases, derived, judge, known_at, percentile_cases, percentiles_of, published, Record,
+                    total_cases, Truth, unless)
 
 RANGES = ("rollup", "series", "merchant")
+LATE_FIELDS = rb'"late_events": ?\d+|"late_events_exact": ?\w+|"cut_short": ?(?:\[[^]]*\]|\w+)'
 SHARED = ("events", "redated_events", "top_merchants", "unlisted_upper", "regions")
 
 
@@ -39,6 +40,11 @@ def not_stored(record, answer):
 def included(answer, part=None):
     absent = {window for window, reason, _ in gaps(answer) if reason != "shards"}
     return [w for w in range((part or answer)["from"], (part or answer)["to"] + 1) if w not in absent]
+
+
+def listed_short(answer: Record) -> list[int]:
+    windows = set(included(answer))
+    return [w for run in answer.get("cut_short", []) for w in range(run["from"], run["to"] + 1) if w in windows]
 
 
 def truths(record, windows):
@@ -91,16 +97,27 @@ def rollup_gaps(record):
             yield unless(unpublished > min(last, known_at(record, read["began"])), "a stale range", read["url"], read["asked"], read["began"])
 
 
+def same_but_for_late_events(kind: str, one: bytes, other: bytes) -> bool:
+    """A merchant's upper bounds cover its late events, so they may differ unless both answers have the same ones."""
+    fields, counts = LATE_FIELDS, {(a["late_events"], a["late_events_exact"]) for a in map(json.loads, (one, other))}
+    if len(counts) == 1 and all(exact for _, exact in counts):
+        if kind != "merchant":
+            return one == other
+    elif kind == "merchant":
+        fields += rb'|"upper": ?\d+'
+    return re.sub(fields, b"", one) == re.sub(fields, b"", other)
+
+
 @judge
 def rollup_same(record):
-    """A published range is the same bytes from every node, before, during and after faults."""
+    """A published range is the same bytes from every node, before, during and after faults, but for what late events change."""
     known = {}
     for read in record["reads"]:
         if read["kind"] in RANGES and read["status"] == 200 and b'"not_published"' not in read["body"]:
             first = known.setdefault((read["kind"], read["asked"]), read)
             if first is not read:
-                yield unless(first["body"] == read["body"], "a range changed", read["kind"], read["asked"],
-                             first["url"], first["ended"], read["url"], read["ended"])
+                yield unless(first["body"] == read["body"] or same_but_for_late_events(read["kind"], first["body"], read["body"]),
+                             "a range changed", read["kind"], read["asked"], first["url"], first["ended"], read["url"], read["ended"])
 
 
 @judge
@@ -115,8 +132,10 @@ def rollup_agrees(record):
             most.update({m["merchant"]: m["upper"] - part["unlisted_upper"] for m in part["top_merchants"]})
         yield unless(all(answer[key] == sum(part[key] for part in parts) for key in SHARED[:2])
                      and regions == {r["region"]: r["events"] for r in answer["regions"]}, "wrong sums", read["asked"])
-        listed = [w for run in answer.get("cut_short", []) for w in range(run["from"], run["to"] + 1) if w in included(answer)]
-        yield unless(listed == [part["window"] for part in parts if part.get("cut_short")], "other windows cut short", read["asked"])
+        listed, marked = set(listed_short(answer)), {part["window"] for part in parts if part.get("cut_short")}
+        # `late-marks` judges the others.
+        yield unless(listed == marked or (listed > marked and (answer["late_events"] or not answer["late_events_exact"])),
+                     "other windows cut short", read["asked"])
         floor = sum(part["unlisted_upper"] for part in parts)
         for m in answer["top_merchants"]:
             yield unless(least.pop(m["merchant"], 0) <= m["upper"] and m["lower"] <= floor + most[m["merchant"]],
@@ -170,6 +189,8 @@ def complete_only(record):
             known, now = known_at(record, read["began"]), int(read["ended"] * 1000) // record["window_ms"]
             first, last = {"latest": (known, now - 1), "window": (read["asked"],) * 2}.get(read["kind"]) or read["asked"][:2]
             lacking = last > known or any(may_lack_a_summary(record, w) for w in range(first, last + 1))
+            # Late events may have cut it short. `late-refusals` judges whether they have.
+            lacking = lacking or any(result.get("redated_events") for w, result in results_of(record).items() if first < w <= now)
             yield unless(not whole.issuperset(range(first, last + 1)) or (read["kind"] in RANGES and lacking),
                          "refused, though complete", *about)
 
