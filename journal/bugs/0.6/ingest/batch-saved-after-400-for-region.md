@@ -26,6 +26,8 @@ The earlier reasoning was that refusing both "would lose events in plain use". T
 
 Each such refusal writes an entry without events, and needs the batch's groups to be up; otherwise the answer is 503. The entry is one that 0.5.0 already knows, so the fix needs no new format.
 
+At first `magpie verify` took that entry and a later one of the same number for a batch that was saved twice, and failed a true window. The audit found it. It now compares only batches that have events (`GroupReplayTest`).
+
 An OpenTelemetry export has no number and cannot be withdrawn. Its spans are known by their fingerprints, so a delayed try cannot make them count twice.
 
 ## Tests

@@ -41,7 +41,8 @@ final class GroupReplay implements Consumer<SavedBatch> {
   public void accept(SavedBatch saved) {
     Batch batch = saved.batch();
     // Spans are known one by one, and batches of different spans can have one name.
-    if (!Fingerprint.namesSpans(batch.id()) && !seen.add(batch.id())) {
+    // A refusal for a region is logged without events, and leaves its number free.
+    if (batch.size() > 0 && !Fingerprint.namesSpans(batch.id()) && !seen.add(batch.id())) {
       violation("holds " + batch.id() + " twice");
     }
     int rowStart = layout.rowStartOf(batch.id().source());

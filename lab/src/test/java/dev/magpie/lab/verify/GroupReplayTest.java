@@ -50,6 +50,17 @@ class GroupReplayTest {
             second -> assertThat(second).endsWith("twice"));
   }
 
+  @Test
+  void aMendedBatchMayUseTheNumberOfOneThatWasRefused() {
+    GroupReplay replay = replayOfGroupZero();
+    replay.accept(saved(0, OpenWindows.ALL));
+    replay.accept(saved(0, OpenWindows.ALL, in(0, 7000)));
+    assertThat(replay.violations()).isEmpty();
+
+    replay.accept(saved(0, OpenWindows.ALL, in(0, 7000)));
+    assertThat(replay.violations()).singleElement().asString().endsWith("twice");
+  }
+
   /** The new spans of a regrouped retry are saved under the name of its first span. */
   @Test
   void batchesOfSpansMayShareAName() {
