@@ -73,7 +73,8 @@ def client_file(path, rng, seconds, rate):
     events = [draw(rng, 10**12 + i * 1000 // rate, f"java-{int(rng.paretovariate(0.7)) % 24}")
               for i in range(seconds * rate)]
     with open(path, "w", newline="", encoding="utf-8") as file:
-        csv.writer(file).writerows([("time_ms", "source", "merchant", "region", "latency_us"), *events])
+        # Spaces around a name count only within quotes.
+        csv.writer(file, quoting=csv.QUOTE_NONNUMERIC).writerows([("time_ms", "source", "merchant", "region", "latency_us"), *events])
     return events
 
 
