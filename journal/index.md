@@ -973,7 +973,7 @@
 - [Idle logs stop while half of the storage and the voters' quorum are away](bugs/open/half-away-stops-idle-logs.md)
 - [A few heavy sources of spans could lock out the light ones](bugs/open/heavy-exporters-lock-out-light-ones.md)
 - [A node whose group thread hangs goes on taking batches, and answers none](bugs/open/hung-thread-holds-batches.md)
-- [New spans and batches are refused if they look like forgotten retries](bugs/open/late-new-data-refused.md)
+- [New spans and batches are refused if they look like forgotten retries](bugs/terms/late-new-data-refused.md)
 - [After a crash of all, a log waits for a member that stays away](bugs/open/log-waits-for-absent-member.md)
 - [A log waits for two machines that hold nothing of it](bugs/open/log-waits-for-non-members.md)
 - [After an outage of days, results take minutes to catch up](bugs/open/long-outage-slow-catch-up.md)

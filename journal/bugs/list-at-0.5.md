@@ -18,7 +18,7 @@ What is still broken is listed in [the README](../../README.md#known-issues) if 
 - [One caller's `tracestate` took `certain` from the whole cluster](terms/caller-sets-sampled.md)
 - [A window closed unmarked while a node held the first batches of new senders](terms/new-senders-held-unseen.md)
 - [Two of three wrong answers on crowded processors are not traced](0.6/clients/untraced-wrong-answers.md)
-- [New spans and batches are refused if they look like forgotten retries](open/late-new-data-refused.md)
+- [New spans and batches are refused if they look like forgotten retries](terms/late-new-data-refused.md)
 - [Healthy groups give up on senders that another group or a long split holds up](open/long-split-redates.md)
 - [After a suspension of all machines the time is behind for five minutes](open/all-machines-suspended.md)
 - [A step of one voter's clock just before another is lost stops the metadata](open/clock-step-beside-crash.md)

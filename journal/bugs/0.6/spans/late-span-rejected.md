@@ -4,7 +4,7 @@ Status: fixed in 0.6. The span index keeps old runs in spare memory until `reten
 
 ## How it showed
 
-A new span was rejected as `too_old` if its source had saved a later one over six minutes before. Its exporter does not send it again. This was [filed as unavoidable](../../open/late-new-data-refused.md), since only endless memory could tell it from a retry.
+A new span was rejected as `too_old` if its source had saved a later one over six minutes before. Its exporter does not send it again. This was [filed as unavoidable](../../terms/late-new-data-refused.md), since only endless memory could tell it from a retry.
 
 ## Cause
 

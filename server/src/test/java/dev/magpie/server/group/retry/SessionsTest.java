@@ -433,6 +433,46 @@ class SessionsTest {
     offer(batch("restarted", 0, 0, 2));
   }
 
+  @Test
+  void aNewBatchThatCannotBeToldFromAForgottenRetryIsRefused() {
+    Batch slow = batch(new BatchId("slow", "s", 0), 0, 1);
+    offer(slow);
+    List<String> afterSaving = checkpointAfterManySources();
+    assertRefused(() -> offer(slow), Refusal.TOO_OLD);
+
+    memory = new SavedBatches(SETTINGS, budgetBytes);
+    oldestOpen = OPEN.oldest();
+    offer(batch(new BatchId("another", "s", 0), 0, 1));
+
+    // The group holds the same bytes as when that batch was a retry.
+    assertThat(checkpointAfterManySources()).isEqualTo(afterSaving);
+    assertRefused(() -> offer(slow), Refusal.TOO_OLD);
+    assertRefused(() -> offer(slow), Reason.TOO_OLD);
+  }
+
+  @Test
+  void forgottenSourcesCostNoRecentBatchNorOneThatHasTheClustersTime() {
+    checkpointAfterManySources();
+    long nowMs = oldestOpen * WINDOW_MS;
+
+    offer(batch(new BatchId("slow", "s", 0), 0, oldestOpen - 15));
+    offer(batch(new BatchId("slow", "timed:s", nowMs), 0, 1));
+    BatchBuilder old = new BatchBuilder();
+    old.add(new Event(WINDOW_MS, "m", "r", 1));
+    offer(Batch.parse(old.toBytes(new BatchId("slow", "stamped:s", 0), 0, nowMs)));
+  }
+
+  /** So many come and go that a group forgets their names. */
+  private List<String> checkpointAfterManySources() {
+    for (int round = 0; round < 3; round++) {
+      for (int i = 0; i < Tombstones.MAX; i++) {
+        offer(batch(new BatchId(round + "-" + i, "s", 0), 0, oldestOpen));
+      }
+      pass(80);
+    }
+    return memory.checkpoint(Version.FORMAT).stream().map(HexFormat.of()::formatHex).toList();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-10, 0, 3, 300})
   void anExportIsNeverTakenTwiceAndItsSourceGoesOn(long skewMinutes) {
